@@ -217,7 +217,7 @@ impl Binder<'_> {
             self.authority.locked.take(),
         );
         self.authority.policies.push(row.table.oid);
-        self.show_unchecked(&then);
+        self.show_as_it_was(&then);
         let condition = self.unmentioned(|binder| binder.condition(node, Clause::Where));
         self.authority.policies.pop();
         (self.view, self.scopes, self.authority.role, self.authority.locked) = outer;

@@ -62,17 +62,20 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    /// `mood('happy')`, unless a function has that name.
+    /// `mood('happy')`, unless a function or a built-in type has that name.
     fn cast_to_enum(&mut self, node: &FuncCall) -> Result<Option<Expr>> {
         let (path, [argument]) = (tree::names(&node.funcname), &node.args[..]) else {
             return Ok(None);
         };
         let is_function = |name| {
-            Effect::named(name).next().is_some()
+            Type::from_name(name).is_some_and(|ty| ty.extension().is_none())
+                || Effect::named(name).next().is_some()
                 || rookery_function::signatures().any(|it| it.name == name)
         };
         let names = self.all_names();
-        if names.type_at(&path).is_none() || matches!(path[..], [name] if is_function(name)) {
+        if names.type_at(&path).is_none()
+            || matches!(path[..], [name] if names.is_of_stored_text() || is_function(name))
+        {
             return Ok(None);
         }
         let ty = tree::given(self.own_type(&path, node.location))?;

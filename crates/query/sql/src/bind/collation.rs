@@ -60,7 +60,7 @@ impl<'a> Binder<'a> {
         let is_dropped = collation.is_c()
             && self.scope().clause == Clause::Index
             && self.catalog.locale(Oid::DEFAULT_COLLATION).is_none();
-        if is_dropped && self.database.is_some() {
+        if is_dropped && !self.names().is_of_stored_text() {
             return Err(Error::unsupported(
                 "in an index, passing text of the collation \"C\" to a function of one's own",
             )

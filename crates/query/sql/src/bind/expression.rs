@@ -10,7 +10,8 @@ use super::coerce::array_of;
 use super::output::refuse_if_too_wide;
 use super::scope::is_star;
 use super::select::comparable;
-use super::{Binder, Clause, Located, PARAMETERS_MAX, Taken, WORK_MAX, fault, too_complex};
+use super::{Binder, Clause, Located, PARAMETERS_MAX, Taken, Usage, WORK_MAX, fault, too_complex};
+use crate::catalog::Oid;
 use crate::expr::{Comparison, Expr, Kind, Op};
 use crate::plan::Output;
 use crate::system::Field;
@@ -394,6 +395,12 @@ impl Binder<'_> {
                 Ok(operands.iter().enumerate().map(numbered).collect())
             }
             (_, Some(fields)) => {
+                if let Type::Row(oid) = row.ty {
+                    self.note_usage(-1, || match asked {
+                        "*" => Usage::AllFields(Oid(oid)),
+                        name => Usage::Field(Oid(oid), name.to_owned()),
+                    });
+                }
                 let of_row = |(at, it): (usize, Field)| field(&it.name, it.of(row, at));
                 Ok(fields.into_iter().enumerate().map(of_row).collect())
             }

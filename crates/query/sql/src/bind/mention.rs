@@ -1,16 +1,13 @@
 //! Where the text of a view depends on the names and the columns that its sources had.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rookery_function::quote_identifier;
 use rookery_syntax::ast::{Alias, ColumnRef, Node, NodeEnum, RangeVar};
-use rookery_value::Result;
 
 use super::Binder;
 use super::scope::{Item, RowType};
-use crate::catalog::{Oid, View};
-use crate::expr::Expr;
+use crate::catalog::Oid;
 use crate::plan::Output;
 use crate::tree;
 
@@ -55,20 +52,6 @@ pub enum Spread {
 }
 
 impl Binder<'_> {
-    /// By their locations in the text.
-    pub fn mentions(mut self, view: &View) -> Result<BTreeMap<usize, Mention>> {
-        self.mentions = Some(BTreeMap::new());
-        self.view_text(view)?;
-        Ok(self.mentions.unwrap_or_default())
-    }
-
-    /// Those of the view's own text.
-    pub fn relative_literals_in(mut self, view: &View) -> Result<Vec<(i32, Expr)>> {
-        self.mentions = Some(BTreeMap::new());
-        self.view_text(view)?;
-        Ok(self.relative_literals)
-    }
-
     /// Binds some other text, whose locations say nothing of the present one's.
     pub(super) fn unmentioned<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
         let by_location = (self.mentions.take(), self.referents.take());

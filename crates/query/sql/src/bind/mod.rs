@@ -30,6 +30,7 @@ mod scope;
 mod select;
 mod set;
 mod settings;
+mod stored;
 mod subquery;
 mod table;
 mod table_function;
@@ -43,7 +44,7 @@ use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
 use rookery_runtime::format::Format;
-use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
+use rookery_syntax::ast::{Node, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 use rustc_hash::FxHashMap;
 
@@ -54,11 +55,12 @@ pub use expression::require_collatable;
 pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
 pub use scope::{Clause, is_star};
+pub use stored::{Provenance, Survey, Usage};
 pub use target::Target;
 pub use variable::{Variable, Variables};
 
 use crate::Cache;
-use crate::catalog::{Catalog, Lookups, Oid, Privileges, View, ViewSource};
+use crate::catalog::{Catalog, Lookups, Oid, Privileges};
 use crate::execute::{Footprint, Shape};
 use crate::expr::{Expr, Slot, SlotSet, Volatility};
 use crate::plan::{
@@ -67,6 +69,7 @@ use crate::plan::{
 use crate::system::{Field, Names};
 use crate::tree;
 use scope::{Referent, Scope};
+use stored::Origin;
 
 /// Planning, running and dropping a statement all recurse as deep as binding it did.
 const DEPTH_MAX: usize = 1000;
@@ -83,10 +86,12 @@ pub struct Binder<'a> {
     search_path: &'a [String],
     lookups: &'a Lookups,
     database: Option<&'a str>,
-    /// Within a view: what its text speaks of.
+    /// Within stored SQL: what its text speaks of.
     view: Option<Arc<Origin>>,
     /// What is found in a view's own text, if anyone has asked.
     mentions: Option<BTreeMap<usize, Mention>>,
+    /// Noted along with those, by location.
+    usages: Vec<(i32, Usage)>,
     /// The nodes of the text that apply an extension's operator, if anyone has asked.
     extension_operators: Option<Vec<ExtensionOperator>>,
     /// The extension whose operator the node being bound has applied.
@@ -140,20 +145,6 @@ struct Nests {
     may_read: bool,
     has_triggers: bool,
     tables_read: BTreeSet<Oid>,
-}
-
-/// The schema as it was when a stored query was written.
-struct Origin {
-    catalog: Catalog,
-    search_path: Vec<String>,
-    sources: Vec<ViewSource>,
-}
-
-impl Origin {
-    fn of(view: &View, catalog: &Catalog) -> Origin {
-        let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
-        Origin { catalog: catalog.as_seen_by(view), search_path, sources }
-    }
 }
 
 /// What binding found out about a whole statement.
@@ -253,6 +244,7 @@ impl<'a> Binder<'a> {
             database,
             view: None,
             mentions: None,
+            usages: Vec::new(),
             extension_operators: None,
             applied_extension: None,
             referents: None,
@@ -406,33 +398,6 @@ impl<'a> Binder<'a> {
             on.conjuncts(),
         );
         Ok(self.planner.plan(relation, needed, false))
-    }
-
-    /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.
-    pub fn formula(&mut self, sql: &str, row: &TableRow, clause: Clause) -> Result<Expr> {
-        self.stored_expression(sql, Some(row), clause)
-    }
-
-    fn stored_expression(
-        &mut self,
-        sql: &str,
-        row: Option<&TableRow>,
-        clause: Clause,
-    ) -> Result<Expr> {
-        let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
-        let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
-        let target = tree::given(tree::each!(ResTarget in select.target_list).next())?;
-        let outer = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
-        let named = std::mem::take(&mut self.columns);
-        let literals = std::mem::take(&mut self.relative_literals);
-        let (database, first_literal) = (self.database.take(), self.first_literal.take());
-        let variables = self.variables.take();
-        row.inspect(|row| self.show_unchecked(row));
-        let node = tree::given(target.val.as_deref())?;
-        let expr = self.unmentioned(|binder| binder.expr(node, clause));
-        (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
-        (self.database, self.first_literal, self.variables) = (database, first_literal, variables);
-        Ok(expr.map_err(unplaced)?.at(-1))
     }
 
     /// For one that runs within `count` others, and so has less of the stack.

@@ -5,7 +5,8 @@ use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::scope::is_star;
-use super::{Binder, Clause, Located};
+use super::{Binder, Clause, Located, Usage};
+use crate::catalog::Oid;
 use crate::plan::Output;
 use crate::system;
 use crate::tree::{self, each};
@@ -27,7 +28,10 @@ impl Binder<'_> {
         let mut outputs = Vec::with_capacity(targets.len());
         for target in each!(ResTarget in targets) {
             let node = tree::given(target.val.as_deref())?;
-            let name = if target.name.is_empty() { name_of(node) } else { &target.name }.to_owned();
+            let name = match &*target.name {
+                "" => self.implied_name(node, target.location),
+                alias => alias.to_owned(),
+            };
             match &node.node {
                 Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
                     let columns = self.spread_star(reference).at(target.location)?;
@@ -52,6 +56,16 @@ impl Binder<'_> {
             refuse_if_too_wide(outputs.len())?;
         }
         Ok(outputs)
+    }
+
+    /// In stored SQL, a cast to one of the tenant's own types has that one's oid for a name.
+    fn implied_name(&mut self, node: &Node, location: i32) -> String {
+        let (written, names) = (name_of(node), self.all_names());
+        let is_reference = matches!(node.node, Some(NodeEnum::ColumnRef(_)));
+        let oid = written.parse().ok().map(Oid).filter(|_| !is_reference);
+        let name = oid.and_then(|oid| names.type_name(oid)).unwrap_or_else(|| written.to_owned());
+        self.note_usage(location, || Usage::Output { name: name.clone(), is_reference });
+        name
     }
 
     /// Gives each output of unknown type the type at its place in `hints`, or else text.

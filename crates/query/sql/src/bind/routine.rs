@@ -13,7 +13,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::call::refuse_aggregate_syntax;
 use super::coerce::array_of;
-use super::{Binder, Clause, Located};
+use super::{Binder, Clause, Located, Usage};
 use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, UNRECORDED};
 use crate::expr::{Effect, Expr, Op};
 use crate::routine::Invocation;
@@ -79,6 +79,9 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
         self.pin_call(routine.oid, node.location);
+        let casts =
+            types.iter().zip(&choice.arguments).map(|(from, &to)| (*from != to).then_some(to));
+        self.note_usage(node.location, || Usage::Call(routine.oid, casts.collect()));
         self.rely_on(routine.uses());
         let is_volatile = routine.volatility == Volatility::Volatile;
         self.effects |= is_volatile;
@@ -180,7 +183,11 @@ impl Binder<'_> {
         let extension = extension::of_function(name);
         let is_core = extension.is_none_or(|it| it.shares(name));
         match qualifier {
-            [] | [.., "pg_catalog"] if is_core => Ok(name),
+            [] if is_core => {
+                self.note_usage(node.location, || Usage::BuiltInCall(name.to_owned()));
+                Ok(name)
+            }
+            [.., "pg_catalog"] if is_core => Ok(name),
             ["information_schema"] if name.starts_with("_pg_") => Ok(name),
             _ if let Some(oid) =
                 extension.and_then(|it| self.all_names().extension_at(it.name, qualifier)) =>

@@ -8,7 +8,7 @@ use rookery_syntax::ast::{ColumnRef, NodeEnum, WindowDef};
 use rookery_value::{Error, FieldNames, Result, SqlState, Type, Value};
 
 use super::with::Cte;
-use super::{Binder, Located, fault};
+use super::{Binder, Located, Usage, fault};
 use crate::catalog::Oid;
 use crate::expr::{Expr, Kind, Slot, SlotSet};
 use crate::plan::{AggregateCall, CacheId, Output, SetCall, TableRow, Window};
@@ -44,6 +44,8 @@ pub enum Clause {
 /// One level of a query: a SELECT, or the statement around it.
 #[derive(Default)]
 pub(super) struct Scope {
+    /// The row type and the name of each field that a function in FROM has as a column, if anyone has asked.
+    pub function_fields: std::collections::BTreeMap<Slot, (Oid, String)>,
     pub items: Vec<Item>,
     /// The items before this one are out of sight, as they are from a join's ON.
     pub first_visible: usize,
@@ -74,6 +76,8 @@ pub(super) type Referent = [usize; 3];
 /// Something in FROM.
 #[derive(Default)]
 pub(super) struct Item {
+    /// It is in scope without being in a FROM, so it can have no list of aliases.
+    pub is_target: bool,
     /// What its columns can be qualified by. It is empty if they cannot.
     pub name: String,
     /// The schema that its name can be qualified by, if it is a relation without an alias.
@@ -254,7 +258,7 @@ impl Binder<'_> {
         if is_star(reference) && self.row_variable(&names).is_none() {
             return column;
         }
-        self.variable_or(&names, column)
+        self.variable_or(&names, reference.location, column)
     }
 
     fn table_column(&mut self, reference: &ColumnRef) -> Result<Output> {
@@ -305,6 +309,7 @@ impl Binder<'_> {
         }
         self.note_use(column.origin);
         self.note_referent(location, &column);
+        self.note_column(location, &column);
         Ok(Output { expr: column.expr.at(location), ..column })
     }
 
@@ -355,7 +360,12 @@ impl Binder<'_> {
             [] => self.scope().all_columns().cloned().collect(),
             _ => self.item(qualifier)?.columns.clone(),
         };
-        columns.iter().for_each(|column| self.note_use(column.origin));
+        for column in &columns {
+            self.note_use(column.origin);
+            if let Some((row, _)) = self.field_behind(column) {
+                self.note_usage(-1, || Usage::AllFields(row));
+            }
+        }
         Ok(columns)
     }
 

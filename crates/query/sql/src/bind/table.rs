@@ -7,7 +7,7 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{NodeEnum, RangeVar};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::scope::{DeclaredRow, Item, Lockable, RowType, Scope};
+use super::scope::{DeclaredRow, Item, Lockable, RowType};
 use super::select::Select;
 use super::{Binder, Clause, Located, Origin, fault, unplaced};
 use crate::catalog::{
@@ -52,8 +52,17 @@ impl<'a> Binder<'a> {
     /// Gives a table slots, and puts it in the present scope.
     pub fn add_table(&mut self, table: &Arc<Table>, alias: Option<&str>) -> TableRow {
         let row = self.table_row(table);
-        self.show_table(&row, alias);
+        self.show_table(&TableRow { table: self.as_seen(table), ..row }, alias);
+        self.scope_mut().items.last_mut().into_iter().for_each(|item| item.is_target = true);
         row
+    }
+
+    /// A table as the text knows it. If that is stored, its columns have the names of that day, or none.
+    pub fn as_seen(&self, table: &Arc<Table>) -> Arc<Table> {
+        match self.view.as_ref().and_then(|origin| origin.catalog.entry(table.oid)) {
+            Some(Entry::Table(then)) => then.clone(),
+            _ => table.clone(),
+        }
     }
 
     /// Gives the table that was last put in scope a `ctid`, since its rows will come from a scan.
@@ -87,6 +96,16 @@ impl<'a> Binder<'a> {
         let columns =
             self.scope_mut().items.last_mut().into_iter().flat_map(|item| &mut item.columns);
         columns.for_each(|column| column.origin = None);
+    }
+
+    /// For a policy, which knows the columns as they were `then`. Its whole row has those of today.
+    pub(super) fn show_as_it_was(&mut self, then: &TableRow) {
+        self.show_unchecked(then);
+        let now = TableRow { table: self.catalog.table(then.table.oid).clone(), ..*then };
+        let mut columns = table_item(self.catalog, &now).columns;
+        columns.iter_mut().for_each(|column| column.origin = None);
+        let item = self.scope_mut().items.pop().map(|item| declared(item, columns));
+        self.scope_mut().items.extend(item);
     }
 
     /// The rows of a name in FROM, and their item, which has yet to be given its name.
@@ -184,8 +203,7 @@ impl<'a> Binder<'a> {
         let columns = table.columns.iter().map(|column| (column.name, column.ty));
         let mut select = match table.query() {
             Some(sql) => {
-                let origin =
-                    Origin { catalog: Catalog::empty(), search_path: vec![], sources: vec![] };
+                let origin = Origin::without_sources(Vec::new());
                 self.unmentioned(|binder| binder.stored_query(sql, origin))?
             }
             None => {
@@ -266,11 +284,7 @@ impl<'a> Binder<'a> {
     fn stored_query(&mut self, sql: &str, origin: Origin) -> Result<Select> {
         let statement = rookery_syntax::parse(sql)?;
         let Some(NodeEnum::SelectStmt(query)) = &statement.tree else { return tree::given(None) };
-        let outer_names = self.view.replace(Arc::new(origin));
-        let outer_scopes = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
-        let select = self.select(query);
-        (self.view, self.scopes) = (outer_names, outer_scopes);
-        select
+        self.within(origin, |binder| binder.select(query))
     }
 
     /// Binds and plans the query of a view.

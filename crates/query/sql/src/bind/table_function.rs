@@ -10,7 +10,8 @@ use super::call::unnest;
 use super::output::name_of;
 use super::record::makes_records;
 use super::scope::{Item, RowType};
-use super::{Binder, Located, fault};
+use super::{Binder, Located, Usage, fault};
+use crate::catalog::Oid;
 use crate::expr::{Collation, Expr, Op, Slot, SlotSet};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::routine::Invocation;
@@ -86,6 +87,16 @@ impl Binder<'_> {
             self.name_by_output(&mut all);
         }
         self.refuse_uneven_calls(&all.calls)?;
+        if let Some(NodeEnum::FuncCall(call)) = &first.node
+            && range.alias.as_ref().is_none_or(|alias| alias.colnames.is_empty())
+        {
+            self.note_usage(call.location, || Usage::Functions {
+                name: name_of(first).to_owned(),
+                has_alias: range.alias.is_some(),
+                columns: (lists.len() > 1)
+                    .then(|| all.columns.iter().map(|it| it.name.clone()).collect()),
+            });
+        }
         Ok(all.finish(name_of(first).to_owned(), range.ordinality.then(|| self.new_slot())))
     }
 
@@ -167,8 +178,11 @@ impl Binder<'_> {
             return Ok(());
         }
         all.has_fields = true;
-        for field in self.fields_of(&value, "*")? {
+        for field in self.unmentioned(|binder| binder.fields_of(&value, "*"))? {
             let slot = self.new_slot();
+            if let (Some(_), Type::Row(oid)) = (&self.mentions, value.ty) {
+                self.scope_mut().function_fields.insert(slot, (Oid(oid), field.name.clone()));
+            }
             all.columns.push(named_column(&field.name, field.expr.in_slot(slot)));
             all.computed[1].push((slot, field.expr));
         }

@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::scope::{Item, only};
 use super::select::Select;
-use super::{Binder, Clause, Located, WORK_MAX, fault, unplaced};
+use super::{Binder, Clause, Located, Usage, WORK_MAX, fault, unplaced};
 use crate::catalog::{self, Column, Oid, Table, View};
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Relation, Stage, TableRow};
@@ -16,6 +16,8 @@ use crate::tree::each;
 
 pub struct Target {
     pub table: Arc<Table>,
+    /// The same, with the names that the statement has for its columns.
+    seen: Arc<Table>,
     /// What the statement calls it.
     name: String,
     through: Option<Through>,
@@ -38,7 +40,7 @@ impl Target {
     /// Where the column that is assigned to stands in the table.
     pub fn position_of(&self, assigned: &ResTarget) -> Result<usize> {
         let Some(through) = &self.through else {
-            return self.table.require(&assigned.name).at(assigned.location);
+            return self.seen.require(&assigned.name).at(assigned.location);
         };
         let Some(column) = only(through.columns.iter(), &assigned.name)? else {
             let message = format!(
@@ -61,7 +63,7 @@ impl Target {
             Some(through) => {
                 through.columns.iter().map_while(|column| through.position(column)).collect()
             }
-            None => (0..self.table.columns.len()).collect(),
+            None => (0..self.seen.columns.iter().filter(|it| !it.is_hidden()).count()).collect(),
         }
     }
 
@@ -91,12 +93,18 @@ impl Binder<'_> {
             }
             _ => (self.table(name)?, None),
         };
+        if let Ok(oid) = self.names().resolve(&name.schemaname, &name.relname).map(Class::oid) {
+            self.note_usage(name.location, || Usage::Target {
+                oid,
+                has_alias: name.alias.is_some(),
+            });
+        }
         let name = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname).clone();
-        Ok(Target { table, name, through })
+        Ok(Target { table: self.catalog.table(table.oid).clone(), seen: table, name, through })
     }
 
     /// Puts it in the present scope.
-    pub fn add_target(&mut self, Target { table, name, through }: &Target) -> TableRow {
+    pub fn add_target(&mut self, Target { table, name, through, .. }: &Target) -> TableRow {
         let Some(Through { view, schema, row, columns, .. }) = through else {
             return self.add_table(table, Some(name));
         };
@@ -104,6 +112,7 @@ impl Binder<'_> {
             name: name.clone(),
             schema: Some(*schema).filter(|_| name == view),
             columns: columns.clone(),
+            is_target: true,
             ..Item::default()
         });
         row.clone()
@@ -117,12 +126,13 @@ impl Binder<'_> {
         command: catalog::Privileges,
         positions: &[usize],
     ) {
-        self.require_writable(row, command, positions, |position| {
+        let shown = |position| {
             let through = target.through.as_ref()?;
-            Some(
-                through.columns.iter().find(|it| through.position(it) == Some(position))?.origin?.1,
-            )
-        });
+            through.columns.iter().find(|it| through.position(it) == Some(position))?.origin
+        };
+        let own = |position: usize| (row.table.oid, row.table.columns[position].id);
+        self.columns.extend(positions.iter().map(|&at| shown(at).unwrap_or(own(at))));
+        self.require_writable(row, command, positions, |position| Some(shown(position)?.1));
     }
 
     /// Which columns of a view can be written, or `None` if its rows cannot.

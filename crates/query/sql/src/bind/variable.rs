@@ -6,8 +6,8 @@ use rookery_syntax::ast::RangeVar;
 use rookery_syntax::plpgsql::{Mention, Precedence};
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
-use super::Binder;
-use crate::catalog::Table;
+use super::{Binder, Origin, Provenance, Usage};
+use crate::catalog::{Routine, Table};
 use crate::expr::{Collation, Expr, Kind};
 use crate::plan::Output;
 use crate::routine::Datum;
@@ -18,6 +18,7 @@ use crate::system::Field;
 pub struct Variables {
     pub all: Vec<Variable>,
     pub precedence: Precedence,
+    pub provenance: Provenance,
 }
 
 #[derive(PartialEq)]
@@ -48,7 +49,24 @@ impl Variables {
         Arc::new(Variables {
             all: Self::OF_CONDITION.map(row).into(),
             precedence: Precedence::Variable,
+            provenance: Provenance::Written,
         })
+    }
+
+    /// What the body of a function in SQL sees, in which the function is called `label`.
+    pub fn of_parameters(routine: &Routine, label: &str) -> Arc<Variables> {
+        let mut all = Vec::new();
+        for (parameter, number) in routine.inputs().zip(1..) {
+            let datum = Datum::new(Value::Null, parameter.ty.concrete().unwrap_or(Type::Unknown));
+            let name = &parameter.name;
+            for (label, name) in [(None, &format!("${number}")), (None, name), (Some(label), name)]
+            {
+                let mention =
+                    Mention { label: label.map(String::from), name: name.clone(), variable: 0 };
+                all.push(Variable::new(&mention, &datum));
+            }
+        }
+        Arc::new(Variables { all, precedence: Precedence::Column, provenance: Provenance::Written })
     }
 
     pub fn types(&self) -> Vec<Option<Type>> {
@@ -120,6 +138,7 @@ impl Binder<'_> {
     pub fn with_variables(mut self, variables: Option<Arc<Variables>>) -> Self {
         if let Some(variables) = &variables {
             self.parameters = variables.types();
+            self.view = Origin::of_statement(&variables.provenance, self.catalog);
             self.first_literal = self.first_literal.map(|_| variables.all.len());
         }
         Binder { variables, ..self }
@@ -127,7 +146,7 @@ impl Binder<'_> {
 
     /// The text of a view sees none.
     fn variables(&self) -> Option<&Variables> {
-        self.variables.as_deref().filter(|_| self.view.is_none())
+        self.variables.as_deref().filter(|_| self.view.as_ref().is_none_or(|it| it.sees_variables))
     }
 
     pub(super) fn variable(&self, label: Option<&str>, name: &str) -> Option<Expr> {
@@ -176,7 +195,12 @@ impl Binder<'_> {
     }
 
     /// Decides between a variable and the `column` that the same dotted name stands for.
-    pub(super) fn variable_or(&mut self, names: &[&str], column: Result<Output>) -> Result<Output> {
+    pub(super) fn variable_or(
+        &mut self,
+        names: &[&str],
+        location: i32,
+        column: Result<Output>,
+    ) -> Result<Output> {
         let Some(precedence) = self.variables().map(|it| it.precedence) else { return column };
         let (variable, field) = match *names {
             [name] => (self.variable(None, name), None),
@@ -202,6 +226,10 @@ impl Binder<'_> {
             (Err(error), _) if error.state == SqlState::AMBIGUOUS_COLUMN => return column,
             (Err(_), _) => {}
         }
+        self.note_usage(location, || Usage::Variable {
+            name: field.map_or(names[names.len() - 1], |it| it.0).to_owned(),
+            field: field.map(|it| it.1.to_owned()),
+        });
         if let Some((name, field)) = field {
             let found = self.fields_of(&expr, field)?.into_iter().find(|it| it.name == field);
             expr = found.ok_or_else(|| Variable::lacks_field(name, field))?.expr;

@@ -11,6 +11,7 @@ mod collation;
 mod domain;
 mod enumeration;
 mod lookup;
+mod object;
 mod record;
 mod relation;
 mod role;
@@ -18,6 +19,7 @@ mod routine;
 pub mod row;
 mod security;
 mod stale;
+mod stored_sql;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -36,13 +38,15 @@ pub use enumeration::Enumeration;
 pub(crate) use enumeration::named_in;
 pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
+pub use object::Object;
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{
-    DeclaredType, InstalledExtension, Language, ParameterMode, Routine, RoutineParameter, Trigger,
-    TriggerEvent,
+    BoundBody, DeclaredType, InstalledExtension, Language, ParameterMode, Routine,
+    RoutineParameter, Trigger, TriggerEvent,
 };
 pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};
+pub use stored_sql::{Form, StoredSql};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, Exclusion, ForeignKey, Formula, Index,
     IndexPart, KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,

@@ -36,6 +36,8 @@ enum Extension {
     Exclusion(Oid, super::Exclusion),
     // Since format 8.
     VerifiedIndex(Oid),
+    /// That of a routine.
+    BoundBody(super::BoundBody),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -44,6 +46,9 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
         true => format::decode(bytes)?,
         false => (format::decode(bytes)?, Vec::new()),
     };
+    if let (Entry::Routine(routine), [Extension::BoundBody(body)]) = (&mut entry, &extensions[..]) {
+        Arc::make_mut(routine).bound_body = Some(body.clone());
+    }
     if let Entry::Table(table) = &mut entry {
         let table = Arc::make_mut(table);
         stale::mark(table, format);
@@ -68,6 +73,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
+                Extension::BoundBody(_) => {}
             }
         }
     }
@@ -77,6 +83,10 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
 pub(super) fn encode(entry: &Entry) -> Vec<u8> {
     let table = match entry {
         Entry::Table(table) => table,
+        Entry::Routine(routine) if let Some(body) = &routine.bound_body => {
+            let extension = Extension::BoundBody(body.clone());
+            return format::encode_in(extension.format(), &(entry, vec![extension]));
+        }
         Entry::Composite(_) | Entry::Routine(_) | Entry::Extension(_) => {
             return format::encode_in(Format::SIX, &(entry, Vec::<Extension>::new()));
         }
@@ -104,7 +114,7 @@ impl Extension {
             ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) | Exclusion(..) => {
                 Format::SEVEN
             }
-            VerifiedIndex(_) => Format::EIGHT,
+            VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
         }
     }
 }

@@ -6,9 +6,7 @@ use rookery_kv::{ColumnId, SequenceId, SequenceRule};
 use rookery_value::{Error, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Enumeration, Formula, Index, InstalledExtension, Oid, Routine, Table, Trigger, enumeration,
-};
+use super::{Enumeration, Index, InstalledExtension, Object, Oid, Routine, Table, Trigger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -103,13 +101,6 @@ pub enum Relation<'a> {
     Composite(&'a Arc<Composite>),
 }
 
-impl View {
-    /// Those that its text names.
-    pub fn enumerations(&self) -> impl Iterator<Item = Oid> {
-        enumeration::named_in(&self.sql)
-    }
-}
-
 impl ViewSource {
     /// `entry` as it was when the view was made. Newer columns stay, since indexes may refer to
     /// them, but lose their names: see [`super::Column::is_hidden`].
@@ -149,49 +140,61 @@ impl ViewSource {
 impl Entry {
     /// The entries that must go on existing, as they are, for this one to be valid.
     pub fn supports(&self) -> Vec<Oid> {
-        let of_view = |view: &View| {
-            let types = view.columns.iter().filter_map(|column| column.ty.definition()).map(Oid);
-            let types = types.chain(view.enumerations());
-            view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
-        };
-        match self {
+        let mut all = match self {
             Entry::Schema(_) | Entry::Roles(_) => Vec::new(),
             Entry::Security(it) => vec![it.object, super::Roles::ENTRY],
             Entry::Enumeration(it) => vec![it.schema],
             Entry::Extension(it) => vec![it.schema],
-            Entry::Domain(it) => Entry::Table(it.as_table()).supports(),
+            Entry::Routine(it) => vec![it.schema],
+            Entry::Composite(it) => vec![it.schema],
+            Entry::View(it) => vec![it.schema],
+            Entry::Domain(it) => [it.value.sequences(), &[it.schema]].concat(),
             Entry::Collation(it) => {
                 Vec::from_iter((it.oid >= Oid::FIRST_USER).then_some(it.schema))
-            }
-            Entry::Routine(it) => it.uses().chain([it.schema]).collect(),
-            Entry::Composite(it) => {
-                let types = it.columns.iter().filter_map(|column| column.ty.definition());
-                types.map(Oid).chain([it.schema]).collect()
             }
             Entry::Sequence(it) => {
                 it.owner.iter().map(|owner| owner.0).chain([it.schema]).collect()
             }
-            Entry::View(view) => of_view(view),
             Entry::Table(table) => {
-                let own = table.materialized.as_ref();
-                let mut all = own.map_or(vec![table.schema], |own| of_view(&own.view));
-                for column in &table.columns {
-                    all.extend(
-                        column.sequences().iter().copied().chain(column.ty.definition().map(Oid)),
-                    );
-                }
-                all.extend(table.columns.iter().filter_map(|it| it.domain));
-                all.extend(table.formulas().flat_map(Formula::enumerations));
-                all.extend(table.triggers.iter().flat_map(Trigger::uses));
-                all.extend(
-                    table
-                        .policies
-                        .iter()
-                        .flat_map(super::RowPolicy::conditions)
-                        .flat_map(|it| of_view(it)),
-                );
-                all
+                let of_columns =
+                    table.columns.iter().flat_map(|it| it.sequences().iter().chain(&it.domain));
+                of_columns
+                    .copied()
+                    .chain(table.triggers.iter().flat_map(Trigger::uses))
+                    .chain([table.schema])
+                    .collect()
             }
+        };
+        all.extend(self.typed_parts().into_iter().filter_map(|(_, ty)| ty.definition().map(Oid)));
+        for stored in self.stored_sql() {
+            all.extend(stored.pinned().chain(stored.sources().iter().map(|source| source.oid)));
+        }
+        all
+    }
+
+    /// The types that it is declared with, each with what must be dropped if that type is.
+    pub fn typed_parts(&self) -> Vec<(Object, Type)> {
+        let oid = self.oid();
+        match self {
+            Entry::Table(table) if table.materialized.is_some() => {
+                table.columns.iter().map(|it| (Object::Table(oid), it.ty)).collect()
+            }
+            Entry::Table(table) => {
+                table.columns.iter().map(|it| (Object::Column(oid, it.id), it.ty)).collect()
+            }
+            Entry::View(view) => view.columns.iter().map(|it| (Object::View(oid), it.ty)).collect(),
+            Entry::Composite(own) => own
+                .columns
+                .iter()
+                .enumerate()
+                .map(|(at, it)| (Object::Attribute(oid, at), it.ty))
+                .collect(),
+            Entry::Domain(domain) => vec![(Object::Domain(oid), domain.value.ty)],
+            Entry::Routine(routine) => {
+                let types = routine.parameters.iter().map(|it| it.ty).chain([routine.result]);
+                types.filter_map(|ty| Some((Object::Routine(oid), ty.concrete()?))).collect()
+            }
+            _ => Vec::new(),
         }
     }
 

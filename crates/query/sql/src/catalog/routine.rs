@@ -7,7 +7,7 @@ use rookery_kv::ColumnId;
 use rookery_value::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Entry, Formula, Oid, Table, Timing, enumeration};
+use super::{Catalog, Entry, Formula, Oid, Table, Timing, View, enumeration};
 
 /// A function or a procedure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,18 @@ pub struct Routine {
     pub cost: Option<String>,
     pub rows: Option<String>,
     pub comment: Option<String>,
+    /// From format 8 on. It runs in place of `body`.
+    #[serde(skip)]
+    pub bound_body: Option<BoundBody>,
+}
+
+/// A body in RETURN or BEGIN ATOMIC, whose names were looked up when it was created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BoundBody {
+    /// Each is kept as a view's query is, under the name that the routine had.
+    pub statements: Vec<Arc<View>>,
+    /// It was written as `RETURN expression`, and is kept as `SELECT expression`.
+    pub is_return: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

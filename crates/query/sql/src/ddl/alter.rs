@@ -233,6 +233,7 @@ impl Editor<'_, '_> {
             };
             Fill {
                 values: vec![(position, binder.in_domain(expr, column.domain)?)],
+                conformed: Vec::new(),
                 row,
                 shape: binder.finish()?.shape,
             }

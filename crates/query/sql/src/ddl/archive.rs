@@ -30,6 +30,8 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let mut catalog = whole.clone();
     whole.entries().filter(goes).for_each(|entry| catalog.remove(entry.oid()));
 
+    spare_attributes(&whole, &mut catalog);
+
     let parents = catalog.tables().flat_map(|table| &table.foreign_keys).map(|key| key.parent);
     let wanted: BTreeSet<_> = catalog.entries().flat_map(Entry::supports).chain(parents).collect();
     let missing = wanted.into_iter().filter(|&oid| catalog.entry(oid).is_none());
@@ -37,7 +39,16 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     for table in whole.tables().filter(|table| !is_passing(table.schema)) {
         spare_key(table, &whole, &mut catalog, &mut users);
     }
-    let keyless = catalog.erase(&catalog.with_dependents(&Vec::from_iter(users)).0);
+    let mut doomed = catalog.with_dependents(&Vec::from_iter(users)).0;
+    // No row is written again here, so a type cannot outlast an attribute.
+    let narrowed = |doomed: &BTreeSet<Object>| {
+        let attributes = doomed.iter().filter(|it| matches!(it, Object::Attribute(..)));
+        attributes.map(|it| Object::Composite(it.entry())).find(|it| !doomed.contains(it))
+    };
+    while let Some(composite) = narrowed(&doomed) {
+        doomed.extend(catalog.with_dependents(&[composite]).0);
+    }
+    let keyless = catalog.erase(&doomed);
     assert!(keyless.is_empty(), "the columns of a key stay, with their types");
 
     catalog.forget_orphaned_grants();
@@ -101,8 +112,7 @@ fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut
         let kept = match whole.entry(oid) {
             _ if catalog.entry(oid).is_some() => continue,
             Some(Entry::Enumeration(own)) => {
-                let (oid, name) = (own.schema, format!("{LEFTOVER_PREFIX}{}", own.schema.0));
-                catalog.put(Entry::Schema(Arc::new(Schema { oid, name, comment: None })));
+                catalog.put(leftover(own.schema));
                 own.clone()
             }
             _ => {
@@ -112,4 +122,28 @@ fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut
         };
         catalog.put(Entry::Enumeration(kept));
     }
+}
+
+/// Rows are copied with all their fields. So the enums and composite types of attributes stay too, until the restore drops them.
+fn spare_attributes(whole: &Catalog, catalog: &mut Catalog) {
+    let composites = catalog.entries().filter(|it| matches!(it, Entry::Composite(_)));
+    let mut unseen = Vec::from_iter(composites.flat_map(Entry::supports));
+    while let Some(oid) = unseen.pop() {
+        match whole.entry(oid).filter(|_| catalog.entry(oid).is_none()) {
+            Some(Entry::Schema(_)) => catalog.put(leftover(oid)),
+            Some(own @ (Entry::Enumeration(_) | Entry::Composite(_))) => {
+                unseen.extend(own.supports());
+                catalog.put(own.clone());
+            }
+            _ => {}
+        }
+    }
+}
+
+fn leftover(oid: Oid) -> Entry {
+    Entry::Schema(Arc::new(Schema {
+        oid,
+        name: format!("{LEFTOVER_PREFIX}{}", oid.0),
+        comment: None,
+    }))
 }

@@ -11,7 +11,7 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::editor::Editor;
 use super::routine::invalid;
 use crate::bind::{Bound, Variable, Variables};
-use crate::catalog::{DeclaredType, Language, Oid, Routine};
+use crate::catalog::{BoundBody, DeclaredType, Form, Language, Oid, Routine, View};
 use crate::expr::Expr;
 use crate::prepared::describe;
 use crate::routine::{self, Datum, Invocation, TRIGGER_VARIABLES};
@@ -22,6 +22,55 @@ use crate::{OutputColumn, tree, write};
 type Trial = Option<(Bound, Option<Arc<[OutputColumn]>>)>;
 
 impl Editor<'_, '_> {
+    /// Makes stored SQL of a body that was not in quotes.
+    pub(super) fn bind_body(&mut self, routine: &Routine, is_return: bool) -> Result<BoundBody> {
+        if routine.inputs().any(|it| it.ty.is_polymorphic()) {
+            return invalid(
+                "SQL function with unquoted function body cannot have polymorphic arguments",
+            );
+        }
+        let statements = rookery_syntax::split(&routine.body).map(|text| {
+            self.body_statement(routine, text).map(Arc::new).map_err(|mut error| {
+                error.position = None;
+                error
+            })
+        });
+        Ok(BoundBody { statements: statements.collect::<Result<_>>()?, is_return })
+    }
+
+    fn body_statement(&mut self, routine: &Routine, text: &str) -> Result<View> {
+        let statement = rookery_syntax::parse(text)?;
+        let tree = tree::given(statement.tree.as_ref())?;
+        match tree {
+            NodeEnum::SelectStmt(select) if super::destination(select).is_none() => {}
+            NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_)
+            | NodeEnum::MergeStmt(_) => {}
+            _ => {
+                let command = super::leading_words(text);
+                return Err(Error::unsupported(format!(
+                    "{command} in an unquoted SQL function body"
+                )));
+            }
+        }
+        let view = View {
+            oid: Oid::HEAD,
+            schema: routine.schema,
+            name: routine.name.clone(),
+            sql: super::formula::statement_text(tree)?,
+            search_path: self.context.search_path().to_vec(),
+            columns: Vec::new(),
+            sources: Vec::new(),
+            comment: None,
+        };
+        let form = Form::Statement(routine, &view);
+        let mut binder = self.binder().for_form(&form);
+        binder.statement(&form, &view.sql)?;
+        let sources = self.sources_of(tree, &binder.finish()?)?;
+        Ok(View { sql: self.stored_statement(&view.sql, &form)?, sources, ..view })
+    }
+
     /// A dump turns `check_function_bodies` off, since its functions come before their tables. Even then,
     /// what is not supported is refused.
     pub(super) fn check_body(&self, routine: &Arc<Routine>) -> Result<()> {
@@ -54,7 +103,7 @@ impl Editor<'_, '_> {
             routine.language == Language::Sql && !routine.inputs().any(|it| it.ty.is_polymorphic());
         let mut columns = None;
         for sql in &program.queries {
-            let trial = self.try_binding(sql, &program, &variables);
+            let trial = self.try_binding(routine, sql, &program, &variables);
             judge(trial.map(|trial| columns = trial.and_then(|it| it.1)), is_sql)?;
         }
         match routine.result {
@@ -92,8 +141,10 @@ impl Editor<'_, '_> {
         types.push(Some(Type::Bool));
         let mut outcome = Ok(());
         for variable in &program.variables[types.len()..] {
-            let trial =
-                variable.ty.as_ref().map_or(Ok(None), |sql| self.try_binding(sql, program, &types));
+            let trial = variable
+                .ty
+                .as_ref()
+                .map_or(Ok(None), |sql| self.try_binding(routine, sql, program, &types));
             let columns = trial.as_ref().ok().and_then(|it| it.as_ref()?.1.as_ref());
             types.push(columns.and_then(|it| Some(it.first()?.ty)));
             outcome = outcome.and(trial.map(drop));
@@ -102,14 +153,23 @@ impl Editor<'_, '_> {
     }
 
     /// Nothing is learnt of a statement that has a variable of unknown type.
-    fn try_binding(&self, sql: &Sql, program: &Program, types: &[Option<Type>]) -> Result<Trial> {
+    fn try_binding(
+        &self,
+        routine: &Routine,
+        sql: &Sql,
+        program: &Program,
+        types: &[Option<Type>],
+    ) -> Result<Trial> {
         let statement = rookery_syntax::parse(&sql.text)?;
         routine::admit_nested(&statement)?;
         let known = sql.mentions.iter().filter_map(|it| {
             Some(Variable::new(it, &Datum::new(Value::Null, types[it.variable]?)))
         });
-        let variables =
-            Arc::new(Variables { all: known.collect(), precedence: program.precedence });
+        let variables = Arc::new(Variables {
+            all: known.collect(),
+            precedence: program.precedence,
+            provenance: routine.provenance_of(&sql.text),
+        });
         let mut binder = self.binder().with_variables(Some(variables.clone()));
         let outputs = match tree::given(statement.tree.as_ref())? {
             _ if variables.all.len() < sql.mentions.len() => return Ok(None),
@@ -142,7 +202,8 @@ impl Editor<'_, '_> {
                 program.variables.iter().filter_map(|it| Some(&it.ty.as_ref()?.text)),
             );
             for sql in program.queries.iter().filter(|sql| !declarations.contains(&&sql.text)) {
-                let Ok(Some((bound, _))) = self.try_binding(sql, &program, &variables) else {
+                let Ok(Some((bound, _))) = self.try_binding(routine, sql, &program, &variables)
+                else {
                     continue;
                 };
                 if bound.uses_tables || bound.moves_sequences {

@@ -1,6 +1,5 @@
 //! CREATE TYPE AS, and ALTER TYPE of its attributes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_syntax::ast::{self, AlterTableType, NodeEnum};
@@ -8,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::column::admit_column_type;
 use super::editor::Editor;
-use crate::catalog::{Catalog, Composite, Entry, Oid, ViewColumn};
+use crate::catalog::{Composite, Entry, Oid, ViewColumn};
 use crate::tree::{self, each};
 
 const ATTRIBUTES_MAX: usize = 1600;
@@ -99,62 +98,6 @@ impl Editor<'_, '_> {
 
     pub fn put_composite(&mut self, composite: Composite) {
         self.catalog.put(Entry::Composite(Arc::new(composite)));
-    }
-
-    /// A stored row has its fields' names and types, and stored SQL has their names. So a row type stays
-    /// as it is for as long as a table or a view uses it.
-    pub(super) fn admit_reshaped(&self, before: &Catalog, changed: &BTreeSet<Oid>) -> Result<()> {
-        for &oid in changed {
-            let [Some(old), Some(new)] =
-                [before, &self.catalog].map(|it| it.fields(Type::Row(oid.0)))
-            else {
-                continue;
-            };
-            let mut types = Vec::from_iter((old != new).then_some(oid));
-            while let Some(ty) = types.pop() {
-                for entry in
-                    self.catalog.entries().filter(|entry| uses_type(&self.catalog, entry, ty))
-                {
-                    let (name, user) =
-                        (self.relation(oid).name(), self.describe_relation(entry.oid()));
-                    match entry {
-                        _ if entry.oid() == oid => {
-                            let message =
-                                format!("composite type {name} cannot be made a member of itself");
-                            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
-                        }
-                        Entry::Composite(_) => types.push(entry.oid()),
-                        _ => {
-                            return Err(Error::unsupported(format!(
-                                "changing the columns of \"{name}\", whose row type {user} uses,"
-                            )));
-                        }
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn uses_type(catalog: &Catalog, entry: &Entry, ty: Oid) -> bool {
-    // The `*` of a function's rows is not spelled out in a view's text.
-    let gives_it = |oid: Oid| {
-        oid == ty
-            || catalog.routine(oid).is_some_and(|it| it.result.concrete() == Some(Type::Row(ty.0)))
-    };
-    let is_it = |own: Type| own.relation() == Some(ty.0);
-    match entry {
-        Entry::Table(table) => {
-            table.columns.iter().any(|it| is_it(it.ty))
-                || table.formulas().any(|it| it.enumerations().any(|it| it == ty))
-                || table.materialized.iter().any(|it| it.view.enumerations().any(gives_it))
-        }
-        Entry::View(view) => {
-            view.columns.iter().any(|it| is_it(it.ty)) || view.enumerations().any(gives_it)
-        }
-        Entry::Composite(own) => own.columns.iter().any(|it| is_it(it.ty)),
-        _ => false,
     }
 }
 

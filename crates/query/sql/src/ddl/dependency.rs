@@ -1,5 +1,6 @@
 //! What depends on what. It is worked out from the catalog when asked, and never stored.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_function::quote_identifier;
@@ -7,37 +8,14 @@ use rookery_kv::ColumnId;
 use rookery_value::{SqlState, Type};
 
 use super::editor::Editor;
-use super::formula::mentions;
-use crate::bind::Binder;
+use super::formula::collations_in;
+use super::reshape::may_use_type;
+use crate::bind::Usage;
+pub use crate::catalog::Object;
 use crate::catalog::{
-    Catalog, ColumnDefault, Entry, Formula, IndexPart, Method, Oid, PartSource, Relation, Table,
-    View,
+    Catalog, Entry, Form, Index, IndexPart, Method, Oid, PartSource, Relation, StoredSql, Table,
 };
-use crate::system::Names;
 use crate::system::has_default_class;
-use crate::system::spelling::{objects_in, objects_in_view};
-
-/// Something that can be dropped. The parts of a table come with the table's oid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Object {
-    Schema(Oid),
-    Table(Oid),
-    View(Oid),
-    Sequence(Oid),
-    Enumeration(Oid),
-    Composite(Oid),
-    Routine(Oid),
-    Extension(Oid),
-    Domain(Oid),
-    Collation(Oid),
-    Column(Oid, ColumnId),
-    Default(Oid, ColumnId),
-    Index(Oid, Oid),
-    Check(Oid, Oid),
-    ForeignKey(Oid, Oid),
-    Trigger(Oid, Oid),
-    Policy(Oid, Oid),
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Bond {
@@ -48,63 +26,6 @@ pub enum Bond {
 }
 
 impl Object {
-    pub fn of(relation: Relation<'_>) -> Object {
-        match relation {
-            Relation::Table(table) => Object::Table(table.oid),
-            Relation::Index(table, index) => Object::Index(table.oid, index.oid),
-            Relation::Sequence(sequence) => Object::Sequence(sequence.oid),
-            Relation::View(view) => Object::View(view.oid),
-            Relation::Composite(composite) => Object::Composite(composite.oid),
-        }
-    }
-
-    pub fn of_entry(entry: &Entry) -> Option<Object> {
-        Some(match entry {
-            Entry::Schema(own) => Object::Schema(own.oid),
-            Entry::Enumeration(own) => Object::Enumeration(own.oid),
-            Entry::Routine(own) => Object::Routine(own.oid),
-            Entry::Extension(own) => Object::Extension(own.oid),
-            Entry::Domain(own) => Object::Domain(own.oid),
-            Entry::Collation(own) => Object::Collation(own.oid),
-            _ => Object::of(entry.relations().next()?),
-        })
-    }
-
-    /// The one that it is, or is a part of.
-    pub fn entry(self) -> Oid {
-        use Object::*;
-        match self {
-            Schema(it) | Table(it) | View(it) | Sequence(it) | Enumeration(it) | Composite(it)
-            | Routine(it) | Extension(it) | Domain(it) | Collation(it) => it,
-            Column(it, _) | Default(it, _) => it,
-            Index(it, _) | Check(it, _) | ForeignKey(it, _) | Trigger(it, _) | Policy(it, _) => it,
-        }
-    }
-
-    /// The one that it is a part of.
-    pub fn table(self) -> Option<Oid> {
-        use Object::*;
-        match self {
-            Column(it, _)
-            | Default(it, _)
-            | Index(it, _)
-            | Check(it, _)
-            | ForeignKey(it, _)
-            | Policy(it, _)
-            | Trigger(it, _) => Some(it),
-            _ => None,
-        }
-    }
-
-    pub fn constraint(table: &Table, name: &str) -> Option<Object> {
-        let index = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name);
-        let check = table.checks.iter().find(|check| check.name == name);
-        let key = table.foreign_keys.iter().find(|key| key.name == name);
-        (index.map(|index| Object::Index(table.oid, index.oid)))
-            .or(check.map(|check| Object::Check(table.oid, check.oid)))
-            .or(key.map(|key| Object::ForeignKey(table.oid, key.oid)))
-    }
-
     pub fn dependents(self, catalog: &Catalog) -> Vec<(Object, Bond)> {
         let (mut parts, mut users) = (Vec::new(), Vec::new());
         match self {
@@ -115,14 +36,18 @@ impl Object {
                 users.extend(types.map(|own| Object::Enumeration(own.oid)));
                 users.extend(catalog.entries().filter_map(|entry| match entry {
                     Entry::Collation(own) if own.schema == oid => Some(Object::Collation(own.oid)),
+                    Entry::Domain(own) if own.schema == oid => Some(Object::Domain(own.oid)),
                     Entry::Routine(own) if own.schema == oid => Some(Object::Routine(own.oid)),
                     Entry::Extension(own) if own.schema == oid => Some(Object::Extension(own.oid)),
                     _ => None,
                 }));
+                users.extend(naming(catalog, &[oid]));
             }
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
-                users.extend(views_on(catalog, oid, None));
+                let indexes = Vec::from_iter(catalog.table(oid).indexes.iter().map(|it| it.oid));
+                users = [users_of(catalog, oid), naming(catalog, &indexes)].concat();
+                users.retain(|user| user.entry() != oid);
                 users.extend(
                     catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
                 );
@@ -133,58 +58,43 @@ impl Object {
                 let computed =
                     columns.filter(|c| c.generation().is_some_and(|f| f.columns.contains(&id)));
                 users.extend(computed.map(|column| Object::Column(oid, column.id)));
-                users.extend(views_on(catalog, oid, Some(id)));
+                users.extend(holders(catalog, |stored| {
+                    stored.sources().iter().any(|it| it.oid == oid && it.used.contains(&id))
+                }));
+                users.extend(users_of_field(catalog, oid, &catalog.table(oid).column(id).name));
                 let triggers = catalog.table(oid).triggers.iter();
                 let triggers = triggers.filter(|it| it.columns_named().any(|named| named == id));
                 users.extend(triggers.map(|it| Object::Trigger(oid, it.oid)));
             }
-            Object::View(oid) => users.extend(views_on(catalog, oid, None)),
-
-            Object::Collation(oid) => users = users_of_collation(catalog, oid),
-            Object::Sequence(oid) => users = users_of_sequence(catalog, oid),
-            Object::Index(table, oid) => {
-                let relying =
-                    catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
-                users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
-                users.extend(views_grouping_by(catalog, table, oid));
-            }
-            _ => {}
-        }
-        users.extend(self.users_by_oid(catalog));
-        match self {
-            Object::Column(oid, id) => users.extend(policies_on(catalog, oid, Some(id))),
-            _ if self.table().is_none() => users.extend(
-                [policies_on(catalog, self.entry(), None), domains_on(catalog, self.entry())]
-                    .concat(),
-            ),
-            _ => {}
-        }
-        let parts = parts.into_iter().map(|part| (part, Bond::Part));
-        parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
-    }
-
-    /// What has it as a type, calls it, or names it in a literal.
-    fn users_by_oid(self, catalog: &Catalog) -> Vec<Object> {
-        match self {
-            Object::Table(table) => {
-                let indexes = catalog.table(table).indexes.iter().map(|index| index.oid);
-                [
-                    users_of(catalog, table),
-                    naming(catalog, &Vec::from_iter(indexes.chain([table])), Some(table)),
-                ]
-                .concat()
+            Object::Attribute(oid, position) => {
+                users = users_of_field(catalog, oid, &attribute_name(catalog, oid, position));
             }
             Object::Enumeration(oid)
             | Object::Composite(oid)
             | Object::Routine(oid)
             | Object::Extension(oid)
             | Object::Domain(oid)
-            | Object::View(oid) => [users_of(catalog, oid), naming(catalog, &[oid], None)].concat(),
-            Object::Schema(oid) | Object::Sequence(oid) | Object::Index(_, oid) => {
-                naming(catalog, &[oid], None)
+            | Object::Sequence(oid)
+            | Object::View(oid) => users = users_of(catalog, oid),
+            Object::Collation(oid) => users = users_of_collation(catalog, oid),
+            Object::Index(table, oid) => {
+                let relying =
+                    catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
+                users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
+                if catalog.table(table).clustered().is_some_and(|key| key.oid == oid) {
+                    users.extend(holders(catalog, |stored| needs_key(catalog, stored, table)));
+                }
+                users.extend(naming(catalog, &[oid]));
             }
-            _ => Vec::new(),
+            Object::Default(..)
+            | Object::Check(..)
+            | Object::DomainCheck(..)
+            | Object::ForeignKey(..)
+            | Object::Trigger(..)
+            | Object::Policy(..) => {}
         }
+        let parts = parts.into_iter().map(|part| (part, Bond::Part));
+        parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
     }
 }
 
@@ -214,237 +124,176 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
 pub fn users_of_missing(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     let keys =
         catalog.references_to(oid).map(|(table, key)| Object::ForeignKey(table.oid, key.oid));
-    let others = [
-        users_of_sequence(catalog, oid),
-        users_of(catalog, oid),
-        policies_on(catalog, oid, None),
-        domains_on(catalog, oid),
-    ];
-    keys.chain(others.into_iter().flatten()).collect()
+    keys.chain(users_of(catalog, oid)).collect()
 }
 
-fn domains_on(catalog: &Catalog, oid: Oid) -> Vec<Object> {
-    let domains =
-        catalog.domains().filter(|&it| Entry::Domain(it.clone()).supports().contains(&oid));
-    domains.map(|it| Object::Domain(it.oid)).collect()
+fn holders(catalog: &Catalog, is_user: impl Fn(&StoredSql<'_>) -> bool) -> Vec<Object> {
+    catalog.stored_sql().filter(is_user).map(|stored| stored.holder).collect()
 }
 
-fn users_of_collation(catalog: &Catalog, oid: Oid) -> Vec<Object> {
-    let name = catalog.collation(oid).map(|it| it.name.clone());
-    let names_it = |sql: &str| super::formula::collations_in(sql).any(|it| Some(it) == name);
-    let views =
-        catalog.views().filter(|it| names_it(&it.sql)).filter_map(|it| catalog.relation(it.oid));
-    let mut users = Vec::from_iter(views.map(Object::of));
-    let domains = catalog.domains().filter(|it| {
-        it.value.collation == name || it.as_table().formulas().any(|it| names_it(&it.sql))
-    });
-    users.extend(domains.map(|it| Object::Domain(it.oid)));
-    for table in catalog.tables() {
-        let columns = table.columns.iter().filter(|it| {
-            it.collation == name || it.generation().is_some_and(|it| names_it(&it.sql))
-        });
-        users.extend(columns.map(|it| Object::Column(table.oid, it.id)));
-        let defaults = table.columns.iter().filter(
-            |it| matches!(&it.default, Some(ColumnDefault::Expression(it)) if names_it(&it.sql)),
-        );
-        users.extend(defaults.map(|it| Object::Default(table.oid, it.id)));
-        let indexes = table.indexes.iter().filter(|it| {
-            it.parts.iter().any(|it| it.collation == name)
-                || it.formulas().any(|it| names_it(&it.sql))
-        });
-        users.extend(indexes.map(|it| Object::Index(table.oid, it.oid)));
-        users.extend(
-            table
-                .checks
-                .iter()
-                .filter(|it| names_it(&it.condition.sql))
-                .map(|it| Object::Check(table.oid, it.oid)),
-        );
-        users.extend(
-            table
-                .triggers
-                .iter()
-                .filter(|it| it.condition.iter().any(|it| names_it(&it.sql)))
-                .map(|it| Object::Trigger(table.oid, it.oid)),
-        );
-        users.extend(
-            table
-                .policies
-                .iter()
-                .filter(|it| it.conditions().any(|it| names_it(&it.sql)))
-                .map(|it| Object::Policy(table.oid, it.oid)),
-        );
-    }
-    users
-}
-
-fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
-    let mut users: Vec<_> = views_on(catalog, oid, None).collect();
-    for table in catalog.tables() {
-        let drawing = table.columns.iter().filter(|column| column.sequences().contains(&oid));
-        users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
-    }
-    users
-}
-
-/// What names one of `objects` in a literal, as in `'audit'::regclass`, but for one table's parts.
-fn naming(catalog: &Catalog, objects: &[Oid], except: Option<Oid>) -> Vec<Object> {
-    let names = Names::of_stored_text(catalog, &[]);
-    let is_meant = |(ty, oid)| catalog.owner_of(ty, oid).is_some_and(|it| objects.contains(&it));
-    // Spares binding all the text that has none of their oids.
-    let may_name = |sql: &str| {
-        let mut oids = sql.split('\'').filter_map(|word| word.parse().ok().map(Oid));
-        oids.any(|oid| objects.contains(&oid) || is_meant((Type::Regtype, oid)))
-    };
-    let mut users = Vec::new();
-    for table in catalog.tables().filter(|table| Some(table.oid) != except) {
-        let names_it = |formula: &Formula, bare| {
-            may_name(&formula.sql)
-                && objects_in(names, table, formula, bare).into_iter().any(is_meant)
-        };
-        users.extend(table.columns.iter().filter_map(|column| match &column.default {
-            Some(ColumnDefault::Expression(it)) if names_it(it, column.ty) => {
-                Some(Object::Default(table.oid, column.id))
-            }
-            Some(ColumnDefault::Generated(it)) if names_it(it, column.ty) => {
-                Some(Object::Column(table.oid, column.id))
-            }
-            _ => None,
-        }));
-        let checks = table.checks.iter().filter(|check| names_it(&check.condition, Type::Bool));
-        users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
-        let indexes = table
-            .indexes
-            .iter()
-            .filter(|index| index.formulas().any(|it| names_it(it, Type::Text)));
-        users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
-    }
-    let views = catalog.views().filter(|view| {
-        may_name(&view.sql) && objects_in_view(names, view).into_iter().any(is_meant)
-    });
-    users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
-    users
-}
-
-/// Those of a type, a function or an extension.
+/// What has an entry as its type, reads it, calls it, draws from it or names it in a literal.
 fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     let extension = catalog.extension(oid).map(|it| &*it.name);
     let is_it = |other: Type| {
         other.definition() == Some(oid.0) || extension.is_some() && other.extension() == extension
     };
-    let uses = |formula: &Formula| mentions(&formula.sql, oid);
-    let mut users = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
-        Entry::Routine(own) if own.uses().any(|used| used == oid) => Some(Object::Routine(own.oid)),
-        Entry::Composite(own) if own.columns.iter().any(|it| is_it(it.ty)) => {
-            Some(Object::Composite(own.oid))
-        }
-        _ => None,
-    }));
+    let typed = catalog.entries().flat_map(Entry::typed_parts).filter(|it| is_it(it.1));
+    let mut users = Vec::from_iter(typed.map(|it| it.0));
+    let drawing = catalog.domains().filter(|it| it.value.sequences().contains(&oid));
+    users.extend(drawing.map(|it| Object::Domain(it.oid)));
     for table in catalog.tables() {
-        let triggers = table.triggers.iter().filter(|it| it.uses().any(|used| used == oid));
-        users.extend(triggers.map(|it| Object::Trigger(table.oid, it.oid)));
+        let firing = table.triggers.iter().filter(|it| it.function == oid);
+        users.extend(firing.map(|it| Object::Trigger(table.oid, it.oid)));
         for column in &table.columns {
-            match &column.default {
-                _ if is_it(column.ty)
-                    || column.domain == Some(oid)
-                    || column.generation().is_some_and(uses) =>
-                {
-                    users.push(Object::Column(table.oid, column.id))
-                }
-                Some(ColumnDefault::Expression(formula)) if uses(formula) => {
-                    users.push(Object::Default(table.oid, column.id))
-                }
-                _ => {}
-            }
+            let whole = table.materialized.as_ref().map(|_| Object::Table(table.oid));
+            users.extend(
+                (column.domain == Some(oid))
+                    .then_some(whole.unwrap_or(Object::Column(table.oid, column.id))),
+            );
+            users.extend(
+                column.sequences().contains(&oid).then_some(Object::Default(table.oid, column.id)),
+            );
         }
-        let checks = table.checks.iter().filter(|check| uses(&check.condition));
-        users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
-        let computes = |part: &IndexPart| {
-            matches!(&part.source, PartSource::Expression(formula) if uses(formula))
-                || extension == Some("pg_trgm")
-                    && part.class.as_ref().is_some_and(|it| it.ends_with("_trgm_ops"))
-        };
-        let is_scalar = |method, part: &IndexPart| {
-            matches!(part.source, PartSource::Column(id)
-                if part.class.is_none() && !has_default_class(method, table.column(id).ty))
-        };
-        let indexes = table.indexes.iter().filter(|index| {
-            index.predicate.as_ref().is_some_and(uses)
-                || index.parts.iter().any(computes)
-                || matches!(
-                    (extension, index.method),
-                    (Some("btree_gin"), Method::Gin) | (Some("btree_gist"), Method::Gist)
-                ) && index.parts.iter().any(|it| is_scalar(index.method, it))
-        });
+        let indexes = table
+            .indexes
+            .iter()
+            .filter(|it| extension.is_some_and(|name| has_class_of(name, table, it)));
         users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
     }
-    let views = catalog
-        .views()
-        .filter(|view| mentions(&view.sql, oid) || view.columns.iter().any(|it| is_it(it.ty)));
-    users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
-    users
+    users.extend(holders(catalog, |stored| {
+        stored.pinned().chain(stored.sources().iter().map(|it| it.oid)).any(|it| it == oid)
+    }));
+    [users, naming(catalog, &[oid])].concat()
 }
 
-/// Those that use a column, or an entry other than their own table.
-fn policies_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> Vec<Object> {
-    let uses = |text: &Arc<View>| {
-        let mut sources = text.sources.iter().filter(|source| source.oid == oid);
-        sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
-            || column.is_none() && mentions(&text.sql, oid)
+/// Whether an index has an operator class that comes with an extension.
+fn has_class_of(extension: &str, table: &Table, index: &Index) -> bool {
+    let is_scalar = |part: &IndexPart| {
+        matches!(part.source, PartSource::Column(id)
+            if part.class.is_none() && !has_default_class(index.method, table.column(id).ty))
     };
-    let mut users = Vec::new();
-    for table in catalog.tables().filter(|table| table.oid != oid || column.is_some()) {
-        users.extend(
-            table
-                .policies
-                .iter()
-                .filter(|it| it.conditions().any(uses))
-                .map(|it| Object::Policy(table.oid, it.oid)),
-        );
+    match (extension, index.method) {
+        ("pg_trgm", _) => {
+            index.parts.iter().flat_map(|it| &it.class).any(|it| it.ends_with("_trgm_ops"))
+        }
+        ("btree_gin", Method::Gin) | ("btree_gist", Method::Gist) => {
+            index.parts.iter().any(is_scalar)
+        }
+        _ => false,
     }
-    users
 }
 
-fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Iterator<Item = Object> {
-    let views = catalog.views().filter(move |view| {
-        let mut sources = view.sources.iter().filter(|source| source.oid == oid);
-        sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
-    });
-    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
+/// What names one of `objects` in a literal, as in `'audit'::regclass`.
+fn naming(catalog: &Catalog, objects: &[Oid]) -> Vec<Object> {
+    let is_meant = |(ty, oid)| catalog.owner_of(ty, oid).is_some_and(|it| objects.contains(&it));
+    holders(catalog, |stored| {
+        stored.quoted_oids().any(|oid| objects.contains(&oid) || is_meant((Type::Regtype, oid)))
+            && stored.objects(catalog).into_iter().any(is_meant)
+    })
 }
 
-fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {
-    if catalog.table(table).clustered().is_none_or(|key| key.oid != index) {
-        return Vec::new();
+/// What takes the field from a value of the row type.
+fn users_of_field(catalog: &Catalog, row: Oid, name: &str) -> Vec<Object> {
+    let usage = Usage::Field(row, name.to_owned());
+    holders(catalog, |stored| {
+        may_use_type(catalog, stored, row)
+            && stored.survey(catalog).usages.iter().any(|it| it.1 == usage)
+    })
+}
+
+fn attribute_name(catalog: &Catalog, composite: Oid, position: usize) -> String {
+    catalog.fields(Type::Row(composite.0)).expect("it was found as a composite type")[position]
+        .name
+        .to_string()
+}
+
+fn users_of_collation(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let name = catalog.collation(oid).map(|it| it.name.clone());
+    let domains = catalog.domains().filter(|it| it.value.collation == name);
+    let mut users = Vec::from_iter(domains.map(|it| Object::Domain(it.oid)));
+    for table in catalog.tables() {
+        let columns = table.columns.iter().filter(|it| it.collation == name);
+        users.extend(columns.map(|it| Object::Column(table.oid, it.id)));
+        let indexes =
+            table.indexes.iter().filter(|it| it.parts.iter().any(|it| it.collation == name));
+        users.extend(indexes.map(|it| Object::Index(table.oid, it.oid)));
     }
-    let views = catalog.views().filter(|view| needs_key(catalog, view, table));
-    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of).collect()
+    [users, holders(catalog, |stored| collations_in(stored.text).any(|it| Some(it) == name))]
+        .concat()
 }
 
-/// Whether a view groups by a table's primary key, and shows columns which only that key makes unambiguous.
-pub fn needs_key(catalog: &Catalog, view: &View, table: Oid) -> bool {
-    if !view.sources.iter().any(|source| source.oid == table) || !view.sql.contains("GROUP BY") {
+/// Whether a query groups by a table's primary key, and shows columns which only that key makes unambiguous.
+pub fn needs_key(catalog: &Catalog, stored: &StoredSql<'_>, table: Oid) -> bool {
+    if !stored.sources().iter().any(|source| source.oid == table)
+        || !stored.text.contains("GROUP BY")
+    {
         return false;
     }
     let mut keyless = Table::clone(catalog.table(table));
     keyless.indexes.retain(|index| !index.is_primary());
     let mut without = catalog.clone();
     without.put(Entry::Table(Arc::new(keyless)));
-    let names = Names::of_stored_text(&without, &[]);
-    let bound = Binder::new(names, &[]).view_query(view);
-    bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
+    stored.survey(&without).outcome.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
+}
+
+/// The tables and domains with a check, an index or a generated column whose functions may come to a function or a
+/// type that has `changed`. Such a function takes no locks as it runs, so the change takes theirs.
+///
+/// A quoted body is taken to use whatever has a name that occurs in it, and anything at all if it has EXECUTE.
+pub(super) fn computing_with(
+    before: &Catalog,
+    after: &Catalog,
+    changed: &BTreeSet<Oid>,
+) -> BTreeSet<Oid> {
+    let is_usable = |it: &&Entry| {
+        matches!(
+            it,
+            Entry::Routine(_) | Entry::Enumeration(_) | Entry::Domain(_) | Entry::Composite(_)
+        )
+    };
+    let versions = changed.iter().flat_map(|&oid| [before.entry(oid), after.entry(oid)]);
+    let versions = Vec::from_iter(versions.flatten().filter(is_usable));
+    if versions.is_empty() {
+        return BTreeSet::new();
+    }
+    let reaches_change = |function: Oid| {
+        let (mut unseen, mut seen) = (vec![function], BTreeSet::from([function]));
+        while let Some(oid) = unseen.pop() {
+            let Some(entry @ Entry::Routine(routine)) = before.entry(oid) else { continue };
+            let (body, supports) = (routine.body.to_lowercase(), entry.supports());
+            let has = |name: &str| body.contains(&name.to_lowercase()) || body.contains("execute");
+            let uses =
+                |it: &Entry| supports.contains(&it.oid()) || it.names().iter().any(|it| has(it.1));
+            if changed.contains(&oid) || versions.iter().any(|it| uses(it)) {
+                return true;
+            }
+            let called = before.routines().filter(|it| supports.contains(&it.oid) || has(&it.name));
+            unseen.extend(called.map(|it| it.oid).filter(|&it| seen.insert(it)));
+        }
+        false
+    };
+    let is_immediate = |it: &StoredSql<'_>| {
+        matches!(it.form, Form::Expression(Some(_), _))
+            && !matches!(it.holder, Object::Default(..) | Object::Domain(_))
+    };
+    let immediate = Vec::from_iter(before.stored_sql().filter(is_immediate));
+    let mut functions = BTreeSet::from_iter(immediate.iter().flat_map(StoredSql::pinned));
+    functions.retain(|&oid| reaches_change(oid));
+    let users = immediate.iter().filter(|it| it.pinned().any(|oid| functions.contains(&oid)));
+    let users = BTreeSet::from_iter(users.map(|it| it.holder.entry()));
+    let is_ruled = |oid: &Oid| users.contains(oid) && before.domain(*oid).is_some();
+    let ruled =
+        before.entries().filter(|it| !users.is_empty() && it.supports().iter().any(is_ruled));
+    ruled.map(Entry::oid).chain(users.iter().copied()).collect()
 }
 
 impl Editor<'_, '_> {
     /// What PostgreSQL calls an object in a message.
     pub fn describe(&self, object: Object) -> String {
-        let constraint = |table, name: Option<&String>| {
-            format!(
-                "constraint {} on {}",
-                name.map_or("", |name| name),
-                self.describe_relation(table)
-            )
+        let part = |noun: &str, table, name: Option<&String>| {
+            format!("{noun} {} on {}", name.map_or("", |name| name), self.describe_relation(table))
         };
+        let constraint = |table, name| part("constraint", table, name);
         match object {
             Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
             Object::Routine(oid) => {
@@ -453,24 +302,27 @@ impl Editor<'_, '_> {
                 format!("function {}", signature.unwrap_or_default())
             }
             Object::Collation(oid) | Object::Domain(oid) => self.catalog.title(oid),
+            Object::DomainCheck(domain, oid) => {
+                let mut checks = self.catalog.domain(domain).into_iter().flat_map(|it| &it.checks);
+                format!("constraint {}", checks.find(|it| it.oid == oid).map_or("", |it| &it.name))
+            }
+            Object::Attribute(oid, position) => {
+                format!(
+                    "column {} of composite {}",
+                    attribute_name(&self.catalog, oid, position),
+                    self.describe_relation(oid)
+                )
+            }
             Object::Extension(oid) => {
                 format!("extension {}", self.catalog.extension(oid).map_or("", |it| &it.name))
             }
             Object::Policy(table, oid) => {
                 let policy = self.catalog.table(table).policies.iter().find(|it| it.oid == oid);
-                format!(
-                    "policy {} on {}",
-                    policy.map_or("", |it| &it.name),
-                    self.describe_relation(table)
-                )
+                part("policy", table, policy.map(|it| &it.name))
             }
             Object::Trigger(table, oid) => {
                 let trigger = self.catalog.table(table).triggers.iter().find(|it| it.oid == oid);
-                format!(
-                    "trigger {} on {}",
-                    trigger.map_or("", |it| &it.name),
-                    self.describe_relation(table)
-                )
+                part("trigger", table, trigger.map(|it| &it.name))
             }
             Object::Composite(oid)
             | Object::Table(oid)

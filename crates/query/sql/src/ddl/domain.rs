@@ -145,8 +145,8 @@ impl Editor<'_, '_> {
             }
         }
         // Each column is given the new checks as its own, for as long as it takes to verify them.
-        let (mut rules, mut lent) = (Table::clone(&new.as_table()), Vec::<(Oid, Oid)>::new());
-        rules.checks.retain(|it| it.validated && !old.checks.contains(it));
+        let (mut rules, mut lent) = (new.checks.clone(), Vec::<(Oid, Oid)>::new());
+        rules.retain(|it| it.validated && !old.checks.contains(it));
         for (table, column) in Vec::from_iter(
             self.catalog.columns_of_domain(old.oid).map(|it| (it.0.oid, it.1.clone())),
         ) {
@@ -155,9 +155,9 @@ impl Editor<'_, '_> {
                 (new.value.not_null && !old.value.not_null)
                     .then_some(Job { table, task: Task::NotNull(column.id) }),
             );
-            let mut rules = rules.clone();
-            formula::rename_column(&mut rules, 0, &column.name)?;
-            for mut check in rules.checks {
+            for mut check in rules.clone() {
+                check.condition.sql =
+                    formula::with_column_renamed(&check.condition.sql, "value", &column.name)?;
                 (check.oid, check.condition.columns) = (self.catalog.new_oid()?, vec![column.id]);
                 lent.push((table, check.oid));
                 self.jobs.push(Job { table, task: Task::Check(check.oid) });

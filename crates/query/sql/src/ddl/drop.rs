@@ -8,6 +8,7 @@ use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::dependency::{Bond, Object};
 use super::editor::{Editor, find};
+use super::job::Task;
 use super::maintenance::refuse_in_block;
 use crate::catalog::{Catalog, ColumnDefault, Entry, Oid, Relation, Table};
 use crate::tree;
@@ -119,7 +120,8 @@ impl Editor<'_, '_> {
         }
         let (doomed, mut users) = self.catalog.with_dependents(targets);
         users.retain(|(user, _)| {
-            user.table().is_none_or(|it| !targets.contains(&Object::Table(it)))
+            let whole = self.catalog.entry(user.entry()).and_then(Object::of_entry);
+            whole.is_none_or(|it| !targets.contains(&it))
         });
         if !cascade && !users.is_empty() {
             return Err(self.obstructed(targets, &users));
@@ -162,7 +164,19 @@ impl Editor<'_, '_> {
 
     pub fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
         self.permitted.extend(doomed.iter().map(|it| it.entry()));
-        self.catalog.erase(doomed).into_iter().try_for_each(|table| self.rewrite(table, None))
+        let keyless = self.catalog.erase(doomed);
+        let narrowed = doomed.iter().filter(|it| matches!(it, Object::Attribute(..)));
+        self.conform_values(&Vec::from_iter(narrowed.map(|it| it.entry())))?;
+        for table in keyless {
+            if !self
+                .jobs
+                .iter()
+                .any(|job| job.table == table && matches!(job.task, Task::Rewrite { .. }))
+            {
+                self.rewrite(table, None)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -195,8 +209,21 @@ impl Catalog {
     /// Gives the tables that have lost the key by which their rows are kept.
     pub(super) fn erase(&mut self, doomed: &BTreeSet<Object>) -> Vec<Oid> {
         let mut tables = BTreeSet::<Oid>::new();
-        for &object in doomed {
+        // The later attributes of a type go first, so that the others keep their positions.
+        for &object in doomed.iter().rev() {
             match object {
+                Object::DomainCheck(oid, check) => {
+                    if let Some(mut domain) = self.domain(oid).cloned() {
+                        Arc::make_mut(&mut domain).checks.retain(|it| it.oid != check);
+                        self.put(Entry::Domain(domain));
+                    }
+                }
+                Object::Attribute(oid, position) => {
+                    if let Some(Entry::Composite(mut own)) = self.entry(oid).cloned() {
+                        Arc::make_mut(&mut own).columns.remove(position);
+                        self.put(Entry::Composite(own));
+                    }
+                }
                 Object::Schema(oid)
                 | Object::Enumeration(oid)
                 | Object::Composite(oid)

@@ -7,6 +7,7 @@ use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
 use rookery_syntax::ast;
 use rookery_value::{AbortCause, Error, Notice, Result, SqlState};
 
+use super::dependency::computing_with;
 use super::job::Job;
 use crate::Context;
 use crate::bind::Binder;
@@ -41,6 +42,8 @@ pub struct Editor<'a, 'c> {
     pub role: Oid,
     /// The entries that it may change without owning them.
     pub permitted: BTreeSet<Oid>,
+    /// The types whose stored values its jobs bring up to date.
+    pub conformed: BTreeSet<Oid>,
     pub command: &'static str,
     /// Whether it changes only what no pending check minds, such as names or comments.
     pub is_cosmetic: bool,
@@ -61,6 +64,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         let mut editor = Editor {
             context,
             is_concurrent: false,
+            conformed: BTreeSet::new(),
             role,
             permitted,
             base,
@@ -97,7 +101,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.context.refresh().await?;
         self.context.state.lookups.take();
         self.rebase();
-        (self.sources, self.jobs, self.permitted) = Default::default();
+        (self.sources, self.jobs, self.permitted, self.conformed) = Default::default();
         self.role = self.context.try_role()?;
         let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
         self.reserve_ids(BLOCK_IDS << doublings).await
@@ -130,6 +134,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         let (base, edited) = (&*self.base, &self.catalog);
         let neighbours = changed.iter().flat_map(|&oid| neighbours(base, edited, oid));
         let mut held: BTreeSet<Oid> = neighbours.chain(changed.iter().copied()).collect();
+        held.extend(computing_with(base, edited, changed));
         let entries = || changed.iter().filter_map(|&oid| edited.entry(oid));
         let had = |entry: &Entry| base.entry(entry.oid()).map(Entry::names).unwrap_or_default();
         let old_names: BTreeSet<_> = entries().flat_map(had).collect();
@@ -150,14 +155,20 @@ impl<'a, 'c> Editor<'a, 'c> {
         let now = self.context.catalog();
         let interferes = |entry: &Entry| {
             let keys = table_in(now, entry.oid()).into_iter().flat_map(|it| &it.foreign_keys);
-            keys.map(|key| key.parent).chain(entry.supports()).any(|oid| changed.contains(&oid))
+            let stored = entry.stored_sql();
+            let quoted = stored.iter().flat_map(|it| it.quoted_oids());
+            keys.map(|key| key.parent)
+                .chain(entry.supports())
+                .chain(quoted)
+                .any(|oid| changed.contains(&oid))
                 || entry.names().iter().any(|name| names.contains(name))
         };
         let mut newer = now.entries().filter(|entry| base.entry(entry.oid()) != Some(entry));
         if !Arc::ptr_eq(now, &self.base)
             && (held.iter().any(|&oid| base.entry(oid) != now.entry(oid))
                 || !reads.agree(base, now)
-                || newer.any(interferes))
+                || newer.any(interferes)
+                || !computing_with(now, edited, changed).is_subset(&held))
         {
             return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
         }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use rookery_syntax::ast::{self, Node};
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState};
 
 use super::editor::Editor;
-use super::formula;
-use super::job::Fill;
+use super::reshape::may_use_type;
+use super::respell::Edits;
 use crate::catalog::{Entry, Enumeration, Oid, Relation};
-use crate::expr::{Expr, Op};
+
 use crate::tree;
 
 const LABEL_BYTES_MAX: usize = 63;
@@ -32,7 +32,7 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    pub async fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<()> {
+    pub fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<()> {
         let mut own = self.names().require_enumeration(&tree::names(&alter.type_name))?.clone();
         if !alter.old_val.is_empty() {
             require_label(&own, &alter.old_val)?;
@@ -44,7 +44,7 @@ impl Editor<'_, '_> {
             );
         }
         if !alter.old_val.is_empty() {
-            return self.rename_label(own, &alter.old_val, &alter.new_val).await;
+            return self.rename_label(own, &alter.old_val, &alter.new_val);
         }
         let position = match alter.new_val_neighbor.as_str() {
             "" => own.labels.len(),
@@ -106,38 +106,27 @@ impl Editor<'_, '_> {
     }
 
     /// Labels are in stored SQL and in rows, so both are written again.
-    async fn rename_label(&mut self, mut own: Enumeration, old: &str, new: &str) -> Result<()> {
-        let (position, ty) = (require_label(&own, old)?, own.ty());
+    fn rename_label(&mut self, mut own: Enumeration, old: &str, new: &str) -> Result<()> {
+        let (position, oid) = (require_label(&own, old)?, own.oid);
+        self.require_owner(oid)?;
         own.labels[position].1 = new.into();
         self.put_enum(own);
-        for oid in self.catalog.views().map(|view| view.oid).collect::<Vec<_>>() {
-            self.change_view(oid, |view| formula::relabel(&mut view.sql, ty, old, new));
-        }
-        let mut holders = Vec::new();
-        for oid in self.catalog.tables().map(|table| table.oid).collect::<Vec<_>>() {
-            self.change_table(oid, |table| {
-                formula::formulas(table)
-                    .for_each(|one| formula::relabel(&mut one.sql, ty, old, new));
-                let types = table.columns.iter().map(|column| column.ty).enumerate();
-                let holding = types.filter(|(_, own)| own.enumeration() == ty.enumeration());
-                holders.extend(holding.map(|(position, own)| (oid, position, own)));
-            });
-        }
-        for (table, position, ty) in holders {
-            self.reserve_ids(1 + self.table(table).indexes.len() as u32).await?;
-            self.relabel_column(table, position, ty)?;
-            self.save().await?;
-        }
-        Ok(())
-    }
-
-    fn relabel_column(&mut self, table: Oid, position: usize, ty: Type) -> Result<()> {
-        let mut binder = self.binder();
-        let row = binder.add_table(self.catalog.table(table), None);
-        let old = Expr::slot(row.slot(position), ty);
-        let expr = Expr::apply(Op::CastNames { from: ty, to: ty }, vec![old], ty);
-        let fill = Fill { values: vec![(position, expr)], row, shape: binder.finish()?.shape };
-        self.rewrite(table, Some(Box::new(fill)))
+        let after = self.catalog.clone();
+        self.respell_all(|context, stored| {
+            if !may_use_type(&after, stored, oid) {
+                return Ok(stored.text.to_owned());
+            }
+            let (text, survey) = (stored.statement(), stored.survey(context.catalog()));
+            let mut edits = Edits::to(&text);
+            edits.spell_literals(&survey, |literal| {
+                if !after.holds(literal.ty, oid) {
+                    return Ok(None);
+                }
+                after.conform(&literal.eval_row(context, &[])?, literal.ty).map(Some)
+            })?;
+            Ok(edits.apply().split_off(stored.form.prefix().len()))
+        })?;
+        self.conform_values(&[oid])
     }
 }
 

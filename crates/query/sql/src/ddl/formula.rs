@@ -1,6 +1,6 @@
 //! Keeping expressions and queries as SQL text, and keeping that text true.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,13 +9,15 @@ use rookery_budget::{Reservation, checkpoint, reserve};
 use rookery_function::{Volatility, quote_identifier};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result, Settings, SqlState, Type, Value, text};
+use rookery_value::{Error, Result, SqlState, Type, Value, text};
 use serde_json::Value as Json;
 
 use super::editor::Editor;
-use crate::bind::{Binder, Bound, Variables};
-use crate::catalog::{ColumnDefault, Entry, Formula, Oid, PartSource, Routine, Table};
-use crate::expr::Expr;
+use super::respell::Edits;
+use crate::Context;
+use crate::bind::{Binder, Bound, Survey};
+use crate::catalog::{Entry, Form, Formula, Oid, Routine, StoredSql, Table};
+use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
 
 const PREFIX: &str = "SELECT ";
@@ -32,76 +34,86 @@ impl Editor<'_, '_> {
         node: &Node,
         bind: impl Fn(&mut Binder<'_>, &Node) -> Result<Expr>,
     ) -> Result<(Formula, Expr)> {
-        let bind = |editor: &Self, node: &Node| {
-            let mut binder = editor.binder();
+        let bind_text = |binder: &mut Binder<'_>, text: &str| {
             binder.add_table(table, None);
-            Ok::<_, Error>((bind(&mut binder, node)?, binder.finish()?))
+            bind(binder, &parse_expression(&text[PREFIX.len()..])?)
         };
-        let bind_text =
-            |editor: &Self, text: &str| bind(editor, &parse_expression(&text[PREFIX.len()..])?);
-        refuse_parameters(&bind(self, node)?.1)?;
+        let mut binder = self.binder();
+        binder.add_table(table, None);
+        bind(&mut binder, node)?;
+        refuse_parameters(&binder.finish()?)?;
         let mut columns = BTreeSet::new();
-        let mut text = rewrite_columns(restate(tree::select_of([node.clone()]))?, |name| {
+        let text = rewrite_columns(restate(tree::select_of([node.clone()]))?, |name| {
             columns.extend(table.position_of(name).map(|position| table.columns[position].id));
             name.to_owned()
         })?;
-        let literals = bind_text(self, &text)?.1.relative_literals;
-        let mut sequences = self.pin(&mut text, literals)?;
+        let survey = self.binder().surveying(|binder| bind_text(binder, &text));
+        let (mut text, mut sequences) = self.pin(&text, survey)?;
         sequences.retain(|&oid| matches!(self.catalog.entry(oid), Some(Entry::Sequence(_))));
-        let (expr, _) = bind_text(self, &text)?;
+        let expr = bind_text(&mut self.binder(), &text)?;
         let (sql, columns) = (text.split_off(PREFIX.len()), columns.into_iter().collect());
         Ok((Formula { sql, columns, sequences }, expr))
     }
 
-    /// The text of a view's query.
-    pub fn query_text(&mut self, select: &ast::SelectStmt) -> Result<String> {
-        self.query_text_with(select, None)
+    /// An expression as it is stored, for one that is no formula of a table.
+    pub fn stored_expression(&mut self, node: &Node, form: &Form<'_>) -> Result<String> {
+        let text = restate(tree::select_of([node.clone()]))?;
+        Ok(self.stored_statement(&text, form)?.split_off(PREFIX.len()))
     }
 
-    pub fn query_text_with(
-        &mut self,
-        select: &ast::SelectStmt,
-        variables: Option<Arc<Variables>>,
-    ) -> Result<String> {
-        let mut text = restate(select.clone())?;
-        let mut binder = self.binder().with_variables(variables);
-        binder.query(select_in(&*rookery_syntax::parse(&text)?)?, &[])?;
-        let literals = binder.finish()?.relative_literals;
-        self.pin(&mut text, literals)?;
-        Ok(text)
+    /// `text` is as the deparser writes it.
+    pub fn stored_statement(&mut self, text: &str, form: &Form<'_>) -> Result<String> {
+        let survey = self.binder().for_form(form).surveying(|binder| binder.statement(form, text));
+        Ok(self.pin(text, survey)?.0)
     }
 
-    /// Respells literals so that they mean for ever what they mean now: a time with its zone, and
-    /// a relation, a type, a schema or a function by its oid. Gives those of the relations.
-    fn pin(&mut self, text: &mut String, literals: Vec<(i32, Expr)>) -> Result<Vec<Oid>> {
-        let mut relations = Vec::new();
-        for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().iter().rev() {
+    /// STORED-1. Respells a text so that it means for ever what it means now: a time with its zone, and
+    /// a relation, a type, a schema or a function by its oid. Gives those of the relations too.
+    fn pin(&mut self, text: &str, survey: Survey) -> Result<(String, Vec<Oid>)> {
+        survey.outcome.clone()?;
+        let (mut edits, mut relations, mut types) = (Edits::to(text), Vec::new(), BTreeSet::new());
+        for (location, name) in &survey.literals {
+            let (Kind::Constant(value), Ok(start)) = (&name.kind, usize::try_from(*location))
+            else {
+                continue;
+            };
+            let place = dotted_name_at(text, start);
+            let last = || tree::given(crate::system::split_name(&text[place.clone()])?.pop());
+            match (name.ty, value) {
+                (ty, Value::Null) => {
+                    types.insert(last()?);
+                    edits.replace(place, ty.to_string());
+                }
+                (Type::Void, Value::Int(oid)) => {
+                    let name =
+                        format!("{}{oid}.{}", Routine::PINNED_SCHEMA, quote_identifier(&last()?));
+                    edits.replace(place, name);
+                }
+                _ => {}
+            }
+        }
+        edits.name_outputs(&survey, |name, is_reference| !is_reference && types.contains(name));
+        edits.spell_literals(&survey, |literal| {
             let value = literal.eval_row(self.context, &[])?;
-            if let (true, Ok(start)) = (value.is_null(), usize::try_from(*location)) {
-                text.replace_range(dotted_name_at(text, start), &literal.ty.to_string());
-                continue;
-            }
-            if let (Type::Void, Value::Int(oid), Ok(start)) =
-                (literal.ty, &value, usize::try_from(*location))
-            {
-                let place = dotted_name_at(text, start);
-                let name = tree::given(crate::system::split_name(&text[place.clone()])?.pop())?;
-                text.replace_range(
-                    place,
-                    &format!("{}{oid}.{}", Routine::PINNED_SCHEMA, quote_identifier(&name)),
-                );
-                continue;
-            }
-            let Some(place) = literal_at(text, *location) else { continue };
-            if literal.ty.definition().is_some() && !text[place.end..].starts_with("::") {
-                text.insert_str(place.end, &format!("::{}", literal.ty));
-            }
             let relation = value.as_int().filter(|_| literal.ty == Type::Regclass);
             relations.extend(relation.map(|oid| Oid(oid as u32)));
-            let spelled = text::to_string(&value, literal.ty, &Settings::default());
-            text.replace_range(place, &quoted(&spelled));
+            Ok(Some(value))
+        })?;
+        Ok((edits.apply(), relations))
+    }
+
+    /// STORED-3. Gives all stored SQL the text that `respell` does, whoever owns it.
+    pub fn respell_all(
+        &mut self,
+        mut respell: impl FnMut(&mut Context<'_>, &StoredSql<'_>) -> Result<String>,
+    ) -> Result<()> {
+        let mut changed = Vec::new();
+        for entry in self.catalog.entries() {
+            changed.extend(entry.respelled(|stored| respell(self.context, stored))?);
         }
-        Ok(relations)
+        self.permitted.extend(changed.iter().map(Entry::oid));
+        changed.into_iter().for_each(|entry| self.catalog.put(entry));
+        Ok(())
     }
 }
 
@@ -109,40 +121,11 @@ pub fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// Whether stored SQL uses one of the tenant's own types or functions, or an extension.
-pub fn mentions(sql: &str, entry: Oid) -> bool {
-    crate::catalog::named_in(sql).any(|oid| oid == entry)
-}
-
-/// The names of those that stored SQL has in COLLATE clauses.
+/// The collations that stored SQL has in COLLATE clauses.
 pub fn collations_in(sql: &str) -> impl Iterator<Item = String> {
     sql.split(" COLLATE ")
         .skip(1)
         .filter_map(|rest| crate::system::split_name(&rest[dotted_name_at(rest, 0)]).ok()?.pop())
-}
-
-/// Renames a label in stored SQL, where every literal of an enum is followed by its type.
-pub fn relabel(sql: &mut String, enumeration: Type, old: &str, new: &str) {
-    let (cast, settings) = (format!("::{enumeration}"), Settings::default());
-    let rename =
-        |label: &Value| if label.as_str() == Some(old) { new.into() } else { label.clone() };
-    for token in pg_query::scan_tokens(sql).unwrap_or_default().iter().rev() {
-        let Some(place) = literal_at(sql, token.start) else { continue };
-        let Some(rest) = sql[place.end..].strip_prefix(&cast) else { continue };
-        let ty = enumeration.array().filter(|_| rest.starts_with('[')).unwrap_or(enumeration);
-        let written =
-            sql.get(place.start + 1..place.end - 1).unwrap_or_default().replace("''", "'");
-        let renamed = match text::parse(&written, ty, &settings) {
-            Ok(Value::Array(array)) => Value::array_from(
-                array.lower_bound,
-                enumeration,
-                array.items.iter().map(rename).collect(),
-            ),
-            Ok(label) => rename(&label),
-            Err(_) => continue,
-        };
-        sql.replace_range(place, &quoted(&text::to_string(&renamed, ty, &settings)));
-    }
 }
 
 pub fn refuse_parameters(bound: &Bound) -> Result<()> {
@@ -191,16 +174,20 @@ pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
     Ok(())
 }
 
-/// A query as text. The deparser is not always right, so its text is parsed again and compared.
 pub fn restate(select: ast::SelectStmt) -> Result<String> {
-    let (wanted, mut text) = (as_json(&select)?, deparse(select)?);
+    statement_text(&NodeEnum::SelectStmt(Box::new(select)))
+}
+
+/// The deparser is not always right, so its text is parsed again and compared.
+pub fn statement_text(statement: &NodeEnum) -> Result<String> {
+    let (wanted, mut text) = (as_json(statement)?, deparse(statement)?);
     let unfaithful = || Error::unsupported("keeping this expression, which cannot be written back");
     let reread = |text: &str| {
         let statement = rookery_syntax::parse(text).map_err(|error| match error.state {
             SqlState::SYNTAX_ERROR => unfaithful(),
             _ => error,
         })?;
-        as_json(select_in(&statement)?)
+        as_json(&statement.tree)
     };
     let mut found = reread(&text)?;
     // It writes `pg_catalog.bpchar` as `char`, which has one character.
@@ -256,62 +243,43 @@ fn is_same_tree(one: &Json, other: &Json) -> bool {
     true
 }
 
-fn deparse(select: ast::SelectStmt) -> Result<String> {
-    let _working_memory = room_for_a_copy(&select, DEPARSER_BYTES_PER_NODE)?;
-    let text = NodeEnum::SelectStmt(Box::new(select)).deparse(Default::default());
+fn deparse(statement: &NodeEnum) -> Result<String> {
+    let _working_memory = room_for_a_copy(statement, DEPARSER_BYTES_PER_NODE)?;
+    let text = statement.deparse(Default::default());
     text.map_err(|error| Error::unsupported(format!("keeping this expression ({error})")))
 }
 
-/// Renames a column in every formula of a table.
-pub fn rename_column(table: &mut Table, position: usize, new: &str) -> Result<()> {
-    let id = table.columns[position].id;
-    let old = std::mem::replace(&mut table.columns[position].name, new.to_owned());
-    for formula in formulas(table).filter(|formula| formula.columns.contains(&id)) {
-        let rename = |name: &str| if name == old { new } else { name }.to_owned();
-        let mut text = rewrite_columns(format!("{PREFIX}{}", formula.sql), rename)?;
-        formula.sql = text.split_off(PREFIX.len());
-    }
-    let conditions = table.triggers.iter_mut().filter_map(|trigger| trigger.condition.as_mut());
-    for condition in conditions.filter(|it| it.columns.contains(&id)) {
-        let tree = as_json(&parse_expression(&condition.sql)?)?;
-        let is_meant =
-            |it: &&Json| !it["fields"][1].is_null() && last_name(&it["fields"]) == Some(&old);
-        let starts = nodes_of_kind(&tree, "ColumnRef")
-            .into_iter()
-            .filter(is_meant)
-            .filter_map(|it| it["location"].as_u64());
-        for start in BTreeSet::from_iter(starts).into_iter().rev() {
-            let place =
-                dotted_name_at(&condition.sql, start as usize - PREFIX.len() + "old.".len());
-            condition.sql.replace_range(place, &quote_identifier(new));
-        }
-    }
-    Ok(())
+/// A formula's text, with another name for a column.
+pub fn with_column_renamed(sql: &str, old: &str, new: &str) -> Result<String> {
+    let rename = |name: &str| if name == old { new } else { name }.to_owned();
+    Ok(rewrite_columns(format!("{PREFIX}{sql}"), rename)?.split_off(PREFIX.len()))
 }
 
-pub fn formulas(table: &mut Table) -> impl Iterator<Item = &mut Formula> {
-    let defaults = table.columns.iter_mut().filter_map(|column| match &mut column.default {
-        Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => {
-            Some(formula)
-        }
-        _ => None,
-    });
-    let indexed = table.indexes.iter_mut().flat_map(|index| {
-        let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
-            PartSource::Expression(formula) => Some(formula),
-            PartSource::Column(_) => None,
-        });
-        parts.chain(&mut index.predicate)
-    });
-    defaults.chain(indexed).chain(table.checks.iter_mut().map(|check| &mut check.condition))
-}
-
-/// The schema and name of everything that a query reads from. Some may be its own WITH queries.
+/// The schema and name of everything that a statement reads or writes. Some may be its own WITH queries.
 pub fn relation_names(select: &impl serde::Serialize) -> Result<Vec<(String, String)>> {
     let tree = as_json(select)?;
     let text = |name: &Json, field: &str| name[field].as_str().unwrap_or_default().to_owned();
-    let names = nodes_of_kind(&tree, "RangeVar").into_iter();
+    let names = ["RangeVar", "relation"].into_iter().flat_map(|kind| nodes_of_kind(&tree, kind));
     Ok(names.map(|name| (text(name, "schemaname"), text(name, "relname"))).collect())
+}
+
+/// Where each column that is assigned to is named, in the statement whose target is at that location.
+pub fn assigned_columns(text: &str, target: usize) -> Result<Vec<usize>> {
+    fn items<'a>(list: &'a Json, kind: &'a str) -> impl Iterator<Item = &'a Json> {
+        list.as_array().into_iter().flatten().map(move |item| &item["node"][kind])
+    }
+    let tree = as_json(&rookery_syntax::parse(text)?.tree)?;
+    let writes = ["InsertStmt", "UpdateStmt", "MergeStmt"]
+        .into_iter()
+        .flat_map(|it| nodes_of_kind(&tree, it));
+    let clauses =
+        writes.filter(|write| write["relation"]["location"] == target).flat_map(|write| {
+            items(&write["merge_when_clauses"], "MergeWhenClause")
+                .chain([write, &write["on_conflict_clause"]])
+        });
+    let lists = clauses.flat_map(|clause| [&clause["cols"], &clause["target_list"]]);
+    let columns = lists.flat_map(|list| items(list, "ResTarget"));
+    Ok(columns.filter_map(|column| Some(column["location"].as_u64()? as usize)).collect())
 }
 
 /// The last name of each reference to a column in an expression.

@@ -11,6 +11,7 @@ use rookery_kv::{
 };
 use rookery_value::{Error, Result, SqlState, Value};
 
+use super::former_table::FormerTable;
 use crate::Context;
 use crate::bind::Clause;
 use crate::catalog::{Oid, Table, row};
@@ -44,6 +45,8 @@ pub enum Task {
 pub struct Fill {
     /// By ascending position.
     pub values: Vec<(usize, Expr)>,
+    /// In place of those: the positions of values to [`crate::catalog::Catalog::conform`], ascending.
+    pub conformed: Vec<usize>,
     pub row: TableRow,
     pub shape: Shape,
 }
@@ -54,7 +57,12 @@ impl Job {
         let table = &writer.table;
         match self.task {
             Task::Rewrite { from, fill } => {
+                let calling = fill
+                    .as_ref()
+                    .filter(|it| it.values.iter().any(|it| !it.1.routines().is_empty()));
+                let former = calling.map(|fill| FormerTable::show(context, &fill.row.table));
                 rewrite(context, writer, from, fill.as_deref()).await?;
+                former.map_or(Ok(()), |former| former.withdraw(context))?;
                 for index in &writer.secondary {
                     build(context, table, index).await?;
                 }
@@ -203,7 +211,11 @@ async fn rewrite(
 ) -> Result<()> {
     let table = &*writer.table;
     let key_columns = writer.clustered.iter().flat_map(|key| key.index.inputs());
-    let filled = || fill.iter().flat_map(|fill| &fill.values).map(|(position, _)| *position);
+    let filled = || {
+        fill.iter().flat_map(|fill| {
+            fill.values.iter().map(|it| it.0).chain(fill.conformed.iter().copied())
+        })
+    };
     let positions = key_columns.map(|id| table.position(id)).chain(filled());
     let required: Vec<usize> = positions.filter(|&at| table.columns[at].not_null).collect();
     let mut rows = match (fill, &writer.clustered) {
@@ -222,6 +234,10 @@ async fn rewrite(
             frame.row_mut(&fill.row).clone_from_slice(values);
             for (position, expr) in &fill.values {
                 values[*position] = expr.value(context, frame).await?;
+            }
+            for &position in &fill.conformed {
+                values[position] =
+                    context.catalog().conform(&values[position], table.columns[position].ty)?;
             }
             let cells = filled().map(|position| (&table.columns[position], &values[position]));
             stored = cells::merge(&stored, encoder.cells(cells));

@@ -22,6 +22,7 @@ mod drop;
 mod editor;
 mod enumeration;
 mod extension;
+mod former_table;
 pub mod formula;
 mod grant;
 mod index;
@@ -32,6 +33,8 @@ mod naming;
 mod ownership;
 mod policy;
 mod rename;
+mod reshape;
+pub mod respell;
 mod retype;
 mod role;
 mod routine;
@@ -177,7 +180,7 @@ async fn edit(
         NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
         NodeEnum::AlterOwnerStmt(alter) => editor.set_owner(alter)?,
         NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
-        NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter).await?,
+        NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
         NodeEnum::DefineStmt(create) => editor.create_collation(create)?,
         NodeEnum::AlterDatabaseSetStmt(alter) => editor.set_locale(alter)?,
         NodeEnum::CreateDomainStmt(create) => editor.create_domain(create)?,

@@ -10,7 +10,7 @@ use super::column::admit_column_name;
 use super::dependency::Object;
 use super::drop::require_kind;
 use super::editor::Editor;
-use super::formula::rename_column;
+
 use super::naming::admit_constraint_name;
 use crate::catalog::{
     Composite, Entry, InstalledExtension, Oid, Relation, Routine, Schema, Trigger, is_temporary,
@@ -60,7 +60,10 @@ impl Editor<'_, '_> {
         let Some(oid) = self.find_if(name, rename.missing_ok)? else { return Ok(()) };
         match rename.rename_type() {
             ObjectType::ObjectColumn | ObjectType::ObjectAttribute => {
-                self.rename_column(oid, old, new)
+                self.require_owner(self.relation(oid).entry())?;
+                let before = self.catalog.clone();
+                self.rename_column(oid, old, new)?;
+                self.follow_field(&before, oid, old, new)
             }
             ObjectType::ObjectTabconstraint => {
                 self.rename_constraint(self.find_table(name)?.oid, old, new)
@@ -101,7 +104,8 @@ impl Editor<'_, '_> {
             Relation::Table(table) => {
                 let position = table.position_of(old).ok_or_else(missing)?;
                 admit_column_name(table, new)?;
-                self.change_table(oid, |table| rename_column(table, position, new))
+                self.change_table(oid, |table| table.columns[position].name = new.into());
+                Ok(())
             }
             Relation::View(view) => {
                 let position =

@@ -66,7 +66,7 @@ impl Editor<'_, '_> {
                 let expr = binder.assign(expr, new).map_err(|error| uncastable(error, "", new))?;
                 values.push((*position, binder.in_domain(expr, new.domain)?));
             }
-            Box::new(Fill { values, row, shape: binder.finish()?.shape })
+            Box::new(Fill { values, conformed: Vec::new(), row, shape: binder.finish()?.shape })
         };
         self.change_table(oid, |table| {
             changes.iter().for_each(|(position, new, _)| table.columns[*position] = new.clone());
@@ -192,6 +192,8 @@ impl Editor<'_, '_> {
                 Object::View(_) | Object::Table(_) => "a view or rule",
                 Object::Column(..) => "a generated column",
                 Object::Policy(..) => "a policy",
+                Object::Trigger(..) => "a trigger",
+                Object::Routine(_) => "a function or procedure",
                 _ => continue,
             };
             let message = format!("cannot alter type of a column used by {user}");

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use rookery_function::Volatility;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, FunctionParameterMode, Node, NodeEnum, ObjectType};
 use rookery_syntax::{Class, Setting};
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
 
 use super::dependency::Object;
 use super::editor::Editor;
 use crate::Context;
 use crate::bind::Clause;
 use crate::catalog::{
-    DeclaredType, Entry, Language, Oid, ParameterMode, Routine, RoutineParameter,
+    DeclaredType, Entry, Form, Language, Oid, ParameterMode, Routine, RoutineParameter,
 };
 use crate::routine::Invocation;
 use crate::tree::{self, each};
@@ -44,6 +45,7 @@ fn blank(schema: Oid, name: &str) -> Routine {
         cost: None,
         rows: None,
         comment: None,
+        bound_body: None,
     }
 }
 
@@ -115,6 +117,12 @@ impl Editor<'_, '_> {
         if create.sql_body.is_some() && new.language != Language::Sql {
             return invalid("inline SQL function body only valid for language SQL");
         }
+        if create.sql_body.is_some() && self.names().format >= Format::EIGHT {
+            new.bound_body = Some(self.bind_body(
+                &new,
+                matches!(tree::inner(&create.sql_body), Some(NodeEnum::ReturnStmt(_))),
+            )?);
+        }
         match self.rival_of(&new) {
             Some(old) if create.replace => {
                 self.admit_replacement(&old, &new)?;
@@ -179,8 +187,9 @@ impl Editor<'_, '_> {
                 }
                 binder.coerce(expr, ty, CastContext::Assignment)?;
             }
-            let text = self.query_text(&tree::select_of([node.clone()]))?;
-            default = text.strip_prefix("SELECT ").map(String::from);
+            let form =
+                Form::Expression(None, (ty.concrete().unwrap_or(Type::Unknown), Typmod::NONE));
+            default = Some(self.stored_expression(node, &form)?);
         }
         Ok(RoutineParameter { name: parameter.name.clone(), mode: mode_of(parameter), ty, default })
     }
@@ -324,8 +333,11 @@ impl Editor<'_, '_> {
         }
         let mut users = Object::Routine(old.oid).dependents(&self.catalog).into_iter();
         let meaning = |it: &Routine| {
+            let bound = it.bound_body.as_ref().filter(|_| old.bound_body.is_some());
+            let texts =
+                bound.map(|body| Vec::from_iter(body.statements.iter().map(|it| it.sql.clone())));
             (
-                it.body.clone(),
+                texts.unwrap_or_else(|| vec![it.body.clone()]),
                 it.is_strict,
                 it.settings.clone(),
                 it.parameters.clone(),

@@ -9,8 +9,9 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::constraint::{RULES_MAX, admit_one_more, too_many_rules};
 use super::editor::Editor;
+use super::former_table::FormerTable;
 use super::storage_options::admit_storage_options;
-use super::{Arguments, column, formula};
+use super::{Arguments, column};
 use crate::bind::{Binder, Bound};
 use crate::catalog::{Catalog, privilege};
 use crate::catalog::{
@@ -110,7 +111,8 @@ impl Editor<'_, '_> {
         let first = self.table(oid).next_column.0;
         let renumber =
             |id: &mut ColumnId| id.0 = first + old_ids.partition_point(|old| old < id) as u16;
-        formula::formulas(&mut model).flat_map(|formula| &mut formula.columns).for_each(renumber);
+
+        model.texts_mut().0.flat_map(|formula| &mut formula.columns).for_each(renumber);
         for original in model.columns {
             let (ty, typmod) = (original.ty, original.typmod);
             let position =
@@ -207,7 +209,7 @@ impl Editor<'_, '_> {
         if into.skip_data {
             return Ok(None);
         }
-        self.fill(oid, &query, &bound, arguments.values).await.map(Some)
+        self.fill(oid, &query, &bound, arguments.values, None).await.map(Some)
     }
 
     /// Puts a query's rows in a table that is empty, and gives their number.
@@ -217,6 +219,7 @@ impl Editor<'_, '_> {
         query: &Query,
         bound: &Bound,
         parameters: Vec<Value>,
+        former: Option<&Arc<Table>>,
     ) -> Result<u64> {
         bound.require_populated()?;
         bound.require_access(self.context)?;
@@ -224,6 +227,7 @@ impl Editor<'_, '_> {
         self.save().await?;
         let context = &mut *self.context;
         let writer = context.generation().writer(oid)?;
+        let former = former.map(|table| FormerTable::show(context, table));
         let (mut cursor, mut frame) =
             (query.plan.open(), Frame::new(&bound.shape, parameters).counted_in(context));
         bound.shape.begin(context, &mut frame).await?;
@@ -234,6 +238,7 @@ impl Editor<'_, '_> {
             writer.insert(context, &row, &mut buffers).await?;
             count += 1;
         }
+        former.map_or(Ok(()), |former| former.withdraw(context))?;
         context.settle().await?;
         Ok(count)
     }

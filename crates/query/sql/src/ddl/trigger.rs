@@ -7,8 +7,10 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::editor::Editor;
 use super::formula;
-use crate::bind::{Clause, Variables};
-use crate::catalog::{DeclaredType, Formula, Oid, Relation, Table, Timing, Trigger, TriggerEvent};
+use crate::bind::Clause;
+use crate::catalog::{
+    DeclaredType, Form, Formula, Oid, Relation, Table, Timing, Trigger, TriggerEvent,
+};
 use crate::routine::built_in::TRIGGER_FUNCTIONS;
 use crate::tree::{self, each};
 use crate::write::target_positions;
@@ -119,8 +121,8 @@ impl Editor<'_, '_> {
         trigger: &Trigger,
         node: &Node,
     ) -> Result<Formula> {
-        let variables = Some(Variables::of_condition(table));
-        self.binder().with_variables(variables.clone()).condition(node, Clause::Check)?;
+        let form = Form::Condition(table);
+        self.binder().for_form(&form).condition(node, Clause::Check)?;
         let mut columns = Vec::new();
         for (row, column) in formula::qualified_columns(node)? {
             let lacking = if row == "old" { TriggerEvent::Insert } else { TriggerEvent::Delete };
@@ -141,12 +143,7 @@ impl Editor<'_, '_> {
                 );
             }
         }
-        let text = self.query_text_with(&tree::select_of([node.clone()]), variables)?;
-        Ok(Formula {
-            sql: tree::given(text.strip_prefix("SELECT "))?.to_owned(),
-            columns,
-            sequences: Vec::new(),
-        })
+        Ok(Formula { sql: self.stored_expression(node, &form)?, columns, sequences: Vec::new() })
     }
 
     /// Adds one, or replaces the one with its oid.

@@ -13,7 +13,7 @@ use super::table::admit_destination;
 use super::{destination, formula};
 use crate::bind::Bound;
 use crate::catalog::{
-    Entry, Index, Materialized, Oid, Relation, Table, View, ViewColumn, ViewSource,
+    Entry, Form, Index, Materialized, Oid, Relation, Table, View, ViewColumn, ViewSource,
 };
 use crate::expr::{Kind, Op};
 use crate::plan::{Output, Query};
@@ -80,9 +80,10 @@ impl Editor<'_, '_> {
         columns: Vec<ViewColumn>,
         bound: &Bound,
     ) -> Result<View> {
-        let (sql, sources) = (self.query_text(select)?, self.sources_of(select, bound)?);
+        let (sql, sources) = (formula::restate(select.clone())?, self.sources_of(select, bound)?);
         let (name, search_path) = (name.to_owned(), self.context.search_path().to_vec());
-        Ok(View { oid, schema, name, sql, search_path, columns, sources, comment: None })
+        let view = View { oid, schema, name, sql, search_path, columns, sources, comment: None };
+        Ok(View { sql: self.stored_statement(&view.sql, &Form::Query(&view))?, ..view })
     }
 
     /// Gives the number of rows, unless it was asked for none.
@@ -116,7 +117,7 @@ impl Editor<'_, '_> {
             table.materialized = Some(Materialized { view, is_populated: false })
         });
         self.transfer(oid, self.role);
-        self.materialize(oid, !into.skip_data).await
+        self.materialize(oid, !into.skip_data, None).await
     }
 
     pub async fn refresh(&mut self, refresh: &ast::RefreshMatViewStmt) -> Result<()> {
@@ -127,12 +128,18 @@ impl Editor<'_, '_> {
         }
         let oid = relation.oid();
         self.require_owner(oid)?;
+        let former = self.table(oid);
         self.revive_indexes(oid, |_| true);
         self.renew_storage(oid)?;
-        self.materialize(oid, !refresh.skip_data).await.map(drop)
+        self.materialize(oid, !refresh.skip_data, Some(&former)).await.map(drop)
     }
 
-    async fn materialize(&mut self, oid: Oid, with_data: bool) -> Result<Option<u64>> {
+    async fn materialize(
+        &mut self,
+        oid: Oid,
+        with_data: bool,
+        former: Option<&Arc<Table>>,
+    ) -> Result<Option<u64>> {
         let view = self.change_table(oid, |table| {
             let own = table.materialized.as_mut()?;
             own.is_populated = with_data;
@@ -141,17 +148,22 @@ impl Editor<'_, '_> {
         let Some(view) = view else { return Ok(None) };
         // Its functions run as its owner, whoever refreshes it.
         let outer = self.context.restrict_to(self.catalog.owner(oid));
-        let rows = self.fill_from(oid, &view).await;
+        let rows = self.fill_from(oid, &view, former).await;
         self.context.resume(outer);
         rows.map(Some)
     }
 
-    async fn fill_from(&mut self, oid: Oid, view: &View) -> Result<u64> {
+    async fn fill_from(
+        &mut self,
+        oid: Oid,
+        view: &View,
+        former: Option<&Arc<Table>>,
+    ) -> Result<u64> {
         let (query, bound) = {
             let mut binder = self.binder().knowing(&*self.context.kv, self.context.cache);
             (binder.view_query(view)?, binder.finish()?)
         };
-        self.fill(oid, &query, &bound, Vec::new()).await
+        self.fill(oid, &query, &bound, Vec::new(), former).await
     }
 
     pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {
@@ -171,7 +183,11 @@ impl Editor<'_, '_> {
     }
 
     /// The relations that a query names itself, in FROM or as in `nextval('name')`, and not through another view.
-    fn sources_of(&self, select: &ast::SelectStmt, bound: &Bound) -> Result<Vec<ViewSource>> {
+    pub(super) fn sources_of(
+        &self,
+        select: &impl serde::Serialize,
+        bound: &Bound,
+    ) -> Result<Vec<ViewSource>> {
         let find = |(schema, name): (String, String)| self.resolve(&schema, &name);
         let quoted = bound.relative_literals.iter().filter_map(|(_, literal)| match literal.kind {
             Kind::Constant(Value::Int(oid)) if literal.ty == Type::Regclass => {

@@ -255,6 +255,11 @@ impl Snapshot {
         self.0.lock().by_index.contains_key(&index)
     }
 
+    pub fn has_images(&self) -> bool {
+        let images = self.0.lock();
+        images.bytes + images.spilled_bytes > 0
+    }
+
     /// Whether it should be given no more images, with `rows` of `row_bytes` each about to come.
     pub fn is_full(&self, (rows, row_bytes): (usize, usize)) -> bool {
         let (images, coming) =

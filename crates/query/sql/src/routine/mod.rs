@@ -90,6 +90,11 @@ pub fn compile(routine: &Routine) -> Result<Program> {
     if routine.result == DeclaredType::TRIGGER {
         variables.extend(TRIGGER_VARIABLES.map(|(name, _)| vec![name.to_owned()]));
     }
+    if let Some(body) = &routine.bound_body {
+        let label = body.statements.first().map_or("", |it| &it.name);
+        let text = Vec::from_iter(body.statements.iter().map(|it| &*it.sql)).join(";");
+        return Program::of_sql(&text, Given { label, variables: &variables });
+    }
     let given = Given { label: &routine.name, variables: &variables };
     match routine.language {
         Language::Sql => Program::of_sql(&routine.body, given),

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::interpreter::Interpreter;
 use super::{Collations, Datum, Firing, Invocation};
-use crate::bind::{Variable, Variables};
+use crate::bind::{Provenance, Variable, Variables};
 use crate::catalog::{Catalog, Language};
 use crate::domain::Checked;
 use crate::expr::{Collation, Expr, Kind};
@@ -174,10 +174,11 @@ impl Context<'_> {
         &mut self,
         text: &str,
         arguments: &[(&Mention, &Datum)],
-        precedence: Precedence,
+        (precedence, provenance): (Precedence, Provenance),
     ) -> Result<Arc<Prepared>> {
         let suits = |known: &Variables| {
             known.precedence == precedence
+                && known.provenance == provenance
                 && known.all.len() == arguments.len()
                 && known.all.iter().zip(arguments).all(|(it, given)| it.describes(given.0, given.1))
         };
@@ -187,7 +188,10 @@ impl Context<'_> {
         let statement = rookery_syntax::parse(text)?;
         admit_nested(&statement)?;
         let all = arguments.iter().map(|(mention, datum)| Variable::new(mention, datum)).collect();
-        Box::pin(self.prepare_nested(&statement, Arc::new(Variables { all, precedence }))).await
+        Box::pin(
+            self.prepare_nested(&statement, Arc::new(Variables { all, precedence, provenance })),
+        )
+        .await
     }
 
     fn run_nested<'a>(
@@ -237,9 +241,9 @@ impl Context<'_> {
         &mut self,
         text: &str,
         arguments: &[(&Mention, &Datum)],
-        precedence: Precedence,
+        (precedence, provenance): (Precedence, Provenance),
     ) -> Result<Datum> {
-        let mut plan = self.plan_nested(text, arguments, precedence).await?;
+        let mut plan = self.plan_nested(text, arguments, (precedence, provenance)).await?;
         if plan.reads_relations() {
             plan = Box::pin(self.secure(&plan)).await?.unwrap_or(plan);
         }
@@ -302,7 +306,9 @@ impl Firing<'_> {
             (format!("SELECT {}", condition.sql), Arguments::from_iter(mentions.iter().zip(&rows)));
         let outer = context.enter()?;
         context.state.nesting.see_as_statement();
-        let truth = context.evaluate_nested(&text, &arguments, Precedence::Variable).await;
+        let truth = context
+            .evaluate_nested(&text, &arguments, (Precedence::Variable, Provenance::Condition))
+            .await;
         context.leave(outer);
         Ok(truth?.value == Value::Bool(true))
     }
@@ -315,14 +321,18 @@ fn arguments<'a>(sql: &'a Sql, tables: &'a [Mention], variables: &'a [Datum]) ->
 }
 
 impl Interpreter<'_, '_> {
+    fn naming(&self, sql: &Sql) -> (Precedence, Provenance) {
+        (self.program.precedence, self.call.routine.provenance_of(&sql.text))
+    }
+
     pub async fn plan(&mut self, sql: &Sql) -> Result<Arc<Prepared>> {
         let arguments = arguments(sql, &self.tables, &self.variables);
-        self.context.plan_nested(&sql.text, &arguments, self.program.precedence).await
+        self.context.plan_nested(&sql.text, &arguments, self.naming(sql)).await
     }
 
     pub async fn evaluate(&mut self, sql: &Sql) -> Result<Datum> {
         let arguments = arguments(sql, &self.tables, &self.variables);
-        self.context.evaluate_nested(&sql.text, &arguments, self.program.precedence).await
+        self.context.evaluate_nested(&sql.text, &arguments, self.naming(sql)).await
     }
 
     pub async fn evaluate_as(&mut self, sql: &Sql, ty: Type) -> Result<Value> {
@@ -363,7 +373,10 @@ impl Interpreter<'_, '_> {
             (Arguments::from_iter(given.iter().map(|it| (&it.0, &it.1))), Rows::default());
         for text in Vec::from_iter(rookery_syntax::split(script)) {
             rows.finish(self.context).await?;
-            let plan = self.context.plan_nested(text, &arguments, Precedence::Column).await?;
+            let plan = self
+                .context
+                .plan_nested(text, &arguments, (Precedence::Column, Provenance::Written))
+                .await?;
             if matches!(&plan.statement().tree, Some(NodeEnum::SelectStmt(it)) if ddl::destination(it).is_some())
             {
                 return Err(Error::unsupported("EXECUTE of SELECT ... INTO"));

@@ -9,6 +9,7 @@ use super::{Sheet, SystemTable, each, function, query, spelling, values, whole};
 use crate::Context;
 use crate::catalog::{Acl, Oid, Relation, Roles, Securable, Table, View, privilege};
 use crate::ddl::formula;
+use crate::ddl::respell::{Edits, is_name};
 use crate::expr::Effect;
 use crate::tree;
 
@@ -175,9 +176,22 @@ fn condition(context: &Context<'_>, table: &Table, text: &View) -> Result<String
     if columns.iter().all(|it| it.0 == it.1) && (then.name == table.name || !is_named(&then.name)) {
         return Ok(sql);
     }
+    // Its whole row becomes a column of the subquery, under the name that the table had.
+    let has_row =
+        words.contains(&(then.name.clone(), None)) && columns.iter().all(|it| *it.1 != then.name);
+    let mut edits = Edits::to(&sql);
+    for tokens in edits.tokens().windows(3).filter(|_| has_row) {
+        if let [(_, name), (dot, "."), (star, "*")] = tokens
+            && is_name(name, &then.name)
+        {
+            edits.replace(dot.start..star.end, "");
+        }
+    }
+    let (sql, row) = (edits.apply(), has_row.then_some((&table.name, &then.name)));
     let list = Vec::from_iter(
         columns
             .iter()
+            .chain(&row)
             .map(|it| format!("{} AS {}", quote_identifier(it.0), quote_identifier(it.1))),
     );
     Ok(format!(

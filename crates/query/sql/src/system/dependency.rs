@@ -8,10 +8,12 @@ use rookery_value::Type;
 use super::class::{Class, number};
 use super::relation::default_oid;
 use super::row_type::RowType;
-use super::spelling::{objects_in, objects_in_view};
+
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
-use crate::catalog::{Catalog, ColumnDefault, Constraint, Entry, Formula, Oid, Relation, Table};
+use crate::catalog::{
+    Catalog, ColumnDefault, Constraint, Entry, Object, Oid, Relation, StoredSql, Table,
+};
 use crate::ddl::needs_key;
 
 pub const PG_CLASS: Oid = Oid(1259);
@@ -122,12 +124,12 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         others_depend(context.catalog(), &mut depend);
     }
     let Class::Own(relation) = class else { return };
-    let own = (PG_CLASS, relation.oid(), 0);
+    let (own, catalog) = ((PG_CLASS, relation.oid(), 0), context.catalog());
+    if let Some(entry) = catalog.entry(relation.oid()) {
+        stored_sql_depends(catalog, entry, &mut depend);
+    }
     match relation {
         Relation::Index(table, index) => {
-            for formula in index.formulas() {
-                named_in(context, table, formula, Type::Text).for_each(|it| depend(own, it, "n"));
-            }
             if let Some(constraint) = &index.constraint {
                 return depend(own, (PG_CONSTRAINT, constraint.oid, 0), "i");
             }
@@ -150,27 +152,7 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         }
     }
     if let Some(view) = relation.view() {
-        let rule = (PG_REWRITE, view.oid, 0);
-        depend(rule, own, "i");
-        let is_source =
-            |it: &Address| it.0 == PG_CLASS && view.sources.iter().any(|source| source.oid == it.1);
-        let named = addresses(
-            context.catalog(),
-            objects_in_view(context.names(), view),
-            view.enumerations(),
-        );
-        named.into_iter().filter(|it| !is_source(it)).for_each(|it| depend(rule, it, "n"));
-        for source in &view.sources {
-            let columns =
-                source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
-            columns.for_each(|column| depend(rule, (PG_CLASS, source.oid, column), "n"));
-            if let Some(Relation::Table(table)) = context.catalog().relation(source.oid)
-                && let Some(key) = table.clustered().and_then(|index| index.constraint.as_ref())
-                && needs_key(context.catalog(), view, table.oid)
-            {
-                depend(rule, (PG_CONSTRAINT, key.oid, 0), "n");
-            }
-        }
+        depend((PG_REWRITE, view.oid, 0), own, "i");
     }
     if class.has_row_type() {
         let [row, array] =
@@ -185,9 +167,20 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &str)) {
     for entry in catalog.entries().filter(|entry| described(entry).is_some()) {
         let own = address(catalog, entry.oid());
-        BTreeSet::from_iter(entry.supports())
+        let types = entry.typed_parts().into_iter().filter_map(|it| it.1.definition().map(Oid));
+        let schema = entry
+            .supports()
+            .into_iter()
+            .filter(|&it| matches!(catalog.entry(it), Some(Entry::Schema(_))));
+        BTreeSet::from_iter(types.chain(schema))
             .into_iter()
             .for_each(|it| depend(own, address(catalog, it), "n"));
+        stored_sql_depends(catalog, entry, depend);
+    }
+    for own in catalog.domains() {
+        own.checks
+            .iter()
+            .for_each(|it| depend((PG_CONSTRAINT, it.oid, 0), (PG_TYPE, own.oid, 0), "a"));
     }
     for own in catalog.extensions() {
         let members = Type::all().filter(|ty| ty.extension() == Some(&own.name));
@@ -200,32 +193,49 @@ fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &s
     }
 }
 
-fn named_in(
-    context: &Context<'_>,
-    table: &Arc<Table>,
-    formula: &Formula,
-    bare: Type,
-) -> impl Iterator<Item = Address> + use<> {
-    addresses(
-        context.catalog(),
-        objects_in(context.names(), table, formula, bare),
-        formula.enumerations(),
-    )
-    .into_iter()
+fn stored_sql_depends(
+    catalog: &Catalog,
+    entry: &Entry,
+    depend: &mut impl FnMut(Address, Address, &str),
+) {
+    let mut pairs = BTreeSet::new();
+    for stored in entry.stored_sql() {
+        let holder = match stored.holder {
+            Object::Column(table, id) | Object::Default(table, id) => {
+                (PG_ATTRDEF, default_oid(table, number(id)), 0)
+            }
+            Object::Check(_, oid) | Object::DomainCheck(_, oid) => (PG_CONSTRAINT, oid, 0),
+            Object::Index(_, oid) if entry.shown_relations().all(|it| it.oid() != oid) => continue,
+            Object::Index(_, oid) => (PG_CLASS, oid, 0),
+            Object::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
+            Object::Policy(_, oid) => (PG_POLICY, oid, 0),
+            Object::View(oid) | Object::Table(oid) => (PG_REWRITE, oid, 0),
+            other => address(catalog, other.entry()),
+        };
+        pairs.extend(used_by(catalog, &stored).into_iter().map(|used| (holder, used)));
+    }
+    pairs.into_iter().for_each(|(holder, used)| depend(holder, used, "n"));
 }
 
-/// Of the objects that stored SQL names in literals, and of the types and functions that it uses.
-fn addresses(
-    catalog: &Catalog,
-    literals: Vec<(Type, Oid)>,
-    used: impl Iterator<Item = Oid>,
-) -> BTreeSet<Address> {
-    let named = literals.into_iter().map(|(ty, oid)| match ty {
-        Type::Regclass => (PG_CLASS, oid, 0),
-        Type::Regnamespace => (PG_NAMESPACE, oid, 0),
-        _ => address(catalog, oid),
-    });
-    named.chain(used.map(|oid| address(catalog, oid))).collect()
+fn used_by(catalog: &Catalog, stored: &StoredSql<'_>) -> Vec<Address> {
+    let mut used = Vec::from_iter(stored.pinned().map(|oid| address(catalog, oid)));
+    used.extend(stored.objects(catalog).into_iter().filter_map(|(ty, oid)| match ty {
+        Type::Regclass if stored.sources().iter().any(|source| source.oid == oid) => None,
+        Type::Regclass => Some((PG_CLASS, oid, 0)),
+        _ => Some(address(catalog, oid)),
+    }));
+    for source in stored.sources() {
+        let columns =
+            source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
+        used.extend(columns.map(|column| (PG_CLASS, source.oid, column)));
+        if let Some(Relation::Table(table)) = catalog.relation(source.oid)
+            && let Some(key) = table.clustered().and_then(|index| index.constraint.as_ref())
+            && needs_key(catalog, stored, table.oid)
+        {
+            used.push((PG_CONSTRAINT, key.oid, 0));
+        }
+    }
+    used
 }
 
 fn parts_depend(
@@ -236,15 +246,16 @@ fn parts_depend(
     for trigger in &table.triggers {
         let own = (PG_TRIGGER, trigger.oid, 0);
         depend(own, (PG_CLASS, table.oid, 0), "a");
-        trigger.uses().for_each(|it| depend(own, address(context.catalog(), it), "n"));
+        if context.catalog().routine(trigger.function).is_some() {
+            depend(own, (PG_PROC, trigger.function, 0), "n");
+        }
+    }
+    for policy in &table.policies {
+        depend((PG_POLICY, policy.oid, 0), (PG_CLASS, table.oid, 0), "a");
     }
     for column in &table.columns {
-        if column.ty.definition().is_some() {
-            depend(
-                (PG_CLASS, table.oid, number(column.id)),
-                (PG_TYPE, Oid(column.ty.oid()), 0),
-                "n",
-            );
+        if let Some(ty) = column.domain.or(column.ty.definition().map(|_| Oid(column.ty.oid()))) {
+            depend((PG_CLASS, table.oid, number(column.id)), (PG_TYPE, ty, 0), "n");
         }
         let kind = match column.default {
             None | Some(ColumnDefault::Identity { .. }) => continue,
@@ -253,13 +264,9 @@ fn parts_depend(
         };
         let default = (PG_ATTRDEF, default_oid(table.oid, number(column.id)), 0);
         depend(default, (PG_CLASS, table.oid, number(column.id)), kind);
-        let mut named =
-            BTreeSet::from_iter(column.sequences().iter().map(|&oid| (PG_CLASS, oid, 0)));
-        if let Some(ColumnDefault::Expression(it) | ColumnDefault::Generated(it)) = &column.default
-        {
-            named.extend(named_in(context, table, it, column.ty));
+        if let Some(ColumnDefault::Sequence(sequence)) = column.default {
+            depend(default, (PG_CLASS, sequence, 0), "n");
         }
-        named.into_iter().for_each(|it| depend(default, it, "n"));
     }
     for constraint in table.constraints() {
         let own = (PG_CONSTRAINT, constraint.oid(), 0);
@@ -267,10 +274,6 @@ fn parts_depend(
             .columns()
             .into_iter()
             .for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
-        if let Constraint::Check(check) = constraint {
-            named_in(context, table, &check.condition, Type::Bool)
-                .for_each(|it| depend(own, it, "n"));
-        }
         if let Constraint::Foreign(key) = constraint {
             key.parent_columns
                 .iter()

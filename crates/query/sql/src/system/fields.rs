@@ -1,5 +1,6 @@
 //! The fields of a row type, and making values of one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
@@ -9,7 +10,7 @@ use rookery_value::{
 };
 
 use super::{Class, Names};
-use crate::catalog::{Catalog, Column, Oid, Relation, ViewColumn};
+use crate::catalog::{Catalog, Column, Entry, Oid, Relation, ViewColumn};
 use crate::expr::{Collation, Expr, Op};
 
 #[derive(Clone, PartialEq)]
@@ -70,6 +71,39 @@ impl Catalog {
             }
             Class::Own(_) => return None,
         })
+    }
+
+    /// Whether a value of `ty` can have one of the tenant's type `inner` in it, or be one.
+    pub(crate) fn holds(&self, ty: Type, inner: Oid) -> bool {
+        let (mut unseen, mut seen) = (Vec::from_iter(ty.definition()), BTreeSet::new());
+        while let Some(oid) = unseen.pop() {
+            if seen.insert(oid) {
+                let parts = self.entry(Oid(oid)).map(Entry::typed_parts).unwrap_or_default();
+                unseen.extend(parts.iter().filter_map(|(_, ty)| ty.definition()));
+            }
+        }
+        seen.contains(&inner.0)
+    }
+
+    /// A stored value with the present labels of its enums, and without the fields that its rows have lost.
+    pub(crate) fn conform(&self, value: &Value, ty: Type) -> Result<Value> {
+        match (value, ty.element()) {
+            (Value::Array(array), Some(element)) => {
+                let items = array.items.iter().map(|item| self.conform(item, element));
+                Array::gather(array.lower_bound, element, items)
+            }
+            (Value::Record(stored, names), _) if let Some(fields) = self.fields(ty) => {
+                let conform = |field: &Field| {
+                    let at = (0..stored.len())
+                        .find(|&at| Field::name_at(names.as_ref(), at) == field.name);
+                    let at = at
+                        .ok_or_else(|| Error::internal("a stored row lacks a field of its type"))?;
+                    self.conform(&stored[at].1, field.ty)
+                };
+                Field::row(&fields, fields.iter().map(conform).collect::<Result<Vec<_>>>()?)
+            }
+            _ => self.ranked(value.clone(), ty),
+        }
     }
 
     /// That of the column, of a table or a view, that a query's output shows.

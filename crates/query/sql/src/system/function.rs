@@ -10,13 +10,12 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 16] = [
+const OF_ABSENT_OBJECTS: [&str; 15] = [
     "pg_get_ruledef(oid, bool = false) -> text",
     "pg_get_partkeydef(oid) -> text",
     "pg_get_partition_constraintdef(oid) -> text",
     "pg_get_statisticsobjdef(oid) -> text",
     "pg_get_statisticsobjdef_columns(oid) -> text",
-    "pg_get_function_sqlbody(oid) -> text",
     "pg_get_replica_identity_index(regclass) -> regclass",
     "pg_partition_root(regclass) -> regclass",
     "pg_statistics_obj_is_visible(oid) -> bool",

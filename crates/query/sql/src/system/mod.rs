@@ -18,6 +18,7 @@
 //! [`Catalog`]: crate::catalog::Catalog
 
 mod access;
+mod body;
 mod builtin;
 mod by_name;
 mod class;
@@ -25,6 +26,7 @@ mod definition;
 mod dependency;
 mod derived;
 mod domain;
+mod explicit;
 mod fields;
 mod function;
 mod information_schema;

@@ -30,7 +30,7 @@ pub fn tables() -> Vec<SystemTable> {
              proleakproof bool, proisstrict bool, proretset bool, provolatile char, proparallel char,
              pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector,
              proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text = null,
-             protrftypes _oid = null, prosrc text, probin text = null, prosqlbody text = null,
+             protrftypes _oid = null, prosrc text, probin text = null, prosqlbody text,
              proconfig _text, proacl _text",
             |context, sheet| {
                 let present = PROCEDURES.iter().filter(|it| it.exists_in(context.catalog()));
@@ -127,7 +127,7 @@ const ROUTINES: &str = "
     result_cast_dtd_identifier name = null";
 
 pub fn functions() -> Vec<Effect> {
-    type Describe = fn(&Context<'_>, &Routine) -> Value;
+    type Describe = fn(&Context<'_>, &Routine) -> Result<Value>;
     fn either(
         arguments: &[Value],
         context: &Context<'_>,
@@ -136,25 +136,38 @@ pub fn functions() -> Vec<Effect> {
     ) -> Result<Value> {
         let oid = function::oid(&arguments[0]);
         match context.catalog().routine(oid) {
-            Some(routine) => Ok(own(context, routine)),
+            Some(routine) => own(context, routine),
             None => builtin::procedure(oid).map_or(Ok(Value::Null), built_in),
         }
     }
     vec![
         Effect::of_catalog("pg_function_is_visible(oid) -> bool", |a, c| {
-            either(a, c, |c, it| c.names().is_routine_visible(it).into(), |_| Ok(true.into()))
+            either(a, c, |c, it| Ok(c.names().is_routine_visible(it).into()), |_| Ok(true.into()))
         }),
         Effect::of_catalog("pg_get_function_arguments(oid) -> text", |a, c| {
-            either(a, c, |c, it| arguments(c, it, true).into(), |it| Ok(it.arguments(", ").into()))
+            either(
+                a,
+                c,
+                |c, it| Ok(arguments(c, it, true).into()),
+                |it| Ok(it.arguments(", ").into()),
+            )
         }),
         Effect::of_catalog("pg_get_function_identity_arguments(oid) -> text", |a, c| {
-            either(a, c, |c, it| arguments(c, it, false).into(), |it| Ok(it.arguments(", ").into()))
+            either(
+                a,
+                c,
+                |c, it| Ok(arguments(c, it, false).into()),
+                |it| Ok(it.arguments(", ").into()),
+            )
         }),
         Effect::of_catalog("pg_get_functiondef(oid) -> text", |a, c| {
-            either(a, c, |c, it| definition(c, it).into(), |it| Ok(it.definition()?.into()))
+            either(a, c, |c, it| Ok(definition(c, it)?.into()), |it| Ok(it.definition()?.into()))
+        }),
+        Effect::of_catalog("pg_get_function_sqlbody(oid) -> text", |a, c| {
+            either(a, c, |c, it| Ok(super::body::restated(c, it)?.into()), |_| Ok(Value::Null))
         }),
         Effect::of_catalog("pg_get_function_result(oid) -> text", |a, c| {
-            either(a, c, |c, it| result(c, it).into(), |it| Ok(it.result.name().into()))
+            either(a, c, |c, it| Ok(result(c, it).into()), |it| Ok(it.result.name().into()))
         }),
     ]
 }
@@ -166,7 +179,9 @@ fn built_in_row(Procedure { oid, name, parameters, result }: &Procedure, sheet: 
     let kind = if is_aggregate(name) { "a" } else { "f" };
     let traits = values![kind, false, false, null, is_set_returning(name), null, "u"];
     let signature = values![parameters.len() as i64, 0, result.oid(), types, null, null, null];
-    sheet.push(owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null]));
+    sheet.push(
+        owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null, null]),
+    );
 }
 
 fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
@@ -205,10 +220,15 @@ fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
         all()
             .any(|it| !it.name.is_empty())
             .then(|| Value::array(Type::Text, all().map(|it| Value::text(&it.name)).collect())),
-        &*routine.body,
+        quoted_body(routine),
+        routine.bound_body.as_ref().map(|_| &*routine.body),
         (!settings.is_empty()).then(|| Value::array(Type::Text, settings)),
         super::access::acl_of(context, routine.oid),
     ]);
+}
+
+fn quoted_body(routine: &Routine) -> &str {
+    if routine.bound_body.is_some() { "" } else { &routine.body }
 }
 
 /// COST and ROWS.
@@ -251,7 +271,7 @@ fn routines(context: &Context<'_>, sheet: &mut Sheet) {
             data_type,
             (!routine.is_procedure).then_some("0"),
             if routine.language == Language::Sql { "SQL" } else { "EXTERNAL" },
-            &*routine.body,
+            quoted_body(routine),
             Language::ALL[routine.language as usize].2.to_uppercase(),
             yes(routine.volatility == Volatility::Immutable),
             (!routine.is_procedure).then_some(yes(routine.is_strict)),
@@ -324,7 +344,7 @@ fn result(context: &Context<'_>, routine: &Routine) -> Option<String> {
     }))
 }
 
-fn definition(context: &Context<'_>, routine: &Routine) -> String {
+fn definition(context: &Context<'_>, routine: &Routine) -> Result<String> {
     let (noun, [cost, rows]) = (routine.noun(), estimates(routine));
     let name = context.names().qualified_in(routine.schema, &routine.name);
     let mut text = format!(
@@ -352,11 +372,14 @@ fn definition(context: &Context<'_>, routine: &Routine) -> String {
             if name == "search_path" { Vec::from_iter(items).join(", ") } else { quoted(value) };
         text += &format!(" SET {} TO {value}\n", quote_identifier(name));
     }
+    if let Some(body) = super::body::restated(context, routine)? {
+        return Ok(format!("{text}{body}\n"));
+    }
     let mut quote = format!("${noun}");
     while routine.body.contains(&quote) {
         quote.push('x');
     }
-    format!("{text}AS {quote}${}{quote}$\n", routine.body)
+    Ok(format!("{text}AS {quote}${}{quote}$\n", routine.body))
 }
 
 impl<'a> Names<'a, '_> {
@@ -379,6 +402,8 @@ impl<'a> Names<'a, '_> {
                 };
                 Vec::from_iter(self.catalog.routine(oid).filter(is_usable))
             }
+            // STORED-1.
+            [_] if self.is_of_stored_text() => Vec::new(),
             [name] => self.lasting_schemas().flat_map(|schema| find_in(schema, name)).collect(),
             [schema, name] | [_, schema, name] => find_in(schema, name),
             _ => Vec::new(),

@@ -15,13 +15,14 @@ use rookery_syntax::ast::{
     self, AExprKind, BoolExprType, CoercionForm, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
 };
 use rookery_value::cast;
-use rookery_value::{Error, Result, Type, Typmod, Value};
+use rookery_value::{Error, Result, Type, Typmod};
 
 use super::class::Attribute;
-use super::{Names, is_named, operator, relation_of};
+use super::explicit::explicit;
+use super::{is_named, operator, relation_of};
 use crate::Context;
-use crate::bind::{Binder, Bound, Clause, ExtensionOperator, Variables};
-use crate::catalog::{Catalog, Entry, Formula, Oid, Relation, Routine, Table, View};
+use crate::bind::{Binder, Bound, Clause, ExtensionOperator};
+use crate::catalog::{Catalog, Entry, Form, Formula, Oid, Relation, Routine, Table};
 use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
@@ -51,71 +52,19 @@ pub(super) fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: 
         Some(Relation::Table(table)) => Some(table),
         _ => of_domain.as_ref(),
     };
-    let spelled = Subject { context, table, bare, variables: None }.list(sql, pretty);
-    context.names().with_type_names(spelled.as_deref().unwrap_or(sql))
+    let subject = Subject { context, form: &Form::Expression(table.cloned(), bare) };
+    context.names().with_type_names(&subject.spelled(sql, pretty))
 }
 
 /// The WHEN of a trigger.
 pub(super) fn condition(context: &Context<'_>, table: &Table, sql: &str, pretty: bool) -> String {
-    let variables = Variables::of_condition(table);
-    let subject = Subject {
-        context,
-        table: None,
-        bare: (Type::Bool, Typmod::NONE),
-        variables: Some(&variables),
-    };
-    context.names().with_type_names(subject.list(sql, pretty).as_deref().unwrap_or(sql))
+    let subject = Subject { context, form: &Form::Condition(table) };
+    context.names().with_type_names(&subject.spelled(sql, pretty))
 }
 
 /// A formula of `table` with its types written out, and with enums by their oids still.
 pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, Typmod)) -> String {
-    let spelled = Subject { context, table: Some(table), bare, variables: None }.list(sql, false);
-    spelled.unwrap_or_else(|_| sql.to_owned())
-}
-
-/// The tenant's own objects that a formula of `table` names, as in `'audit'::regclass`.
-pub fn objects_in(
-    names: Names<'_, '_>,
-    table: &Arc<Table>,
-    formula: &Formula,
-    bare: Type,
-) -> Vec<(Type, Oid)> {
-    if !may_name_objects(&formula.sql) {
-        return Vec::new();
-    }
-    let bind = |node| {
-        let mut binder = Binder::new(names, &[]);
-        binder.add_table(table, None);
-        let expr = binder.expr(&node, Clause::Check)?;
-        if expr.ty == Type::Unknown {
-            binder.convert_with(expr, bare, Typmod::NONE)?;
-        }
-        binder.finish()
-    };
-    let bound = formula::parse_expression(&formula.sql).and_then(bind);
-    objects_among(names, bound.map(|bound| bound.relative_literals).unwrap_or_default())
-}
-
-/// Those that a view names in that way.
-pub fn objects_in_view(names: Names<'_, '_>, view: &View) -> Vec<(Type, Oid)> {
-    if !may_name_objects(&view.sql) {
-        return Vec::new();
-    }
-    objects_among(names, Binder::new(names, &[]).relative_literals_in(view).unwrap_or_default())
-}
-
-/// Each is kept as its oid in quotes, and little stored SQL has such a thing.
-fn may_name_objects(sql: &str) -> bool {
-    sql.split('\'').any(|word| word.parse().is_ok_and(|oid| Oid(oid) >= Oid::PUBLIC))
-}
-
-/// Each with the type of its literal. As in PostgreSQL, nothing depends on the items of an array.
-fn objects_among(names: Names<'_, '_>, literals: Vec<(i32, Expr)>) -> Vec<(Type, Oid)> {
-    let named = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
-        Kind::Constant(Value::Int(oid)) => Some((literal.ty, Oid(oid as u32))),
-        _ => None,
-    });
-    named.filter(|&(ty, oid)| names.catalog.owner_of(ty, oid).is_some()).collect()
+    Subject { context, form: &Form::Expression(Some(table.clone()), bare) }.spelled(sql, false)
 }
 
 impl Catalog {
@@ -130,18 +79,6 @@ impl Catalog {
                 None => self.relation(relation_of(oid)).map(Relation::oid),
             },
             _ => None,
-        }
-    }
-}
-
-/// Writes as oids the names that an earlier build left in stored SQL. `literals` are from binding it
-/// with the search path that it was written for.
-pub(super) fn pin_names(sql: &mut String, literals: Vec<(i32, Expr)>) {
-    for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().into_iter().rev() {
-        if let (true, Kind::Constant(Value::Int(oid))) = (is_named(literal.ty), &literal.kind)
-            && let Some(place) = formula::literal_at(sql, location)
-        {
-            sql.replace_range(place, &format!("'{oid}'"));
         }
     }
 }
@@ -174,65 +111,57 @@ pub(super) fn name_oids(
 #[derive(Clone, Copy)]
 struct Subject<'a, 'c> {
     context: &'a Context<'c>,
-    table: Option<&'a Arc<Table>>,
-    variables: Option<&'a Arc<Variables>>,
-    /// The type that a bare literal takes.
-    bare: (Type, Typmod),
+    form: &'a Form<'a>,
 }
 
 impl<'a> Subject<'a, '_> {
+    /// One that reads a text as the session would.
     fn binder(self) -> Binder<'a> {
-        let mut binder =
-            Binder::new(self.context.names(), &[]).with_variables(self.variables.cloned());
-        self.table.into_iter().for_each(|table| _ = binder.add_table(table, None));
-        binder
+        Binder::new(self.context.names(), &[]).for_form(self.form)
     }
 
-    fn bind(self, node: &Node) -> Result<(Expr, Bound)> {
-        let mut binder = self.binder();
+    fn stored_binder(self) -> Binder<'a> {
+        Binder::of_stored(self.context.catalog(), self.form)
+    }
+
+    /// The type that a bare literal takes.
+    fn bare(self) -> (Type, Typmod) {
+        if let Form::Expression(_, bare) = self.form { *bare } else { (Type::Bool, Typmod::NONE) }
+    }
+
+    fn bind(self, mut binder: Binder<'_>, node: &Node) -> Result<(Expr, Bound)> {
         let expr = match binder.expr(node, Clause::Check)? {
             expr if expr.ty == Type::Unknown => {
-                binder.convert_with(expr, self.bare.0, self.bare.1)?
+                binder.convert_with(expr, self.bare().0, self.bare().1)?
             }
             expr => expr,
         };
         Ok((expr, binder.finish()?))
     }
 
+    fn spelled(self, sql: &str, pretty: bool) -> String {
+        let sql = explicit(self.context.names(), self.form, sql);
+        self.list(&sql, pretty).unwrap_or(sql)
+    }
+
     fn list(self, sql: &str, pretty: bool) -> Result<String> {
-        let (statement, mut spelled) =
-            (parse(self.pinned(sql).as_deref().unwrap_or(sql))?, Vec::new());
+        let (statement, mut spelled) = (parse(sql)?, Vec::new());
         for target in each!(ResTarget in targets(&statement)) {
             let node = tree::given(target.val.as_deref())?;
-            let stored = self.bind(node)?.0;
-            let mut speller =
-                Speller { context: self.context, binder: self.binder(), pretty, nodes_bound: 0 };
-            let faithful = speller.whole(node, self.bare).and_then(|text| self.named(&text)).ok();
+            let stored = self.bind(self.stored_binder(), node)?.0;
+            let mut speller = Speller {
+                context: self.context,
+                binder: self.stored_binder(),
+                pretty,
+                nodes_bound: 0,
+            };
+            let faithful = speller.whole(node, self.bare()).and_then(|text| self.named(&text)).ok();
             spelled.push(match faithful.filter(|(_, expr)| expr.is_equivalent(&stored)) {
                 Some((text, _)) => text,
                 None => self.named(&format!("({})", as_written(node, Grip::None)?.0))?.0,
             });
         }
         Ok(spelled.join(", "))
-    }
-
-    /// [`pin_names`], in the table's schema, where a writer looks them up.
-    fn pinned(self, sql: &str) -> Result<String> {
-        let has_names = sql.contains("::reg") || is_named(self.bare.0);
-        let Some(table) = self.table.filter(|_| has_names) else { return Ok(sql.to_owned()) };
-        let catalog = self.context.catalog();
-        let search_path = [catalog.schema(table.schema).name.clone()];
-        let mut binder = Binder::new(Names::of_stored_text(catalog, &search_path), &[]);
-        binder.add_table(table, None);
-        for target in each!(ResTarget in targets(&*parse(sql)?)) {
-            let expr = binder.expr(tree::given(target.val.as_deref())?, Clause::Check)?;
-            if expr.ty == Type::Unknown {
-                binder.convert_with(expr, self.bare.0, self.bare.1)?;
-            }
-        }
-        let mut select = format!("SELECT {sql}");
-        pin_names(&mut select, binder.finish()?.relative_literals);
-        Ok(select.split_off("SELECT ".len()))
     }
 
     /// An expression's text with no oids in it, and what it means.
@@ -243,7 +172,7 @@ impl<'a> Subject<'a, '_> {
                 self.binder()
                     .extension_operators(|binder| binder.expr(&node(select)?, Clause::Check))
             })?;
-        let (expr, bound) = self.bind(&node(&select)?)?;
+        let (expr, bound) = self.bind(self.binder(), &node(&select)?)?;
         name_oids(self.context, &mut select, bound.relative_literals)?;
         Ok((select.split_off("SELECT ".len()), expr))
     }
@@ -255,8 +184,8 @@ pub(super) fn as_attribute(
     table: &Arc<Table>,
     formula: &Formula,
 ) -> Attribute<'static> {
-    let mut binder = Binder::new(context.names(), &[]);
-    binder.add_table(table, None);
+    let form = Form::Expression(Some(table.clone()), (Type::Text, Typmod::NONE));
+    let mut binder = Binder::of_stored(context.catalog(), &form);
     let output = parse(&formula.sql)
         .and_then(|statement| binder.outputs(targets(&statement), Clause::Index));
     match output.ok().and_then(|mut outputs| outputs.pop()) {
@@ -405,6 +334,9 @@ impl Speller<'_, '_> {
                     [pin, name] if pin.starts_with(Routine::PINNED_SCHEMA) => {
                         format!("{pin}.{}", quote_identifier(name))
                     }
+                    ["pg_catalog", name] if self.is_hidden(name, operands) => {
+                        format!("pg_catalog.{}", quote_identifier(name))
+                    }
                     ref path => quote_identifier(path.last().unwrap_or(&"")).into(),
                 };
                 let is_variadic = expr.as_invocation().is_some_and(|it| it.routine.is_variadic());
@@ -430,6 +362,12 @@ impl Speller<'_, '_> {
             NodeEnum::ColumnRef(_) | NodeEnum::CaseExpr(_) => as_written(node, Grip::Whole),
             _ => as_written(node, Grip::None),
         }
+    }
+
+    /// Whether the search path has a function of the tenant's own that takes just these.
+    fn is_hidden(&self, name: &str, operands: &[Expr]) -> bool {
+        let types = || operands.iter().map(|it| crate::catalog::DeclaredType::Type(it.ty));
+        self.context.names().routines_at(&[name]).iter().any(|it| it.has_inputs(types()))
     }
 
     /// A call that has a syntax of its own. Those that are written as operators bring parentheses.

@@ -141,6 +141,10 @@ impl<'a> Names<'a, '_> {
         Type::from_oid(oid.0).filter(exists).or_else(|| Some(self.row_type(oid)?.ty()))
     }
 
+    pub fn type_name(self, oid: Oid) -> Option<String> {
+        self.type_of(oid).map(|ty| self.type_path(ty).1)
+    }
+
     /// A type's schema and `typname`.
     pub(super) fn type_path(self, ty: Type) -> (Oid, String) {
         match self.catalog.enumeration(ty) {

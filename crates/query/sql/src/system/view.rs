@@ -15,12 +15,14 @@ use rookery_value::{Error, Result};
 
 use super::class::{Class, Names};
 use super::definition::list;
+use super::explicit::explicit;
 use super::operator;
-use super::spelling::{name_oids, pin_names};
+use super::spelling::name_oids;
 use crate::Context;
-use crate::bind::{Binder, Mention, Spread, Taken};
-use crate::catalog::{Relation, View, ViewSource};
+use crate::bind::{Binder, Mention, Spread, Survey, Taken};
+use crate::catalog::{Form, Relation, Routine, View, ViewSource};
 use crate::ddl::formula::{self, dotted_name_at};
+use crate::ddl::respell::Edits;
 use crate::tree::{self, each};
 
 /// How a source gets the columns that it had.
@@ -33,30 +35,64 @@ enum Means {
 }
 
 pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
-    let mut sql = view.sql.clone();
-    pin_names(&mut sql, Binder::new(context.names(), &[]).relative_literals_in(view)?);
-    let view = &View { sql, ..view.clone() };
-    let mentions = Binder::new(context.names(), &[]).mentions(view)?;
-    let restate =
-        |means| Restater { names: context.names(), view, means, mentions: &mentions }.text();
-    let attempt =
-        |means| finished(context, view, with_operators(context.names(), restate(means)?)?);
+    let (view, Survey { mentions, .. }) = &surveyed(context, &Form::Query(view))?;
+    let restate = |means| {
+        Restater { names: context.names(), view, means, mentions }.text(Edits::to(&view.sql))
+    };
+    let attempt = |means| {
+        finished(
+            context,
+            view,
+            with_operators(context.names(), &Form::Query(view), restate(means)?)?,
+        )
+    };
     attempt(Means::Aliases).or_else(|_| attempt(Means::Subquery)).map_err(|error| {
         Error::unsupported(format!("restating the view \"{}\" ({})", view.name, error.message))
     })
 }
 
+/// One statement of a routine's body. `edit` deals with what it has that a view has not.
+pub(super) fn restated_statement(
+    context: &Context<'_>,
+    routine: &Routine,
+    stored: &View,
+    edit: impl Fn(&View, &Survey, &mut Edits<'_>) -> Result<()>,
+) -> Result<String> {
+    let (view, survey) = &surveyed(context, &Form::Statement(routine, stored))?;
+    let (names, renamed) = (context.names(), View { name: routine.name.clone(), ..stored.clone() });
+    let form = &Form::Statement(routine, &renamed);
+    let attempt = |means| {
+        let mut edits = Edits::to(&view.sql);
+        edit(view, survey, &mut edits)?;
+        let sql = Restater { names, view, means, mentions: &survey.mentions }.text(edits)?;
+        let mut sql = with_operators(names, form, sql)?;
+        let mut binder = Binder::new(names, &[]).for_form(form);
+        binder.statement(form, &sql)?;
+        name_oids(context, &mut sql, binder.finish()?.relative_literals).map(|()| sql)
+    };
+    attempt(Means::Aliases).or_else(|_| attempt(Means::Subquery))
+}
+
+/// The text of a query or a statement, made [`explicit`], and what binding that shows.
+fn surveyed(context: &Context<'_>, form: &Form<'_>) -> Result<(View, Survey)> {
+    let view = tree::given(form.view())?;
+    let sql = explicit(context.names(), form, &view.sql);
+    let survey = Survey::of(context.catalog(), form, &sql);
+    survey.outcome.clone().map(|()| (View { sql, ..view.clone() }, survey))
+}
+
 /// A query with the schema of each operator that the search path does not find.
-fn with_operators(names: Names<'_, '_>, sql: String) -> Result<String> {
+fn with_operators(names: Names<'_, '_>, form: &Form<'_>, sql: String) -> Result<String> {
     let find = |sql: &str| {
-        let statement = rookery_syntax::parse(sql)?;
-        let select = formula::select_in(&statement)?;
-        Binder::new(names, &[]).extension_operators(|binder| binder.query(select, &[]))
+        Binder::new(names, &[])
+            .for_form(form)
+            .extension_operators(|binder| binder.statement(form, sql))
     };
     if find(&sql)?.iter().all(|found| names.extension_prefix(found.extension).is_none()) {
         return Ok(sql);
     }
-    let deparsed = formula::restate(formula::select_in(&*rookery_syntax::parse(&sql)?)?.clone())?;
+    let deparsed =
+        formula::statement_text(tree::given(rookery_syntax::parse(&sql)?.tree.as_ref())?)?;
     operator::qualify(names, deparsed, find)
 }
 
@@ -74,9 +110,8 @@ struct Qualifier {
 }
 
 impl Restater<'_> {
-    fn text(&self) -> Result<String> {
-        let (view, mut sql) = (self.view, self.view.sql.clone());
-        let (mut taken, mut edits) = (self.words(), Vec::<(Range<usize>, String)>::new());
+    fn text(&self, mut edits: Edits<'_>) -> Result<String> {
+        let (view, sql, mut taken) = (self.view, &self.view.sql, self.words());
         let (mut qualifiers, mut lists) = (BTreeMap::new(), BTreeMap::<usize, Vec<_>>::new());
         for (&start, mention) in self.mentions {
             let Mention::Source { oid, alias, columns, taken: how, places } = mention else {
@@ -93,7 +128,7 @@ impl Restater<'_> {
             };
             let (name, aliases) = self.source(start, old, columns, means, &mut taken)?;
             if means == Means::Aliases && !places.listed.is_empty() {
-                for (list, places) in lists_around(&sql, start).into_iter().zip(&places.listed) {
+                for (list, places) in lists_around(sql, start).into_iter().zip(&places.listed) {
                     lists.entry(list).or_default().extend(shifts(old, relation, places));
                 }
             }
@@ -113,16 +148,17 @@ impl Restater<'_> {
                 }
                 None => (name, self.names.qualified(Class::Own(relation))),
             };
-            edits.push((source_at(&sql, start, alias.is_some()), text));
+            edits.replace(source_at(sql, start, alias.is_some()), text);
             qualifiers.insert(start, Qualifier { short, long });
         }
         for (start, shifts) in lists {
-            edits.push(shifted(&sql, start, shifts, &mut taken)?);
+            let (place, list) = shifted(sql, start, shifts, &mut taken)?;
+            edits.replace(place, list);
         }
-        edits.extend(self.references(&qualifiers));
-        edits.sort_by_key(|edit| edit.0.start);
-        edits.into_iter().rev().for_each(|(place, text)| sql.replace_range(place, &text));
-        Ok(sql)
+        self.references(&qualifiers)
+            .into_iter()
+            .for_each(|(place, text)| edits.replace(place, text));
+        Ok(edits.apply())
     }
 
     /// The edits that give each reference its source's qualifier, and write out each `*`.
@@ -275,7 +311,7 @@ fn is_of_word(character: char) -> bool {
 }
 
 /// Those of a view are numbered from one.
-fn columns_of(relation: Relation<'_>) -> Vec<(ColumnId, &str)> {
+pub(super) fn columns_of(relation: Relation<'_>) -> Vec<(ColumnId, &str)> {
     match relation {
         Relation::Table(table) => table.columns.iter().map(|it| (it.id, &*it.name)).collect(),
         Relation::View(view) => {

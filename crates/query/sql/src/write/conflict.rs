@@ -257,7 +257,7 @@ fn inferred<'a>(
             let message = "ASC, DESC and NULLS FIRST or LAST are not allowed in ON CONFLICT clause";
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
-        wanted.push(match (&element.expr, table.position_of(&element.name)) {
+        wanted.push(match (&element.expr, binder.as_seen(table).position_of(&element.name)) {
             (None, Some(position)) => column(position),
             (None, None) => {
                 let message = format!("column \"{}\" does not exist", element.name);

@@ -87,10 +87,7 @@ pub struct Buffers {
 
 impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
-        let search_path = [catalog.schema(table.schema).name.clone()];
-        // Stored formulas name other entries by their oids.
-        let names = Names::of_stored_text(catalog, &search_path);
-        let binder = &mut Binder::new(names, &[]);
+        let binder = &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
         for check in &table.checks {

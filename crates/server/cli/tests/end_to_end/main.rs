@@ -56,6 +56,7 @@ mod spilling;
 mod splits;
 mod spread;
 mod stale_indexes;
+mod stored_sql;
 mod surrogates;
 mod temporary;
 mod triggers;

@@ -1,0 +1,278 @@
+//! Binding the SQL that the catalog keeps (STORED-2, in `catalog::stored_sql`), and finding what it uses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::NodeEnum;
+use rookery_value::{Result, Type, Value};
+
+use super::scope::Scope;
+use super::{Binder, Clause, Mention, Variables, unplaced};
+use crate::catalog::{Catalog, Entry, Form, Oid, Routine, StoredSql, Table, View, ViewSource};
+use crate::ddl::formula::select_in;
+use crate::expr::{Expr, Kind};
+use crate::plan::{Output, TableRow};
+use crate::system::Names;
+use crate::tree::{self, each};
+
+/// The schema as it was when stored SQL was written.
+pub(super) struct Origin {
+    pub catalog: Catalog,
+    pub search_path: Vec<String>,
+    pub sources: Vec<ViewSource>,
+    /// The text is that of the statement itself, and not of something that the statement uses.
+    pub sees_variables: bool,
+}
+
+/// Where the text of a statement that has variables comes from.
+#[derive(Clone, PartialEq)]
+pub enum Provenance {
+    /// Its names are looked up as a client's are.
+    Written,
+    Condition,
+    Body(Arc<View>),
+}
+
+/// What binding a text has shown of it. Locations count [`Form::prefix`].
+pub struct Survey {
+    /// See [`super::Bound::relative_literals`].
+    pub literals: Vec<(i32, Expr)>,
+    /// In the order in which they were bound.
+    pub usages: Vec<(i32, Usage)>,
+    pub mentions: BTreeMap<usize, Mention>,
+    /// After an error, the rest has only what came before it.
+    pub outcome: Result<()>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Usage {
+    BuiltInCall(String),
+    /// Of one of the tenant's own functions, with the type of each argument that had to be converted.
+    Call(Oid, Vec<Option<Type>>),
+    /// A column of a select list that has no alias.
+    Output {
+        name: String,
+        is_reference: bool,
+    },
+    /// The functions of an item in FROM, by the first. It is called `name`. If there are several, their columns
+    /// are called after them too.
+    Functions {
+        name: String,
+        has_alias: bool,
+        columns: Option<Vec<String>>,
+    },
+    /// A field of a row type. It has a location if it is a column of a function in FROM.
+    Field(Oid, String),
+    AllFields(Oid),
+    /// The table or the view that a statement writes.
+    Target {
+        oid: Oid,
+        has_alias: bool,
+    },
+    /// A reference to a column of that, after what could qualify it.
+    TargetColumn(String, (Oid, ColumnId)),
+    /// A reference to a variable by its name, or to a field of one.
+    Variable {
+        name: String,
+        field: Option<String>,
+    },
+}
+
+impl Origin {
+    pub fn of(view: &View, catalog: &Catalog) -> Origin {
+        let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
+        Origin { catalog: catalog.as_seen_by(view), search_path, sources, sees_variables: false }
+    }
+
+    /// For a text that reads none of the tenant's relations.
+    pub fn without_sources(search_path: Vec<String>) -> Origin {
+        Origin {
+            catalog: Catalog::empty(),
+            search_path,
+            sources: Vec::new(),
+            sees_variables: false,
+        }
+    }
+
+    /// Early builds left names in a table's literals, as in `'mood'::regtype`. Only those need a path.
+    fn of_expression(table: Option<&Table>, catalog: &Catalog) -> Origin {
+        let schemas = table.into_iter().flat_map(|table| [table.schema, Oid::PUBLIC]);
+        let names = schemas.filter_map(|oid| match catalog.entry(oid)? {
+            Entry::Schema(schema) => Some(schema.name.clone()),
+            _ => None,
+        });
+        Origin::without_sources(names.collect())
+    }
+
+    pub fn of_statement(provenance: &Provenance, catalog: &Catalog) -> Option<Arc<Origin>> {
+        let origin = match provenance {
+            Provenance::Written => return None,
+            Provenance::Condition => Origin::without_sources(Vec::new()),
+            Provenance::Body(view) => Origin::of(view, catalog),
+        };
+        Some(Arc::new(Origin { sees_variables: true, ..origin }))
+    }
+}
+
+impl Routine {
+    /// For a statement of its body.
+    pub(crate) fn provenance_of(&self, text: &str) -> Provenance {
+        let Some(body) = &self.bound_body else { return Provenance::Written };
+        let found = body.statements.iter().find(|it| it.sql == text.trim_end_matches(';'));
+        Provenance::Body(found.expect("a bound body is compiled from its statements").clone())
+    }
+}
+
+impl StoredSql<'_> {
+    pub(crate) fn statement(&self) -> String {
+        [self.form.prefix(), self.text].concat()
+    }
+
+    pub(crate) fn survey(&self, catalog: &Catalog) -> Survey {
+        Survey::of(catalog, &self.form, &self.statement())
+    }
+
+    /// The tenant's own objects that it names in literals, as in `'audit'::regclass`, each with the type of its
+    /// literal. As in PostgreSQL, nothing depends on the items of an array.
+    pub(crate) fn objects(&self, catalog: &Catalog) -> Vec<(Type, Oid)> {
+        if self.quoted_oids().next().is_none() {
+            return Vec::new();
+        }
+        let named = self.survey(catalog).literals.into_iter().filter_map(|(_, it)| match it.kind {
+            Kind::Constant(Value::Int(oid)) => Some((it.ty, Oid(oid as u32))),
+            _ => None,
+        });
+        named.filter(|&(ty, oid)| catalog.owner_of(ty, oid).is_some()).collect()
+    }
+
+    /// Those objects are among these, which take no binding to find.
+    pub(crate) fn quoted_oids(&self) -> impl Iterator<Item = Oid> {
+        self.text
+            .split('\'')
+            .filter_map(|word| word.parse().ok().map(Oid))
+            .filter(|&oid| oid >= Oid::PUBLIC)
+    }
+}
+
+impl Survey {
+    /// `statement` is stored SQL with its [`Form::prefix`].
+    pub fn of(catalog: &Catalog, form: &Form<'_>, statement: &str) -> Survey {
+        Binder::of_stored(catalog, form).surveying(|binder| binder.statement(form, statement))
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// One for stored SQL of this form, and for nothing else.
+    pub fn of_stored(catalog: &'a Catalog, form: &Form<'_>) -> Binder<'a> {
+        let origin = match form {
+            Form::Expression(table, _) => Origin::of_expression(table.as_deref(), catalog),
+            Form::Condition(_) => Origin::without_sources(Vec::new()),
+            Form::Query(view) | Form::Statement(_, view) => Origin::of(view, catalog),
+        };
+        let view = Some(Arc::new(Origin { sees_variables: true, ..origin }));
+        Binder { view, ..Binder::new(Names::of_stored_text(catalog, &[]), &[]).for_form(form) }
+    }
+
+    /// Puts the row or the variables in scope that a text of this form has.
+    pub fn for_form(mut self, form: &Form<'_>) -> Binder<'a> {
+        let variables = match form {
+            Form::Expression(table, _) => {
+                table.iter().for_each(|table| _ = self.add_table(table, None));
+                None
+            }
+            Form::Query(_) => None,
+            Form::Condition(table) => Some(Variables::of_condition(table)),
+            Form::Statement(routine, view) => Some(Variables::of_parameters(routine, &view.name)),
+        };
+        self.with_variables(variables)
+    }
+
+    /// Binds a text with its [`Form::prefix`]. It may be a list of expressions.
+    pub fn statement(&mut self, form: &Form<'_>, text: &str) -> Result<()> {
+        let statement = rookery_syntax::parse(text)?;
+        match (form.view(), tree::given(statement.tree.as_ref())?) {
+            (Some(_), NodeEnum::SelectStmt(select)) => self.query(select, &[]).map(drop),
+            (Some(_), write) => crate::write::bind(self, write).map(drop),
+            (None, _) => {
+                each!(ResTarget in select_in(&statement)?.target_list).try_for_each(|target| {
+                    let expr = self.expr(tree::given(target.val.as_deref())?, Clause::Check)?;
+                    match *form {
+                        Form::Expression(_, (ty, typmod)) if expr.ty == Type::Unknown => {
+                            self.convert_with(expr, ty, typmod).map(drop)
+                        }
+                        _ => Ok(()),
+                    }
+                })
+            }
+        }
+    }
+
+    /// Notes what `bind` finds in its own text, and not in that of the views and formulas that it comes to.
+    pub fn surveying<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Survey {
+        self.mentions = Some(BTreeMap::new());
+        let outcome = bind(self).map(drop);
+        let (mentions, usages) =
+            (self.mentions.take().unwrap_or_default(), std::mem::take(&mut self.usages));
+        Survey { literals: self.relative_literals.clone(), usages, mentions, outcome }
+    }
+
+    pub(super) fn note_usage(&mut self, location: i32, usage: impl FnOnce() -> Usage) {
+        if self.mentions.is_some() {
+            self.usages.push((location, usage()));
+        }
+    }
+
+    pub(super) fn note_column(&mut self, location: i32, column: &Output) {
+        if self.mentions.is_none() {
+            return;
+        }
+        let is_same = |it: &Output| it.expr == column.expr && it.name == column.name;
+        let mut items = self.scopes.iter().flat_map(|scope| &scope.items);
+        let target = items.find(|item| item.is_target && item.columns.iter().any(is_same));
+        let of_target = target
+            .zip(column.origin)
+            .map(|(item, origin)| Usage::TargetColumn(item.name.clone(), origin));
+        let of_function = self.field_behind(column).map(|(row, name)| Usage::Field(row, name));
+        self.usages.extend(of_target.or(of_function).map(|usage| (location, usage)));
+    }
+
+    /// The row type and the field that a column is, if it is that of a function in FROM.
+    pub(super) fn field_behind(&self, column: &Output) -> Option<(Oid, String)> {
+        let slot = self.mentions.as_ref().and(column.expr.as_slot())?;
+        self.scopes.iter().find_map(|scope| scope.function_fields.get(&slot)).cloned()
+    }
+
+    /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.
+    pub fn formula(&mut self, sql: &str, row: &TableRow, clause: Clause) -> Result<Expr> {
+        self.stored_expression(sql, Some(row), clause)
+    }
+
+    pub(super) fn stored_expression(
+        &mut self,
+        sql: &str,
+        row: Option<&TableRow>,
+        clause: Clause,
+    ) -> Result<Expr> {
+        let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
+        let target = tree::given(each!(ResTarget in select_in(&statement)?.target_list).next())?;
+        let node = tree::given(target.val.as_deref())?;
+        let origin = Origin::of_expression(row.map(|row| &*row.table), self.catalog);
+        let expr = self.unmentioned(|binder| {
+            binder.within(origin, |binder| {
+                row.inspect(|row| binder.show_unchecked(row));
+                binder.expr(node, clause)
+            })
+        });
+        Ok(expr.map_err(unplaced)?.at(-1))
+    }
+
+    /// Binds a text that was written for these names, and that sees nothing of the statement.
+    pub(super) fn within<T>(&mut self, origin: Origin, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let names = self.view.replace(Arc::new(origin));
+        let scopes = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
+        let bound = bind(self);
+        (self.view, self.scopes) = (names, scopes);
+        bound
+    }
+}

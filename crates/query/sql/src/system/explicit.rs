@@ -1,0 +1,75 @@
+//! Stored SQL on its way to a client, who may well send it back: a dump does.
+//!
+//! It is then read like any client's text, among the functions of that day and under that session's settings.
+//! So whatever its meaning owes to being stored (STORED-1 and STORED-2) is first written out.
+
+use std::collections::BTreeSet;
+
+use rookery_value::Type;
+
+use super::{Names, split_name};
+use crate::bind::{Survey, Usage};
+use crate::catalog::{Form, Routine};
+use crate::ddl::formula::dotted_name_at;
+use crate::ddl::respell::Edits;
+use crate::expr::Kind;
+
+/// The result is still stored SQL of that form, with the same meaning.
+pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> String {
+    let text = [form.prefix(), sql].concat();
+    let (survey, mut edits) = (Survey::of(names.catalog, form, &text), Edits::to(&text));
+    let mut former_names = BTreeSet::new();
+    for (start, usage) in survey.located() {
+        match usage {
+            Usage::BuiltInCall(name) if !names.routines_at(&[name]).is_empty() => {
+                let place = dotted_name_at(&text, start);
+                edits.replace(place.clone(), format!("pg_catalog.{}", &text[place]));
+            }
+            Usage::Call(oid, casts) if let Some(routine) = names.catalog.routine(*oid) => {
+                let written =
+                    split_name(&text[dotted_name_at(&text, start)]).unwrap_or_default().pop();
+                former_names.extend(written.filter(|it| *it != routine.name));
+                if has_namesake(names, routine) {
+                    cast_arguments(&mut edits, start, casts);
+                }
+            }
+            _ => {}
+        }
+    }
+    edits.name_outputs(&survey, |name, is_reference| !is_reference && former_names.contains(name));
+    edits.name_functions(&survey, |name| former_names.contains(name));
+    // Earlier builds left some as they were written.
+    let spelled = edits.spell_literals(&survey, |literal| match &literal.kind {
+        Kind::Constant(value) if literal.ty.definition().is_none() => Ok(Some(value.clone())),
+        _ => Ok(None),
+    });
+    spelled.expect("no literal is computed");
+    unqualify_operators(names, &mut edits);
+    edits.apply().split_off(form.prefix().len())
+}
+
+fn has_namesake(names: Names<'_, '_>, routine: &Routine) -> bool {
+    names.catalog.routines().any(|it| it.name == routine.name && it.oid != routine.oid)
+        || rookery_function::signatures_named(&routine.name).next().is_some()
+}
+
+fn cast_arguments(edits: &mut Edits<'_>, call: usize, casts: &[Option<Type>]) {
+    for (place, ty) in edits.arguments(call).into_iter().zip(casts) {
+        if let Some(ty) = ty.filter(|&ty| ty != Type::Record) {
+            edits.insert(place.start, "(");
+            edits.insert(place.end, format!(")::{}", ty.format(rookery_value::Typmod::NONE)));
+        }
+    }
+}
+
+/// The schema in `OPERATOR(schema.+)` says nothing once it is stored, and may no longer be the operator's.
+fn unqualify_operators(names: Names<'_, '_>, edits: &mut Edits<'_>) {
+    for tokens in edits.tokens().windows(5) {
+        if let [(_, "OPERATOR"), (_, "("), (start, schema), (dot, "."), (_, symbol)] = tokens
+            && let Ok([schema]) = split_name(schema).as_deref()
+            && names.operator(&[schema, symbol]).is_err()
+        {
+            edits.replace(start.start..dot.end, "");
+        }
+    }
+}

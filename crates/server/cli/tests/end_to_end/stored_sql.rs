@@ -1,0 +1,306 @@
+//! Every holder of stored SQL against every change that could give it another meaning, before and after a dump.
+
+use crate::harness::{Cluster, sql, success, try_sql};
+use crate::reference::{Postgres, program};
+
+/// An immutable `expression` of type text over `$x`, which is `'Ab'::varchar`, and a `change` to what it names.
+struct Subject {
+    name: &'static str,
+    setup: &'static str,
+    expression: &'static str,
+    change: &'static str,
+}
+
+/// `$e` is the expression, with `x` for its `$x`. `$v` is its value, by a view.
+struct Holder {
+    x: &'static str,
+    definition: &'static str,
+    probe: &'static str,
+}
+
+const FUNCTION: &str =
+    "CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT 'first ' || $1$$";
+const ENUM: &str = "CREATE TYPE state AS ENUM ('new', 'paid'); CREATE TYPE step AS (s state, n int);
+    CREATE DOMAIN known AS state;
+    CREATE FUNCTION shown(anyelement) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::text; END'";
+const RELABEL: &str = "ALTER TYPE state RENAME VALUE 'paid' TO 'it''s \"done\"'; ALTER TYPE state RENAME VALUE 'new' TO 'paid'";
+
+const SUBJECTS: &[Subject] = &[
+    Subject {
+        name: "overloaded_built_in",
+        setup: "",
+        expression: "CASE WHEN true THEN lower($x) END || lower($x)",
+        change: "CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT 'other'$$",
+    },
+    Subject {
+        name: "overloaded_function",
+        setup: FUNCTION,
+        expression: "CASE WHEN true THEN f($x) END || f($x)",
+        change: "CREATE FUNCTION f(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT 'other'$$",
+    },
+    Subject {
+        name: "renamed_function",
+        setup: FUNCTION,
+        expression: "f($x)",
+        change: "ALTER FUNCTION f RENAME TO g; CREATE FUNCTION f(text) RETURNS text IMMUTABLE RETURN 'other'",
+    },
+    Subject {
+        name: "function_within_a_body",
+        setup: "CREATE FUNCTION z(text) RETURNS text IMMUTABLE RETURN upper($1);
+            CREATE FUNCTION f(text) RETURNS text IMMUTABLE RETURN z($1)",
+        expression: "f($x)",
+        change: "ALTER FUNCTION z RENAME TO y; CREATE FUNCTION z(text) RETURNS text IMMUTABLE RETURN 'other'",
+    },
+    Subject {
+        name: "renamed_type",
+        setup: ENUM,
+        expression: "$x || shown('paid'::state > 'new')",
+        change: "ALTER TYPE state RENAME TO phase; CREATE TYPE state AS ENUM ('paid', 'new')",
+    },
+    Subject {
+        name: "type_named_as_a_cast",
+        setup: "",
+        expression: "$x || text(int4(1.5))",
+        change: "CREATE TYPE int4 AS ENUM ('one')",
+    },
+    Subject {
+        name: "label",
+        setup: ENUM,
+        expression: "$x || shown('paid'::state) || shown(greatest('new'::state, 'paid'))",
+        change: RELABEL,
+    },
+    Subject {
+        name: "label_within_a_value",
+        setup: ENUM,
+        expression: "$x || shown('{new,paid}'::state[]) || shown('paid'::known)",
+        change: RELABEL,
+    },
+    Subject {
+        name: "renamed_field",
+        setup: "CREATE TABLE pair (a text, b text);
+            CREATE FUNCTION f(text) RETURNS pair IMMUTABLE LANGUAGE sql AS $$SELECT $1, 'other'$$",
+        expression: "(f($x)).a",
+        change: "ALTER TABLE pair RENAME a TO c; ALTER TABLE pair RENAME b TO a",
+    },
+    Subject {
+        name: "settings",
+        setup: "SET DateStyle = 'ISO, DMY'; SET TIME ZONE 'Asia/Tokyo'; SET IntervalStyle = sql_standard",
+        expression: "$x || ('03/04/2024'::date - '2024-01-01'::date)::text
+            || extract(epoch FROM '2024-01-01'::timestamptz - '2024-01-01 00:00Z'::timestamptz + '-1 2:00:00'::interval)::text",
+        change: "",
+    },
+];
+
+const CONSTANT: &str = "'Ab'::varchar";
+
+const HOLDERS: &[Holder] = &[
+    Holder { x: "x", definition: "CREATE VIEW answer AS SELECT $e AS v FROM input", probe: "TABLE $s.answer" },
+    Holder {
+        x: "x",
+        definition: "CREATE VIEW unnamed AS SELECT to_jsonb(q) FROM (SELECT $e FROM input) q",
+        probe: "TABLE $s.unnamed",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE MATERIALIZED VIEW kept AS SELECT $e AS v FROM input",
+        probe: "REFRESH MATERIALIZED VIEW $s.kept; TABLE $s.kept",
+    },
+    Holder {
+        x: CONSTANT,
+        definition: "CREATE TABLE defaulted (v text DEFAULT ($e))",
+        probe: "INSERT INTO $s.defaulted DEFAULT VALUES RETURNING v",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE computed (x varchar, v text GENERATED ALWAYS AS ($e) STORED)",
+        probe: "INSERT INTO $s.computed VALUES ('Ab') RETURNING v",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE checked (x varchar, v text, CHECK (v = $e))",
+        probe: "INSERT INTO $s.checked VALUES ('Ab', $v) RETURNING v",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE retyped (x varchar, v text, CHECK (v = $e))",
+        probe: "SET LOCAL search_path = $s; ALTER TABLE retyped ALTER v TYPE varchar;
+            INSERT INTO retyped VALUES ('Ab', $v) RETURNING v",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE indexed (x varchar, v text); CREATE UNIQUE INDEX ON indexed (coalesce(v, $e))",
+        probe: "INSERT INTO $s.indexed VALUES ('Ab', NULL), ('again', $v) ON CONFLICT DO NOTHING RETURNING x",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE partial (x varchar, v text); CREATE UNIQUE INDEX ON partial (x) WHERE v = $e",
+        probe: "INSERT INTO $s.partial VALUES ('Ab', $v), ('Ab', $v) ON CONFLICT DO NOTHING RETURNING x",
+    },
+    Holder {
+        x: "new.x",
+        definition: "CREATE TABLE watched (x varchar, v text); CREATE TRIGGER mark BEFORE INSERT ON watched
+            FOR EACH ROW WHEN (new.v = $e) EXECUTE FUNCTION public.mark()",
+        probe: "INSERT INTO $s.watched VALUES ('Ab', $v) RETURNING x",
+    },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE guarded (x varchar, v text); CREATE POLICY own ON guarded USING (v = $e)",
+        probe: "INSERT INTO $s.guarded VALUES ('Ab', $v), ('Ab', 'other');
+            ALTER TABLE $s.guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; TABLE $s.guarded",
+    },
+    Holder {
+        x: CONSTANT,
+        definition: "CREATE DOMAIN usual AS text DEFAULT ($e); CREATE TABLE of_domain (v usual)",
+        probe: "INSERT INTO $s.of_domain DEFAULT VALUES RETURNING v",
+    },
+    Holder { x: CONSTANT, definition: "CREATE DOMAIN only_that AS text CHECK (VALUE = $e)", probe: "SELECT $v::$s.only_that" },
+    Holder {
+        x: CONSTANT,
+        definition: "CREATE FUNCTION given(v text DEFAULT $e) RETURNS text LANGUAGE sql AS 'SELECT v'",
+        probe: "SELECT $s.given()",
+    },
+    Holder { x: "x", definition: "CREATE FUNCTION returned(x varchar) RETURNS text RETURN $e", probe: "SELECT $s.returned('Ab')" },
+    Holder {
+        x: "x",
+        definition: "CREATE TABLE log (v text); CREATE PROCEDURE logged() BEGIN ATOMIC INSERT INTO log SELECT $e FROM input; END",
+        probe: "CALL $s.logged(); TABLE $s.log",
+    },
+];
+
+/// Runs each script in a session of its own on both, and expects PostgreSQL's answers to the probes: of the
+/// tenant, and of its dump when that is restored to either.
+fn assert_same_meaning(scripts: &[String], probes: &[String]) {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let (tenant, reference) = (cluster.create("tenant"), postgres.create("reference"));
+    for url in [&reference, &tenant] {
+        scripts.iter().for_each(|script| _ = sql(url, script));
+    }
+    let probes = Vec::from_iter(probes.iter().map(|probe| format!("BEGIN; {probe}; ROLLBACK")));
+    let expected = Vec::from_iter(probes.iter().map(|probe| sql(&reference, probe)));
+    let check = |url: &str, place: &str| {
+        let differing = probes.iter().zip(&expected).filter_map(|(probe, expected)| {
+            let found = match try_sql(url, probe) {
+                Err(error) if error.code().is_some_and(|it| it.code() == "40001") => {
+                    sql(url, probe)
+                }
+                found => found.unwrap_or_else(|error| format!("{error:?}")),
+            };
+            (found != *expected)
+                .then(|| format!("{probe}\n  gives {found}\n  and not {expected}\n"))
+        });
+        let differing = String::from_iter(differing);
+        assert!(differing.is_empty(), "{place}:\n{differing}");
+    };
+    let archive = cluster.dir.path().join("archive");
+    success(program("pg_dump").args(["--format=custom", &tenant, "--file"]).arg(&archive));
+    check(&tenant, "in the tenant");
+    for (copy, place) in
+        [(postgres.create("copy"), "restored to PostgreSQL"), (cluster.create("copy"), "restored")]
+    {
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+        check(&copy, place);
+    }
+}
+
+#[test]
+fn each_holder_keeps_its_meaning_through_each_change() {
+    let mut scripts = vec![
+        "CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN new.x = 'marked'; RETURN new; END$$".to_owned(),
+    ];
+    let mut probes = Vec::new();
+    for Subject { name, setup, expression, change } in SUBJECTS {
+        let definitions =
+            HOLDERS.iter().map(|it| it.definition.replace("$e", &expression.replace("$x", it.x)));
+        scripts.push(format!(
+            "CREATE SCHEMA {name}; SET search_path = {name}; CREATE TABLE input AS SELECT {CONSTANT} AS x; {setup}; {}",
+            Vec::from_iter(definitions).join("; ")
+        ));
+        scripts.push(format!("SET search_path = {name}; {change}"));
+        for (holder, path) in HOLDERS.iter().flat_map(|it| [(it, *name), (it, "''")]) {
+            let probe = holder.probe.replace("$v", "(TABLE $s.answer)").replace("$s", name);
+            probes.push(format!("SET LOCAL search_path = {path}; {probe}"));
+        }
+    }
+    assert_same_meaning(&scripts, &probes);
+}
+
+/// Each is a schema's definitions, and a probe.
+const SCHEMAS: &[(&str, &str)] = &[
+    (
+        "CREATE SEQUENCE z; CREATE DOMAIN id AS bigint DEFAULT nextval('z'); CREATE TABLE a (id id, v text);
+        INSERT INTO a (v) VALUES ('a'); CREATE FUNCTION label(id bigint DEFAULT nextval('z')) RETURNS bigint LANGUAGE sql AS 'SELECT id';
+        CREATE TABLE y (); CREATE DOMAIN other AS oid CHECK (VALUE <> 'y'::regclass); CREATE TABLE b AS SELECT 1::other",
+        "SELECT *, label() FROM a, b",
+    ),
+    (
+        "SET DateStyle = 'ISO, DMY'; SET TIME ZONE 'Asia/Tokyo'; CREATE TYPE state AS ENUM ('new', 'paid');
+        CREATE FUNCTION f(d date DEFAULT '03/04/2024', t timestamptz DEFAULT '2024-01-01', s state DEFAULT 'new')
+            RETURNS text LANGUAGE sql AS 'SELECT concat(d, extract(epoch FROM t), s)';
+        ALTER TYPE state RENAME VALUE 'new' TO 'open'",
+        "SELECT f()",
+    ),
+    (
+        "CREATE TYPE state AS ENUM ('new', 'paid'); CREATE TYPE step AS (s state, n int); CREATE TABLE plain (s state[]);
+        CREATE TABLE t (last step DEFAULT '(paid,1)', steps step[] DEFAULT '{\"(paid,2)\"}', p plain DEFAULT '({paid})');
+        INSERT INTO t DEFAULT VALUES; CREATE MATERIALIZED VIEW m AS TABLE t; ALTER TYPE state RENAME VALUE 'paid' TO 'all, paid'",
+        "TABLE m; DELETE FROM t RETURNING *; INSERT INTO t DEFAULT VALUES RETURNING *",
+    ),
+    (
+        "CREATE FUNCTION rates() RETURNS TABLE (rate int) LANGUAGE sql AS 'SELECT 7';
+        CREATE FUNCTION ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION loose() RETURNS SETOF record LANGUAGE sql AS 'SELECT 1, 2';
+        CREATE VIEW a AS SELECT rates.rate, ids.ids, ordinality, loose.q FROM rates(), ids() WITH ORDINALITY, loose() AS (p int, q int);
+        CREATE VIEW b AS SELECT rates.ids, r.ids AS again FROM ROWS FROM (rates(), ids()), ROWS FROM (rates(), ids()) r;
+        CREATE VIEW c AS SELECT ids FROM (SELECT ids()::text ORDER BY ids) q;
+        ALTER FUNCTION rates RENAME TO r; ALTER FUNCTION ids RENAME TO i; ALTER FUNCTION loose RENAME TO l",
+        "SELECT * FROM a, b, c",
+    ),
+    (
+        "CREATE TABLE doc AS SELECT generate_series(1, 3) AS org; CREATE TABLE member AS SELECT 2 AS org;
+        CREATE FUNCTION org() RETURNS SETOF int LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION mine() RETURNS SETOF member BEGIN ATOMIC SELECT * FROM member; END;
+        CREATE POLICY called ON doc USING (org IN (SELECT org FROM org()));
+        CREATE POLICY field ON doc USING (org IN (SELECT org FROM mine()));
+        ALTER FUNCTION org RENAME TO my_orgs; ALTER TABLE member RENAME org TO org_id",
+        "ALTER TABLE doc ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; TABLE doc ORDER BY 1",
+    ),
+    (
+        "CREATE TABLE page AS SELECT generate_series(1, 3) AS id;
+        CREATE FUNCTION is_there(p page) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN NOT p IS NULL; END';
+        CREATE POLICY live ON page USING (id > 1 AND is_there(page.*) AND to_jsonb(page) ->> 'deleted' IS NULL);
+        ALTER TABLE page ADD deleted bool; UPDATE page SET deleted = true WHERE id = 2;
+        ALTER TABLE page RENAME id TO number; ALTER TABLE page RENAME TO leaf",
+        "ALTER TABLE leaf ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; TABLE leaf ORDER BY 1",
+    ),
+    (
+        "CREATE FUNCTION half(x numeric, VARIADIC y numeric[]) RETURNS numeric RETURN x / y[1];
+        CREATE FUNCTION third(x numeric, y numeric) RETURNS numeric RETURN x / y;
+        CREATE VIEW v AS SELECT half(a + 0, 2, 3), third(y => (ARRAY[3, 4])[1], x => a) FROM (SELECT 5 AS a) q;
+        CREATE FUNCTION half(x int, VARIADIC y int[]) RETURNS numeric RETURN 0;
+        CREATE FUNCTION third(x int, y int) RETURNS numeric RETURN 0",
+        "TABLE v",
+    ),
+    (
+        "CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 5); CREATE VIEW shelf AS TABLE stock;
+        CREATE FUNCTION put(item int, more stock) RETURNS int BEGIN ATOMIC
+            INSERT INTO stock (id, n) VALUES (item, more.n) ON CONFLICT (id) DO UPDATE SET n = stock.n + excluded.n;
+            WITH doubled AS (UPDATE shelf s SET (n) = ROW(s.n * 2) WHERE id = put.item RETURNING n)
+                INSERT INTO stock SELECT n, 0 FROM doubled;
+            MERGE INTO stock USING shelf ON stock.id = shelf.n WHEN MATCHED THEN UPDATE SET n = shelf.id;
+            DELETE FROM stock WHERE id = $1 RETURNING n;
+        END;
+        ALTER TABLE stock RENAME n TO quantity; ALTER TABLE stock RENAME id TO n; ALTER TABLE stock ADD item int;
+        ALTER TABLE stock RENAME TO store; ALTER VIEW shelf RENAME n TO count; ALTER FUNCTION put RENAME TO shelve",
+        "SELECT shelve(1, '(9,2,9)'); TABLE store",
+    ),
+];
+
+#[test]
+fn a_dump_has_what_stored_sql_needs_in_order_and_by_todays_names() {
+    let in_schema = |(number, (definitions, probe)): (usize, &(&str, &str))| {
+        let path = format!("SET search_path = s{number}");
+        (format!("CREATE SCHEMA s{number}; {path}; {definitions}"), format!("{path}; {probe}"))
+    };
+    let (scripts, probes): (Vec<_>, Vec<_>) = SCHEMAS.iter().enumerate().map(in_schema).unzip();
+    assert_same_meaning(&scripts, &probes);
+}

@@ -21,6 +21,7 @@ const CUSTOMERS: &str = "customers";
 const OPERATORS_ELSEWHERE: &str = "operators-elsewhere";
 const CUSTOMERS_ELSEWHERE: &str = "customers-elsewhere";
 const STRANGERS: &str = "strangers";
+const REFUSALS: &str = "refusals";
 const READS: &str = "reads";
 
 pub struct Audit {
@@ -37,11 +38,12 @@ impl Audit {
         let AuditEntry { token, customer, address, method, path, details, status, .. } = entry;
         let kind = match (token, customer) {
             (None, _) => STRANGERS,
-            _ if method == "GET" && *status != Some(403) => READS,
+            _ if entry.is_read() && *status != Some(403) => READS,
+            _ if !entry.is_change() => REFUSALS,
             (_, None) => OPERATORS,
             (_, Some(_)) => CUSTOMERS,
         };
-        if [OPERATORS, CUSTOMERS].contains(&kind) && status.is_some() {
+        if [OPERATORS, CUSTOMERS, REFUSALS].contains(&kind) && status.is_some() {
             tracing::info!(token, customer, address, details, status, "{method} {path}");
         }
         if let Err(error) = self.append(kind, entry) {
@@ -74,13 +76,15 @@ impl Audit {
         }
         file.write_all(line.as_bytes())?;
         drop(directory);
-        if [STRANGERS, READS].contains(&kind) { Ok(()) } else { file.sync_data() }
+        if [STRANGERS, REFUSALS, READS].contains(&kind) { Ok(()) } else { file.sync_data() }
     }
 
     pub fn latest(&self, query: &AuditQuery) -> Vec<AuditEntry> {
-        let kinds = [OPERATORS, CUSTOMERS, OPERATORS_ELSEWHERE, CUSTOMERS_ELSEWHERE, STRANGERS]
-            .into_iter()
-            .chain(query.reads.then_some(READS));
+        // Refusals come first, since the beginning of one may be among the changes.
+        let kinds =
+            [REFUSALS, OPERATORS, CUSTOMERS, OPERATORS_ELSEWHERE, CUSTOMERS_ELSEWHERE, STRANGERS]
+                .into_iter()
+                .chain(query.reads.then_some(READS));
         let mut entries = BTreeMap::new();
         for kind in kinds {
             let files = {
@@ -144,12 +148,27 @@ mod tests {
 
     #[test]
     fn a_flood_fills_no_disk_and_hides_no_change() {
+        flood(None, "DELETE", 401);
+        for (method, status) in [("GET", 403), ("HEAD", 404), ("OPTIONS", 405), ("DELETE", 403)] {
+            flood(Some("read-only"), method, status);
+        }
+    }
+
+    fn flood(token: Option<&str>, method: &str, status: u16) {
         let directory = tempfile::tempdir().unwrap();
         let (audit, unfinished) = (Audit::new(directory.path().into()), unfinished());
         audit.add(&unfinished);
         for unix_micros in 1..3000 {
-            let (path, status) = ("/".repeat(8000), Some(401));
-            audit.add(&AuditEntry { unix_micros, token: None, path, status, ..unfinished.clone() });
+            let (path, status) = ("/".repeat(8000), Some(status));
+            let (token, method) = (token.map(String::from), method.into());
+            audit.add(&AuditEntry {
+                unix_micros,
+                token,
+                method,
+                path,
+                status,
+                ..unfinished.clone()
+            });
         }
         let files = fs::read_dir(directory.path()).unwrap();
         let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();

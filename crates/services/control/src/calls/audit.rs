@@ -4,6 +4,7 @@
 use std::future::ready;
 use std::time::Duration;
 
+use axum::http::Method;
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::Control;
@@ -24,10 +25,20 @@ impl AuditQuery {
     }
 }
 
+impl AuditEntry {
+    pub fn is_read(&self) -> bool {
+        self.method.parse::<Method>().is_ok_and(|it| it.is_safe())
+    }
+
+    /// Whether it may have changed something. A token that may only read makes no such entry.
+    pub fn is_change(&self) -> bool {
+        self.token.is_some() && !self.is_read() && !matches!(self.status, Some(401 | 403 | 429))
+    }
+}
+
 impl Control {
     pub(crate) async fn audit(&self, entry: AuditEntry) {
-        let is_change = entry.token.is_some() && entry.method != "GET";
-        let copy = is_change.then(|| self.copy_to_peers(entry.clone()));
+        let copy = entry.is_change().then(|| self.copy_to_peers(entry.clone()));
         let machine = self.agent.machine.clone();
         let own = self.cluster.env().offload(move || machine.audit(&entry));
         futures::join!(own, futures::future::OptionFuture::from(copy));

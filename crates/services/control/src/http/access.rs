@@ -3,14 +3,18 @@
 //! A call is the operator's unless it is listed in [`FOR_CUSTOMERS`], and the handler of each that is
 //! takes the caller's [`Scope`].
 
+use std::collections::BTreeMap;
+
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use percent_encoding::percent_decode_str;
 use rookery_auth::Origin;
-use serde_json::{Map, Value};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, DropQuery, Failure};
@@ -79,7 +83,7 @@ pub async fn guard(State(control): Shared, request: Request, next: Next) -> Resp
         token: None,
         customer: None,
         method: abridge(request.method().as_str()),
-        path: abridge(request.uri().path()),
+        path: abridge(&percent_decode_str(request.uri().path()).decode_utf8_lossy()),
         details: String::new(),
         status: None,
     };
@@ -170,10 +174,9 @@ fn unauthorized() -> Response {
 }
 
 fn details(body: &[u8]) -> String {
-    let body = if body.len() <= BODY_BYTES_MAX { body } else { &[] };
-    let fields: Map<String, Value> = serde_json::from_slice(body).unwrap_or_default();
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
     let detail = |&name: &&str| {
-        let value = fields.get(name).filter(|value| !value.is_null())?;
+        let value = serde_json::from_str::<Option<Value>>(fields.get(name)?.get()).ok()??;
         Some(format!("{name}={}", abridge(&value.to_string())))
     };
     Vec::from_iter(AUDITED_FIELDS.iter().filter_map(detail)).join(" ")

@@ -24,6 +24,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         let bytes = Bytes::from_request(request, state).await.map_err(|refusal| {
             (refusal.status(), Json(Failure { error: refusal.body_text() })).into_response()
         })?;
+        // The audit log goes by the names of fields, and serde would also take a list of their values.
+        if bytes.trim_ascii_start().starts_with(b"[") {
+            return Err(Error::Invalid("the body must be a JSON object".into()).into_response());
+        }
         match Json::from_bytes(&bytes) {
             Ok(Json(value)) => Ok(Body(value)),
             Err(refusal) => Err(Error::Invalid(refusal.body_text()).into_response()),

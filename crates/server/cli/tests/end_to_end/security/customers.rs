@@ -218,6 +218,21 @@ fn the_audit_log_tells_who_did_what_on_any_node_and_outlives_a_crash() {
 }
 
 #[test]
+fn no_spelling_of_a_change_hides_it_from_the_audit_log() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let bearer = format!("Bearer {}", cluster.token);
+    let call = |call, body: &str| {
+        crate::commands::http(&cluster, call, &[("Authorization", &*bearer)], body).0
+    };
+    cluster.create("payroll");
+    assert_eq!(call("DELETE /v1/databases/p%61yroll", ""), 200);
+    assert!(cluster.run("fleet audit payroll").contains("DELETE"));
+    assert_eq!(call("POST /v1/tokens", r#"[null, true, false, ""]"#), 400);
+    assert_eq!(call("POST /v1/tokens", r#"{"operator": true, "ignored": 1e999}"#), 200);
+    assert!(cluster.run("fleet audit tokens").contains("operator=true"));
+}
+
+#[test]
 fn any_node_knows_tokens_and_passwords_while_the_directory_is_down() {
     let cluster = Cluster::start();
     let [kept, revoked] = [0, 1].map(|_| cluster.json("token create --operator"));

@@ -205,6 +205,53 @@ test("a dropped database is brought back, rewound and restored", async () => {
   rookery("fleet backups --every never");
 });
 
+test("a dialog that was left open changes no later database of that name", async () => {
+  const create = (customer) => rookery(`db create staging --size 1GB --tps 5 --customer ${customer}`);
+  const [name, moment] = [{ "Type its name": "staging" }, { Moment: "2020-01-01T00:00" }];
+  create("first");
+  await page.goto(`${ROOKERY_API}/console/#/databases/staging`);
+  await sees("first");
+  for (const [opener, verb, fields = {}] of [
+    ["Drop", "Drop", name],
+    ["Resize", "Resize", { Size: "2 GB" }],
+    ["New password", "Make one"],
+    ["Rewind", "Rewind", { ...moment, ...name }],
+    ["Restore a moment", "Restore", { ...moment, Name: "copy" }],
+    ["Suspend", "Suspend"],
+    ["Resume", "Resume"],
+  ]) {
+    if (verb === "Resume") rookery("db suspend staging");
+    await press(opener);
+    rookery("db drop staging --purge");
+    await sees(create(`after-${verb.toLowerCase().replace(" ", "-")}`).customer);
+    for (const [label, text] of Object.entries(fields)) await dialog.getByLabel(label).fill(text);
+    await press(verb, dialog);
+    await sees("is not the one that was meant", dialog);
+    await press("Cancel", dialog);
+  }
+});
+
+test("a resize sends only what was changed, and cannot be left while it is under way", async () => {
+  await press("Resize");
+  rookery("db resize staging --tps 9");
+  await dialog.getByLabel("Size").fill("2 GB");
+  const held = new Promise((hold) =>
+    page.route("**/databases/staging", (it) =>
+      it.request().method() === "PATCH" ? hold(it) : it.continue(),
+    ),
+  );
+  await press("Resize", dialog);
+  const request = await held;
+  assert.ok(await dialog.getByRole("button", { name: "Cancel" }).isDisabled());
+  await page.keyboard.press("Escape");
+  await dialog.waitFor();
+  await request.continue();
+  await sees("of 2 GB");
+  const { size_bytes, tps } = rookery("db show staging");
+  assert.deepEqual([size_bytes, tps], [2e9, 9]);
+  await page.unrouteAll();
+});
+
 test("a node that is killed is shown as such, and the console goes on", async () => {
   await open("Fleet");
   const { id } = rookery("fleet status").nodes.findLast((node) => node.leaders > 0);

@@ -3,6 +3,7 @@
 import { useEffect, useState } from "./libraries.js";
 
 const LIVE_MILLISECONDS = 2000;
+const OVERDUE_MILLISECONDS = 5000;
 /** Longer than a node takes to give up on the directory, so that it can say why. */
 const PATIENCE_MILLISECONDS = 30_000;
 
@@ -17,12 +18,12 @@ export const session = {
 
 export const databasePath = (name, rest = "") => `databases/${encodeURIComponent(name)}${rest}`;
 
-/** Throws the API's own line on failure, with the `status` if there was one. */
-export async function call(method, path, { body, headers, token = session.get()?.token } = {}) {
-  // A change names the id of its database, so that it reaches no later one, wherever it is held up.
-  const [database] = (method !== "GET" && path.match(/^databases\/[^/]+/)) || [];
-  if (database && !headers?.["If-Match"]) {
-    const { id } = await call("GET", `${database}/state`, { token });
+/**
+ * Throws the API's own line on failure, with the `status` if there was one. A change to a database
+ * gives the `id` that its user was shown, so that it reaches no later one of that name.
+ */
+export async function call(method, path, { body, headers, id, token = session.get()?.token } = {}) {
+  if (id || (method !== "GET" && path.startsWith("databases/"))) {
     headers = { "If-Match": `"${id}"`, ...headers };
   }
   const response = await fetch(`/v1/${path}`, {
@@ -40,16 +41,20 @@ export async function call(method, path, { body, headers, token = session.get()?
 /**
  * What `path` answers: asked for `every` so often while the tab is in view, and at once when
  * `stamp` changes. After a failure the last answer stays, beside the error, and it is asked again.
+ * Then, and while an answer is overdue, `staleSince` says when the last one came.
  */
 export function useLive(path, { every = LIVE_MILLISECONDS, stamp } = {}) {
   const [state, setState] = useState({});
   useEffect(() => {
     let [timer, isOver] = [null, false];
     async function refresh() {
-      const ask = () => call("GET", path).then((value) => ({ value, error: null }));
+      const ask = () => call("GET", path).then((value) => ({ value, error: null, at: Date.now() }));
+      const date = () => isOver || setState((state) => ({ ...state, staleSince: state.at }));
+      const overdue = setTimeout(date, OVERDUE_MILLISECONDS);
       const news = document.hidden ? {} : await ask().catch((error) => ({ error }));
+      clearTimeout(overdue);
       if (isOver) return;
-      setState((state) => ({ ...state, ...news }));
+      setState((state) => ({ ...state, ...news, staleSince: news.error && state.at }));
       const pause = news.value ? every : LIVE_MILLISECONDS;
       if (pause < Infinity) timer = setTimeout(refresh, pause);
     }

@@ -1,22 +1,23 @@
 // Going back: a database's backups, restoring and rewinding it, and bringing a dropped one back.
 
 import { call, databasePath, useLive } from "./api.js";
-import { Field, Form, Modal, NewUrl, useRequestKey } from "./dialogs.js";
+import { Field, Form, Modal, NewUrl, useDialog, useRequestKey } from "./dialogs.js";
 import { dateAndTime, size } from "./format.js";
 import { html, useState } from "./libraries.js";
 import { Badge, Card, Failure, Quiet, Table, pageOf } from "./parts.js";
 
 const DROPPED_MILLISECONDS = 10_000;
+/** Each listing is some requests to the backup store. */
+const BACKUPS_MILLISECONDS = 15_000;
 
 export function Backups({ database }) {
   const { name, id, backing_up, failure } = database;
-  const [{ Dialog, backup }, setState] = useState({});
-  // Each listing is some requests to the backup store.
+  const [dialog, open] = useDialog();
   const { value: backups, error } = useLive(databasePath(name, "/backups"), {
-    every: Infinity,
+    every: BACKUPS_MILLISECONDS,
     stamp: `${id} ${backing_up}`,
   });
-  const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp: Dialog });
+  const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp: dialog });
   const rewind = rewinds?.databases.find((it) => it.database.name === `${name}.rewinding`);
   const row = (it) => html`
     <tr key=${it.name}>
@@ -26,7 +27,7 @@ export function Backups({ database }) {
       <td title=${it.flaw}>${
         it.flaw
           ? html`<${Badge} tone="bad">damaged<//>`
-          : html`<button onClick=${() => setState({ Dialog: RestoreDialog, backup: it })}>
+          : html`<button onClick=${() => open(RestoreDialog, { database, backup: it })}>
               Restore</button>`
       }</td>
     </tr>`;
@@ -37,8 +38,8 @@ export function Backups({ database }) {
         html`<a href=${pageOf(rewind.database.name)}>
         ${rewind.database.failure ? "A rewind has failed" : "A rewind is under way"}</a>`
       }
-      ${" "}<button onClick=${() => setState({ Dialog: RestoreDialog })}>Restore a moment</button>
-      ${" "}<button onClick=${() => setState({ Dialog: RewindDialog })}>Rewind</button>
+      ${" "}<button onClick=${() => open(RestoreDialog, { database })}>Restore a moment</button>
+      ${" "}<button onClick=${() => open(RewindDialog, { database })}>Rewind</button>
     </div>`;
   return html`
     <${Card} title="Backups" note="With a schedule, any moment since the oldest can be restored"
@@ -50,21 +51,21 @@ export function Backups({ database }) {
         html`<${Table} headings=${["Taken", "Rows", "Stored", ""]}>${backups.map(row)}<//>`
       }
     <//>
-    ${Dialog && html`<${Dialog} ...${{ database, backup }} onClose=${() => setState({})} />`}`;
+    ${dialog}`;
 }
 
 const MomentField = () => html`
   <${Field} name="moment" label="Moment" type="datetime-local" step="1"
     hint="In your time zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}" />`;
 
-function RestoreDialog({ database: { name, customer }, backup, onClose }) {
+function RestoreDialog({ database: { name, id, customer }, backup, onClose }) {
   const [[created, setCreated], key] = [useState(null), useRequestKey()];
   async function restore(fields) {
     const source = backup
       ? { from: `${name}/${backup.name}` }
       : { from: name, at: new Date(fields.moment).toISOString() };
     const body = { name: fields.name, customer, ...source };
-    setCreated(await call("POST", "restores", { body, headers: { "Idempotency-Key": key } }));
+    setCreated(await call("POST", "restores", { id, body, headers: { "Idempotency-Key": key } }));
   }
   async function open() {
     location.hash = pageOf(created.name);
@@ -72,7 +73,8 @@ function RestoreDialog({ database: { name, customer }, backup, onClose }) {
   }
   const asking = html`
     <${Form} title="Restore ${name}" verb="Restore" act=${restore} onCancel=${onClose}>
-      <p>This makes a new database, and leaves ${name} as it is.</p>
+      <p>This makes a new database${backup && ` from the backup of ${dateAndTime(backup.unix_seconds)}`},
+        and leaves ${name} as it is.</p>
       <${Field} name="name" label="Name" autofocus />
       ${!backup && html`<${MomentField} />`}
     <//>`;
@@ -85,12 +87,12 @@ function RestoreDialog({ database: { name, customer }, backup, onClose }) {
   return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
 }
 
-function RewindDialog({ database: { name }, onClose }) {
+function RewindDialog({ database: { name, id }, onClose }) {
   const headers = { "Idempotency-Key": useRequestKey() };
   async function rewind(fields) {
     if (fields.name !== name) throw new Error("that is not its name");
     const body = { to: new Date(fields.moment).toISOString() };
-    await call("POST", databasePath(name, "/rewind"), { body, headers });
+    await call("POST", databasePath(name, "/rewind"), { id, body, headers });
     onClose();
   }
   return html`
@@ -110,12 +112,13 @@ export function Dropped({ search }) {
   const [error, setError] = useState(null);
   const dropped = all.filter(({ name }) => name.includes(search));
   async function undrop({ name, id }) {
-    await call("POST", databasePath(name, "/undrop"), { headers: { "If-Match": `"${id}"` } });
+    await call("POST", databasePath(name, "/undrop"), { id });
     location.hash = pageOf(name);
   }
   const row = (it) => html`
     <tr key=${it.id}>
       <td>${it.name}</td>
+      <td>${it.customer}</td>
       <td>${size(it.held_bytes)}</td>
       <td>${dateAndTime(it.dropped_unix_seconds)}</td>
       <td>${it.surplus ? "the next create or resize" : dateAndTime(it.expires_unix_seconds)}</td>
@@ -126,7 +129,7 @@ export function Dropped({ search }) {
     html`
     <${Card} title="Dropped" note="Each comes back with its URL, its passwords and all its rows">
       <${Failure} error=${error} />
-      <${Table} headings=${["Name", "Rows", "Dropped", "Kept until", ""]}>${dropped.map(row)}<//>
+      <${Table} headings=${["Name", "Customer", "Rows", "Dropped", "Kept until", ""]}>${dropped.map(row)}<//>
     <//>`
   );
 }

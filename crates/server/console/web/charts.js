@@ -131,7 +131,8 @@ export function Graph({ graph: { rows, edges } }) {
     }));
     const inset = { left: 16, right: 16, top: 16, bottom: 16, preserveAspect: true };
     return {
-      ...base({ formatter: ({ value }) => value }),
+      // A space of no width keeps a brace from being read as markup.
+      ...base({ formatter: ({ value }) => value?.replaceAll("{", "{\u200b") }),
       series: [{ type: "graph", ...inset, data, links, lineStyle: { opacity: 0.55 } }],
     };
   }, [rows, edges]);

@@ -14,6 +14,7 @@ import {
   ResizeDialog,
   ResumeDialog,
   SuspendDialog,
+  useDialog,
 } from "./dialogs.js";
 import { count, duration, number, percent, size } from "./format.js";
 import { html, useState } from "./libraries.js";
@@ -26,6 +27,7 @@ import {
   Failure,
   Figure,
   Quiet,
+  Stale,
   Swatch,
   Table,
 } from "./parts.js";
@@ -38,11 +40,15 @@ const SESSIONS_MILLISECONDS = 5000;
 const SPANS = Object.entries({ minutes: "10 minutes", day: "Day" });
 
 export function DatabasePage({ name, isOperator }) {
-  const [Dialog, setDialog] = useState(null);
-  const { value: activity, error } = useLive(databasePath(name, "/activity"), { stamp: Dialog });
+  const [dialog, open] = useDialog();
+  const {
+    value: activity,
+    error,
+    staleSince,
+  } = useLive(databasePath(name, "/activity"), { stamp: dialog });
   const sessions = useLive(databasePath(name, "/sessions"), {
     every: SESSIONS_MILLISECONDS,
-    stamp: Dialog,
+    stamp: dialog,
   });
   if (!activity || error?.status === 404)
     return html`<h1>${name}</h1><${Failure} error=${error} />`;
@@ -50,7 +56,7 @@ export function DatabasePage({ name, isOperator }) {
   const moves = `${database.moves_done} ${database.moves_running}`;
   const isSuspended = sessions.value?.suspended;
   const suspension = html`
-    <button onClick=${() => setDialog(() => (isSuspended ? ResumeDialog : SuspendDialog))}>
+    <button onClick=${() => open(isSuspended ? ResumeDialog : SuspendDialog, { database })}>
       ${isSuspended ? "Resume" : "Suspend"}
     </button>`;
   const inside = html`
@@ -66,31 +72,32 @@ export function DatabasePage({ name, isOperator }) {
       <h1>${name} <small>${database.customer}</small> <${Doings} database=${database} />
         ${isSuspended && html`<${Badge} tone="bad">suspended<//>`}</h1>
       <${Copyable} label="URL, without the password" text=${activity.url} />
-      <button onClick=${() => setDialog(() => PasswordDialog)}>New password</button>
-      <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>
+      <button onClick=${() => open(PasswordDialog, { database })}>New password</button>
+      <button onClick=${() => open(ResizeDialog, { database })}>Resize</button>
       ${isOperator && suspension}
-      <button class="dangerous" onClick=${() => setDialog(() => DropDialog)}>Drop</button>
+      <button class="dangerous" onClick=${() => open(DropDialog, { database })}>Drop</button>
     </div>
     <${Failure} error=${error} />
-    <${Figures} ...${activity.now} />
+    <${Stale} since=${staleSince} />
+    <${Figures} ...${activity.now} isMeasured=${activity.minutes.length > 0} />
     <${Traffic} activity=${activity} />
     <${Sessions} ...${sessions} />
     <${Aborts} name=${name} />
     <${Backups} database=${database} />
     ${isOperator ? inside : html`<${Usage} name=${name} />`}
-    ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
+    ${dialog}`;
 }
 
-function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partitions }) {
+function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partitions, isMeasured }) {
   const { tps: rate = 0, p50_seconds, p99_seconds, cross_partition_share } = traffic ?? {};
   return html`
     <div class="figures">
-      <${Figure} label="Rate" value=${number(rate)} note="of ${number(tps)} tps"
+      <${Figure} label="Rate" value=${number(isMeasured ? rate : null)} note="of ${number(tps)} tps"
         share=${rate / tps} />
       <${Figure} label="Latency" value=${duration(p99_seconds)}
         note=${traffic ? `p99, median ${duration(p50_seconds)}` : "while idle"}
         share=${p99_seconds / P99_SECONDS_MAX} />
-      <${Figure} label="Size" value=${size(used_bytes)} note="of ${size(size_bytes)}"
+      <${Figure} label="Size" value=${size(used_bytes || null)} note="of ${size(size_bytes)}"
         share=${used_bytes / size_bytes} />
       <${Figure} label="Cross-partition" value=${percent(cross_partition_share)}
         note="in ${count(partitions, "partition")}" share=${cross_partition_share ?? 0} />
@@ -153,7 +160,11 @@ function GraphCard({ name, stamp }) {
 }
 
 function Partitions({ name, stamp }) {
-  const { value: detail, error } = useLive(databasePath(name), { every: Infinity, stamp });
+  const states = useLive("fleet").value?.nodes.map((node) => node.answers);
+  const { value: detail, error } = useLive(databasePath(name), {
+    every: Infinity,
+    stamp: `${stamp} ${states}`,
+  });
   const row = ({ id, leader, replicas, bytes }, index) => html`
     <tr key=${id}>
       <td><${Swatch} colour=${hue(index)} />${id}</td>
@@ -170,13 +181,14 @@ function Partitions({ name, stamp }) {
 
 function Usage({ name }) {
   const { value: report } = useLive(databasePath(name, "/usage"), { every: USAGE_MILLISECONDS });
-  const usage = report?.databases[0]?.usage;
-  const facts = usage && {
-    Transactions: number(usage.transactions),
-    "Log written": size(usage.log_bytes),
-    CPU: duration(usage.cpu_seconds),
-    Stored: `${size(usage.used_byte_hours)}-hours`,
-    "Size asked for": `${size(usage.size_byte_hours)}-hours`,
+  // Each state from before a rewind has a line of its own.
+  const sum = (field) => report.databases.reduce((sum, it) => sum + it.usage[field], 0);
+  const facts = report && {
+    Transactions: number(sum("transactions")),
+    "Log written": size(sum("log_bytes")),
+    CPU: duration(sum("cpu_seconds")),
+    Stored: `${size(sum("used_byte_hours"))}-hours`,
+    "Size asked for": `${size(sum("size_byte_hours"))}-hours`,
   };
   const fact = ([label, value]) => html`<div><dt>${label}</dt><dd>${value}</dd></div>`;
   return html`

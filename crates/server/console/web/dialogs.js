@@ -20,21 +20,32 @@ export function Form({ title, verb, tone = "primary", act, onCancel, children })
     );
   }
   return html`
-    <form onSubmit=${submit}>
+    <form onSubmit=${submit} aria-busy=${isBusy}>
       <h2>${title}</h2>
       ${children}
       <${Failure} error=${error} />
       <footer>
-        ${onCancel && html`<button type="button" onClick=${onCancel}>Cancel</button>`}
+        ${onCancel && html`<button type="button" disabled=${isBusy} onClick=${onCancel}>Cancel</button>`}
         <button class=${tone} disabled=${isBusy}>${verb}</button>
       </footer>
     </form>`;
 }
 
+/** A call cannot be taken back, so Escape does not close it while one is under way. */
 export function Modal({ onClose, children }) {
   const dialog = useRef();
   useEffect(() => dialog.current.showModal(), []);
-  return html`<dialog ref=${dialog} onClose=${onClose}>${children}</dialog>`;
+  const close = ({ target }) =>
+    target.querySelector("[aria-busy=true]") ? target.showModal() : onClose();
+  return html`<dialog ref=${dialog} onClose=${close}>${children}</dialog>`;
+}
+
+/** The open dialog, and a way to open one. It keeps the facts with which it was opened. */
+export function useDialog() {
+  const [dialog, setDialog] = useState(null);
+  const onClose = () => setDialog(null);
+  const open = (Dialog, facts) => setDialog(html`<${Dialog} ...${facts} onClose=${onClose} />`);
+  return [dialog, open];
 }
 
 export const Field = ({ label, hint, ...input }) => html`
@@ -44,8 +55,8 @@ export const Field = ({ label, hint, ...input }) => html`
 const QuotaFields = ({ size_bytes, tps }) => html`
   <${Field} name="size" label="Size" defaultValue=${size(size_bytes)}
     hint="How large it may grow" />
-  <${Field} name="tps" label="Transactions a second" type="number" min="1" defaultValue=${tps}
-    hint="The rate that it can count on" />`;
+  <${Field} name="tps" label="Transactions a second" type="number" min="1" max=${2 ** 32 - 1}
+    defaultValue=${tps} hint="The rate that it can count on" />`;
 
 const CustomerField = () => html`
   <${Field} name="customer" label="Customer" required=${false}
@@ -62,6 +73,7 @@ export const useRequestKey = () =>
 export function SignIn() {
   async function act(fields) {
     const token = fields.token.trim();
+    if (/[^!-~]/.test(token)) throw new Error("a token has no spaces, quotes or accents");
     const refusal = await call("GET", "node", { token }).then(
       () => null,
       (error) => error,
@@ -110,9 +122,9 @@ export function CreateDialog({ onClose }) {
   return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
 }
 
-export function PasswordDialog({ database: { name }, onClose }) {
+export function PasswordDialog({ database: { name, id }, onClose }) {
   const [made, setMade] = useState(null);
-  const make = async () => setMade(await call("POST", databasePath(name, "/passwords")));
+  const make = async () => setMade(await call("POST", databasePath(name, "/passwords"), { id }));
   const asking = html`
     <${Form} title="A new password for ${name}" verb="Make one" act=${make} onCancel=${onClose}>
       <p>The present one works too, until <code>rookery db password ${name} --retire</code>.</p>
@@ -126,14 +138,12 @@ export function PasswordDialog({ database: { name }, onClose }) {
   return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
 }
 
-export function ResizeDialog({ database, onClose }) {
-  const before = useRef(database).current;
+export function ResizeDialog({ database: before, onClose }) {
   async function resize(fields) {
-    // The size is shown rounded, and must not be changed by that alone.
+    // A field that was left alone is not sent: it may be rounded, or have been changed elsewhere.
     const size_bytes = fields.size === size(before.size_bytes) ? undefined : parseSize(fields.size);
-    await call("PATCH", databasePath(before.name), {
-      body: { size_bytes, tps: Number(fields.tps) },
-    });
+    const tps = Number(fields.tps) === before.tps ? undefined : Number(fields.tps);
+    await call("PATCH", databasePath(before.name), { id: before.id, body: { size_bytes, tps } });
     onClose();
   }
   return html`
@@ -144,10 +154,10 @@ export function ResizeDialog({ database, onClose }) {
     <//>`;
 }
 
-export function DropDialog({ database: { name }, onClose }) {
+export function DropDialog({ database: { name, id }, onClose }) {
   async function drop(fields) {
     if (fields.name !== name) throw new Error("that is not its name");
-    await call("DELETE", databasePath(name));
+    await call("DELETE", databasePath(name), { id });
     location.hash = "#/databases";
   }
   return html`
@@ -161,9 +171,11 @@ export function DropDialog({ database: { name }, onClose }) {
     <//>`;
 }
 
-function SuspensionDialog({ name, verb, method, tone, onClose, children }) {
+function SuspensionDialog({ database: { name, id }, verb, method, tone, onClose, children }) {
   async function act() {
-    const { cells_not_told: cells = [] } = await call(method, databasePath(name, "/suspension"));
+    const { cells_not_told: cells = [] } = await call(method, databasePath(name, "/suspension"), {
+      id,
+    });
     if (cells.length > 0) {
       throw new Error(`This is recorded, but has yet to reach cell ${cells.join(" and cell ")}`);
     }
@@ -177,13 +189,13 @@ function SuspensionDialog({ name, verb, method, tone, onClose, children }) {
     <//>`;
 }
 
-export const SuspendDialog = ({ database: { name }, onClose }) => html`
-  <${SuspensionDialog} name=${name} verb="Suspend" method="PUT" tone="primary dangerous"
+export const SuspendDialog = ({ database, onClose }) => html`
+  <${SuspensionDialog} database=${database} verb="Suspend" method="PUT" tone="primary dangerous"
     onClose=${onClose}>
     Its sessions are ended, and new ones are refused until it is resumed. Its rows stay.
   <//>`;
 
-export const ResumeDialog = ({ database: { name }, onClose }) => html`
-  <${SuspensionDialog} name=${name} verb="Resume" method="DELETE" onClose=${onClose}>
+export const ResumeDialog = ({ database, onClose }) => html`
+  <${SuspensionDialog} database=${database} verb="Resume" method="DELETE" onClose=${onClose}>
     Its clients can connect again.
   <//>`;

@@ -5,7 +5,7 @@ import { Timeline } from "./charts.js";
 import { duration, number, sentence, size, time } from "./format.js";
 import { html, useState } from "./libraries.js";
 import { Packing } from "./packing.js";
-import { Badge, Card, Choices, DatabaseLink, Failure, Figure, Log, width } from "./parts.js";
+import { Badge, Card, Choices, DatabaseLink, Failure, Figure, Log, Stale, width } from "./parts.js";
 
 /** One cell at a time. Its nodes' status needs no directory, so they are drawn whatever happens. */
 export function FleetPage() {
@@ -26,7 +26,7 @@ export function FleetPage() {
 }
 
 function Cell({ cell, nodes }) {
-  const { value: fleet, error } = useLive(`overview?cell=${cell}`);
+  const { value: fleet, error, staleSince } = useLive(`overview?cell=${cell}`);
   const inUse = nodes.filter((node) => node.replicas > 0).length;
   const cards =
     fleet &&
@@ -42,6 +42,7 @@ function Cell({ cell, nodes }) {
     </div>`;
   return html`
     <${Failure} error=${error} />
+    <${Stale} since=${staleSince} />
     ${fleet && html`<${Figures} fleet=${fleet} inUse=${inUse} all=${nodes.length} />`}
     <${Packing} nodes=${nodes} packings=${fleet?.nodes ?? []} />
     ${cards}`;
@@ -56,7 +57,7 @@ function Figures({ fleet, inUse, all }) {
       <${Figure} label="Nodes saved" value=${number(saved)} note="against declared sizes" />
       <${Figure} label="Databases" value=${number(fleet.databases)}
         note="with ${number(fleet.databases_active)} active" />
-      <${Figure} label="Rate" value=${number(traffic?.tps ?? 0)}
+      <${Figure} label="Rate" value=${number(fleet.history.length > 0 ? (traffic?.tps ?? 0) : null)}
         note=${traffic ? `tps, p99 ${duration(traffic.p99_seconds)}` : "tps"} />
     </div>`;
 }
@@ -77,7 +78,7 @@ function Savings({ fleet: { bounds, declared_bytes, declared_tps, used_bytes }, 
     </div>`;
   return html`
     <${Card} title="Nodes needed"
-      note="Databases hold ${size(used_bytes)}, and are packed by what they use">
+      note="Databases hold ${size(used_bytes || null)}, and are packed by what they use">
       ${ways.map(way)}
     <//>`;
 }

@@ -37,8 +37,11 @@ function Console({ section, name, isOperator }) {
     ${isCreating && html`<${CreateDialog} onClose=${() => setCreating(false)} />`}`;
 }
 
+/** Unlike `decodeURIComponent`, it leaves a stray % as it is. */
+const decoded = (text) => new URLSearchParams(`=${text}`).get("");
+
 function show() {
-  const [, wanted = "", name] = location.hash.split("/").map(decodeURIComponent);
+  const [, wanted = "", name] = location.hash.split("/").map(decoded);
   const { token, isOperator } = session.get() ?? {};
   const place = { section: isOperator ? wanted : "databases", name, isOperator };
   document.title = name ? `${name} · Rookery` : "Rookery";

@@ -15,7 +15,7 @@ const RESOURCES = [
 
 export function Packing({ nodes, packings }) {
   const colours = useColours(packings);
-  const isSpare = (node) => node.replicas === 0;
+  const isSpare = (node) => node.replicas === 0 && node.answers;
   const spare = nodes.filter(isSpare).map((node) => node.id);
   const tile = (node) => {
     const packing = packings.find((it) => it.node === String(node.id));

@@ -1,6 +1,6 @@
 // The pieces that every page is made of.
 
-import { sentence } from "./format.js";
+import { sentence, time } from "./format.js";
 import { html, useRef, useState } from "./libraries.js";
 
 const COPIED_MILLISECONDS = 1500;
@@ -25,6 +25,9 @@ export function Doings({ database: { moves_running, backing_up, restoring, failu
 
 export const Failure = ({ error }) =>
   error && html`<p class="failure" role="alert">${sentence(error.message)}</p>`;
+
+export const Stale = ({ since }) =>
+  since && html`<p class="failure" role="status">These figures are from ${time(since / 1000)}</p>`;
 
 export const Card = ({ title, note, aside, children }) => html`
   <section class="card" aria-label=${title}>

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_layout::TenantId;
 use rookery_runtime::{CellId, Moment, NodeInfo, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,16 @@ tokio::task_local! {
     static CURRENT: Call;
     /// ORDER-6.
     pub static MEANT: String;
+}
+
+/// ORDER-6. `id` is that of the database which has the name now.
+pub fn check_meant(name: &str, id: Option<TenantId>) -> Result<()> {
+    if MEANT.try_with(|meant| id.is_none_or(|id| *meant != id.to_string())).unwrap_or(false) {
+        return Err(Error::Mismatch(format!(
+            "database {name:?} is not the one that was meant, which may have been dropped"
+        )));
+    }
+    Ok(())
 }
 
 /// One call of the API, at the node that took it from the caller.

@@ -19,7 +19,7 @@ use crate::api::{
 };
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
 use crate::node::agent::Agent;
-use crate::orders::Call;
+use crate::orders::{Call, check_meant};
 use crate::record::{BackupJob, FleetSettings, SettingsChange, TenantRecord};
 use crate::{Control, Error, Result, Scope};
 
@@ -347,7 +347,9 @@ impl Control {
         let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
         let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
         seen.iter().flat_map(|it| &it.nodes).for_each(|it| self.cluster.network().introduce(it));
-        let (series, record) = match seen.filter(|seen| scope.reaches(&seen.record)) {
+        let seen = seen.filter(|seen| scope.reaches(&seen.record));
+        check_meant(database, seen.as_ref().map(|it| it.record.id))?;
+        let (series, record) = match seen {
             Some(seen) => (archive.series(&seen.record), seen.record.clone()),
             None if *scope == Scope::Operator => return Ok(None),
             None => return Err(Error::no_database(database)),

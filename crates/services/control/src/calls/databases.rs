@@ -21,7 +21,7 @@ use crate::cells::CellRequest;
 use crate::credentials::Password;
 use crate::directory::{NewTenant, Request, Restore};
 use crate::node::agent;
-use crate::orders::MEANT;
+use crate::orders::check_meant;
 use crate::record::{BackupJob, TenantRecord};
 use crate::{Control, Error, Result, Scope};
 
@@ -261,12 +261,7 @@ impl Control {
     pub(crate) async fn current_in(&self, scope: &Scope, name: &str) -> Result<Arc<TenantRecord>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
         let record = self.mirrored(scope, name).ok_or_else(|| self.absence_of(scope, name))?;
-        if MEANT.try_with(|meant| *meant != record.id.to_string()).unwrap_or(false) {
-            return Err(Error::Mismatch(format!(
-                "database {name:?} is not the one that was meant, which may have been dropped"
-            )));
-        }
-        Ok(record)
+        check_meant(name, Some(record.id)).map(|()| record)
     }
 
     pub(super) fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {

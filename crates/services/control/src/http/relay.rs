@@ -57,10 +57,11 @@ pub async fn keep_open(State(control): Shared, request: Request, next: Next) -> 
     response
 }
 
-/// ORDER-6. As in HTTP, the id may be in quotes, and `*` is any.
+/// ORDER-6. As in HTTP, the id may be in quotes, and `*` is any. A restore names its source.
 pub async fn heed_precondition(request: Request, next: Next) -> Response {
     let meant = request.headers().get(header::IF_MATCH).filter(|it| *it != "*");
-    match meant.filter(|_| database_in(request.uri()).is_some()) {
+    match meant.filter(|_| database_in(request.uri()).is_some() || request.uri() == "/v1/restores")
+    {
         Some(meant) => {
             let id = String::from_utf8_lossy(meant.as_bytes()).trim_matches('"').to_owned();
             MEANT.scope(id, next.run(request)).await
@@ -133,7 +134,7 @@ fn database_in(uri: &Uri) -> Option<String> {
         .strip_prefix("/v1/databases/")?
         .split('/')
         .next()
-        .map(|name| name.replace("%2E", "."))
+        .map(|name| percent_encoding::percent_decode_str(name).decode_utf8_lossy().into_owned())
 }
 
 fn cell_in(uri: &Uri) -> Option<CellId> {

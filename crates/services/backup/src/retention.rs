@@ -1,8 +1,9 @@
 //! Which of a series' backups stay (K3).
 //!
 //! A count alone would let a burst of backups push out the only one from before a mistake. So a backup
-//! also stays while it is young. Both its time and the present are the cell's, which one wrong clock
-//! does not move, and one that seems to be from the future is young.
+//! also stays while it is young. And since an unchanged database is not copied again, a backup stands for all the
+//! time until the next: it stays until a later one is old too. Both its time and the present are the cell's,
+//! which one wrong clock does not move, and one that seems to be from the future is young.
 //!
 //! A database that was rewound has a series for each of its states. An earlier state's backups go by the
 //! same rule, with those of the later states counted, but only once that state ended long enough ago.
@@ -23,7 +24,7 @@ use crate::{Address, Backups, Entry, Manifest, Result, Series};
 pub struct Retention {
     /// So many sound backups stay however old they are. At least one.
     pub count: u32,
-    /// No finished backup is removed while it is younger than this.
+    /// No finished backup is removed until both it and a later one are older than this.
     pub age: Duration,
 }
 
@@ -117,7 +118,7 @@ impl Backups {
     }
 
     /// What an interrupted backup left behind goes as soon as a later one has been finished.
-    /// `kept` counts the sound backups that stay: those of later states, and on return these too.
+    /// `kept` counts the sound backups that stay: those of later states, one of which is old, and on return these too.
     async fn prune_series(
         &self,
         series: &Series,
@@ -138,15 +139,18 @@ impl Backups {
         let names = latest_first(listing.folders, Some(&series.writer));
         // For each archive, the oldest backup that it continues and that stays.
         let mut bases = BTreeMap::<Address, Option<Manifest>>::new();
+        let mut has_old_successor = kept > 0;
         for name in names.into_iter().filter(|name| series.may_remove(name)) {
             let parsed = Name::parse(&name).expect("it is of the series");
             let base = bases.entry(parsed.archive(&series.root)).or_default();
             // One under a tombstone may look sound, but someone else is about to remove it.
             if !is_covered(&parsed, &tombstones)
                 && let Some(entry) = self.entry(&folder, name.clone()).await?
-                && (kept < retention.count || taken_at(&entry) > young_after)
+                && (kept < retention.count || !has_old_successor || taken_at(&entry) > young_after)
             {
-                kept += u32::from(entry.manifest.is_ok() && !entry.is_renamed);
+                let is_sound = entry.manifest.is_ok() && !entry.is_renamed;
+                kept += u32::from(is_sound);
+                has_old_successor |= is_sound && taken_at(&entry) <= young_after;
                 removals.iter_mut().for_each(|(_, is_wide)| *is_wide = false);
                 *base = entry
                     .manifest

@@ -3,13 +3,17 @@
 //! WITHDRAW-1. A transaction may run at any partition, so the order is answered once all have it.
 //! WITHDRAW-2. The home has it first, and only then is the list of partitions read. A split copies what
 //!     the home has to its new partitions before it moves a row. So neither can miss the other.
+//! WITHDRAW-3. Before another tenant takes a tenant's URL, that one is *fenced*: its partitions record a
+//!     suspension that the root does not have. Whoever would lift one first asks the root, and only then sees
+//!     that the tenant is not being replaced. So what it lifts is older than any fence that is relied on.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
-use rookery_transaction::Revocations;
+use rookery_transaction::{Revocations, Suspension};
 
 use crate::calls::CHANGE_PATIENCE;
 use crate::directory::Request;
@@ -52,6 +56,32 @@ impl Withdrawer<'_> {
         Ok(Revocations { suspension, ..Revocations::default() })
     }
 
+    /// WITHDRAW-3. `present` is what the root has just said, and `record` must not change meanwhile.
+    pub async fn fence(&self, record: &TenantRecord, present: Revocations) -> Result<()> {
+        let suspension = Suspension { is_in_force: true, ..present.suspension };
+        self.tell_the_living(record, Revocations { suspension, ..present }).await
+    }
+
+    /// Fails if a fence would, and shuts nobody out.
+    pub async fn check_fenceable(&self, record: &TenantRecord) -> Result<()> {
+        self.tell_the_living(record, Revocations::default()).await
+    }
+
+    /// It passes over a partition all of whose disks have been forgotten or replaced.
+    async fn tell_the_living(&self, record: &TenantRecord, more: Revocations) -> Result<()> {
+        let mut tellings = Vec::new();
+        for partition in record.serving() {
+            for node in partition.holders() {
+                let bar = self.agent.cluster.durable_bar(node).await;
+                if bar.is_none_or(|it| it == Quarantine::Lifted) {
+                    tellings.push(self.tell(record, partition, more.clone()));
+                    break;
+                }
+            }
+        }
+        try_join_all(tellings).await.map(drop)
+    }
+
     /// One that is retired serves nobody, unless a split takes it back.
     async fn tell_the_rest(&self, record: &TenantRecord, all: Revocations) -> Result<()> {
         let rest = record.serving().skip(1).filter(|_| all != Revocations::default());
@@ -70,7 +100,7 @@ impl Withdrawer<'_> {
             Error::Unavailable(format!(
                 "partition {} of database {:?} has no leader to record who may log in; try again, \
                  or see `rookery fleet status`",
-                partition.id.0, record.name
+                partition.id.0, record.given_name()
             ))
         })
     }

@@ -420,6 +420,21 @@ fn backups_add_up_while_money_and_rows_move_and_nodes_are_killed() {
 }
 
 #[test]
+fn a_rewound_database_that_changes_cells_is_still_reached_through_every_node() {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    let url = cluster.create("shop");
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    cluster.run("db backup shop");
+    cluster.run("db rewind shop --to latest");
+    let other = 1 - cluster.show("shop")["cell"].as_u64().unwrap();
+    cluster.run(&format!("db move shop --cell {other} --wait"));
+    for node in 0..6 {
+        eventually("a login", || try_sql(&cluster.url_at(&url, node), "SELECT 1").ok());
+    }
+}
+
+#[test]
 fn a_database_goes_back_to_a_moment_at_its_url_and_outlives_its_cluster() {
     let (cluster, place) =
         (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());

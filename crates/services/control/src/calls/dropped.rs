@@ -53,6 +53,7 @@ impl Control {
             }
             Err(error) => return Err(error),
         };
+        Box::pin(self.bequeath_url(&record)).await?;
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         self.agent.ask_directory::<()>(cell, &request, CHANGE_PATIENCE).await?;
         self.tidy_after_purge(&record).await;
@@ -79,6 +80,9 @@ impl Control {
                 Err(error) => Err(error),
             };
         };
+        Box::pin(self.take_url_back(cell, &record)).await?;
+        // WITHDRAW-3. A dropped database is not being rewound.
+        let present = self.withdrawer().ask_root(&record).await?;
         let check = self.quota_check(scope).await?;
         let undrop = DropRequest::Undrop { name: name.to_owned(), id: record.id, check };
         let undrop = Request::Drops(undrop);
@@ -90,6 +94,9 @@ impl Control {
             }
             outcome => outcome?,
         };
+        // If a rewind has fenced it and this fails, its first session has the fence lifted.
+        let withdrawer = self.withdrawer();
+        _ = self.cluster.env().timeout(REPORT_PATIENCE, withdrawer.spread(&record, present)).await;
         // Until its nodes have heard, they tell its sessions that it has been dropped.
         _ = self.agent.ask_cell::<()>(cell, &CellRequest::Spread, REPORT_PATIENCE).await;
         Ok(summary(&record))

@@ -12,6 +12,7 @@ mod connections;
 mod databases;
 mod dropped;
 mod fleet_restore;
+mod former_states;
 mod layouts;
 mod metrics;
 mod moments;

@@ -126,6 +126,7 @@ impl Control {
             )));
         }
         let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        self.withdrawer().check_fenceable(&record).await?;
         let series = archive.series(&record);
         let (backup, replay) = match moment {
             Some(moment) => {

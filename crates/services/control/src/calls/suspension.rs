@@ -21,7 +21,9 @@ impl Control {
         let request = Request::Suspend { tenant: record.id, is_suspended };
         let changed = self.change_fleet_wide::<()>(&request).await?;
         let withdrawer = self.withdrawer();
-        withdrawer.withdraw(&record, withdrawer.ask_root(&record).await?).await?;
+        let present = withdrawer.ask_root(&record).await?;
+        self.vouch_for(&record).await?; // WITHDRAW-3
+        withdrawer.withdraw(&record, present).await?;
         Ok(changed.with(summary(&record)))
     }
 }

@@ -96,7 +96,7 @@ impl Agent {
         // LOSS-2. The nodes of a cell that was given up may still answer.
         let last_seen = last_seen.filter(|seen| self.cells().contains(&seen.cell));
         if let Some(found) = search.guess(last_seen).await {
-            return Ok(Some(found));
+            return Ok(Some(search.or_its_heir(found).await));
         }
         loop {
             let error = match search.by_deed().await {
@@ -153,6 +153,14 @@ impl Search<'_> {
             self.agent.ask_cell(to, &self.cell_rpc(), STEP_PATIENCE).await?;
         let arrived = there.filter(|it| it.record.leaving_for().is_none());
         arrived.map(Some).ok_or_else(|| Error::changing_cells(self.name))
+    }
+
+    /// A rewound database has the login of its former state, which stays behind when it changes cells.
+    async fn or_its_heir(&mut self, found: Sighting) -> Sighting {
+        if !found.record.is_dropped() || self.agent.is_alone() {
+            return found;
+        }
+        self.by_deed().await.ok().flatten().filter(|it| self.fits(it)).unwrap_or(found)
     }
 
     async fn deed(&self) -> Result<Option<NameOwnership>> {

@@ -281,10 +281,12 @@ impl DirectoryLeader {
         if failure.is_some() {
             return self.conclude_chore(seen, failure).await;
         }
-        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         if let Some(&BackupJob::RestoreAt { replaces: Some(id), .. }) = seen.backup_job.as_deref() {
+            self.check_replaceable(&seen.name, id).await?;
+            let Some((rows, record)) = self.still(seen).await? else { return Ok(()) };
             return self.replace(rows, record, id).await;
         }
+        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         record.backup_job = None; // V2
         tracing::info!(tenant = %record.id, "a tenant has been restored");
         rows.publish(&self.directory.feed, Change::Tenant(record)).await

@@ -118,8 +118,12 @@ impl Rows {
         self.set(CREATIONS, &id.0.to_be_bytes(), at.as_ref()).await
     }
 
+    pub(super) async fn creation(&mut self, id: TenantId) -> Result<Option<UnixMicros>> {
+        self.get(CREATIONS, &id.0.to_be_bytes(), SHARED).await
+    }
+
     async fn lifetime(&mut self, id: TenantId, now: UnixMicros) -> Result<Option<Duration>> {
-        let created = self.get::<UnixMicros>(CREATIONS, &id.0.to_be_bytes(), SHARED).await?;
+        let created = self.creation(id).await?;
         let micros = created.and_then(|it| u64::try_from(now.0.saturating_sub(it.0)).ok());
         Ok(micros.map(Duration::from_micros))
     }
@@ -160,7 +164,6 @@ impl DirectoryLeader {
             _ => return rows.conclude(Ok(())).await,
         };
         if record.is_restoring() {
-            self.monitoring().close_ledger(&mut rows, &record).await?;
             return self.erase(rows, record).await; // DROP-4
         }
         let former = record.name.clone();
@@ -417,12 +420,12 @@ impl DirectoryLeader {
     /// Does nothing if the tenant has been brought back since it was seen, even if it was dropped again.
     async fn purge(&self, (seen, retention): &Kept, when: &str) -> Result<()> {
         self.await_last_commits(seen.given_name(), seen.id).await;
+        self.erase_rewind(seen.given_name(), seen.id).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(record) = rows.tenant(&seen.name).await? else { return Ok(()) };
         if rows.retention(seen.id, EXCLUSIVE).await?.serial != retention.serial {
             return Ok(());
         }
-        self.monitoring().close_ledger(&mut rows, &record).await?;
         self.erase(rows, record).await?;
         let (name, id) = (seen.given_name(), seen.id);
         let details = format!("database {name:?}, with the id {id}, is purged {when}");

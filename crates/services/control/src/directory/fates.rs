@@ -2,11 +2,15 @@
 //!
 //! A directory can lose commits, so a row that is missing proves nothing. It records each purge and
 //! each retirement for good instead. `disposal.rs` has the rules by which nodes act on that.
+//!
+//! Those records name partitions. A nonce does not tell tenants apart: a rewind hands it on, and a
+//! creation that is repeated with the same key gets it again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rookery_kv::IndexId;
-use rookery_layout::{PartitionId, TenantNonce};
+use rookery_layout::{PartitionId, TenantId, TenantNonce};
 use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -19,7 +23,8 @@ use crate::record::{TenantRecord, Version};
 
 /// From a partition to its [`Fate`], if it was purged or retired here.
 const ENDED: IndexId = IndexId(SUBJECTS.0 + 80);
-/// The nonces of the tenants that were purged here. They also tell of partitions that those had left before.
+/// Formats 5 to 7 have the nonces of purged tenants here. They prove nothing.
+#[expect(dead_code, reason = "its id must not be used again")]
 const PURGED: IndexId = IndexId(SUBJECTS.0 + 81);
 
 /// Where cells differ, the greatest counts.
@@ -62,12 +67,10 @@ impl DirectoryLeader {
         let listed = tenants.iter().flat_map(|it| &it.partitions).map(|it| it.id);
         let listed = BTreeSet::from_iter(listed);
         for (partition, nonce) in strangers {
-            let tenant = || tenants.iter().find(|it| Some(it.verifier.nonce()) == nonce);
             fates.push(if listed.contains(&partition) {
                 Fate::Listed
             } else {
-                self.fate_of_unlisted(&mut rows, (partition, nonce), tenant().map(|it| &**it))
-                    .await?
+                self.fate_of_unlisted(&mut rows, (partition, nonce), &tenants).await?
             });
         }
         rows.conclude(Ok(Verdicts { fates, as_of })).await
@@ -77,31 +80,27 @@ impl DirectoryLeader {
         &self,
         rows: &mut Rows,
         (partition, nonce): Stranger,
-        tenant: Option<&TenantRecord>,
+        tenants: &[Arc<TenantRecord>],
     ) -> Result<Fate> {
-        if let (Some(nonce), None) = (nonce, tenant)
-            && rows.get::<()>(PURGED, &nonce.0, SHARED).await?.is_some()
-        {
-            return Ok(Fate::Purged);
+        if let Some(fate) = rows.get(ENDED, &partition.0.to_be_bytes(), SHARED).await? {
+            return Ok(fate);
         }
-        Ok(match (rows.get(ENDED, &partition.0.to_be_bytes(), SHARED).await?, tenant) {
-            (Some(fate), _) => fate,
-            (None, Some(tenant)) if !self.has_left(tenant, partition, &OnceCell::new()).await => {
-                Fate::InUse
+        let holders = tenants.iter().filter(|it| Some(it.verifier.nonce()) == nonce);
+        // Those without a password all have one nonce, and are not all woken for this.
+        let name = holders.clone().next().map(|it| it.given_name());
+        for tenant in holders.filter(|it| Some(it.given_name()) == name) {
+            if !self.has_left(tenant, partition, &OnceCell::new()).await {
+                return Ok(Fate::InUse);
             }
-            (None, _) => Fate::Unknown,
-        })
+        }
+        Ok(Fate::Unknown)
+    }
+
+    pub(super) async fn was_purged(&self, rows: &mut Rows, tenant: TenantId) -> Result<bool> {
+        Ok(rows.get(ENDED, &tenant.0.to_be_bytes(), SHARED).await? == Some(Fate::Purged))
     }
 
     pub(super) async fn record_purge(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
-        // A tenant shares its nonce with what it is rewound to.
-        let shares = |it: &TenantRecord| {
-            it.id != record.id && it.verifier.nonce() == record.verifier.nonce()
-        };
-        let is_last = !self.agent().mirror.read().tenants.values().any(|it| shares(it));
-        if self.agent().records_fates() && is_last {
-            rows.set(PURGED, &record.verifier.nonce().0, Some(&())).await?;
-        }
         for partition in &record.partitions {
             self.record_end(rows, partition.id, Fate::Purged).await?;
         }

@@ -186,6 +186,7 @@ impl DirectoryLeader {
     /// The purge: it erases the tenant now, whether or not it has been dropped.
     pub(super) async fn drop_tenant(&self, name: &str, id: TenantId) -> Result<()> {
         self.await_last_commits(name, id).await;
+        self.on_own_authority().erase_rewind(name, id).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         let record = rows.record_even_if_dropped(name, id).await?;
         let Some(record) = record.filter(|it| it.leaving_for().is_none()) else {
@@ -194,12 +195,12 @@ impl DirectoryLeader {
                 .conclude(if has_left { Err(Error::changing_cells(name)) } else { Ok(()) })
                 .await;
         };
-        self.monitoring().close_ledger(&mut rows, &record).await?;
         self.erase(rows, record).await
     }
 
     /// `rows` must have the tenant locked.
     pub(super) async fn erase(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
+        self.monitoring().close_ledger(&mut rows, &record).await?;
         self.record_purge(&mut rows, &record).await?;
         self.note_purged_archive(&mut rows, &record).await?;
         self.delete_rows(rows, record).await

@@ -5,6 +5,9 @@
 //! REWIND-2. One commit drops the former state, and gives the new one its name, logins, customer and quota
 //!           as they are at that moment.
 //! REWIND-3. A rewind ends no suspension.
+//! REWIND-4. The former state is fenced before that commit (WITHDRAW-3), since its leaders may not hear of it.
+//!           While one of its partitions cannot be reached, the rewind waits.
+//! REWIND-5. A purge of the database also erases what its rewind has restored.
 
 use rookery_layout::TenantId;
 
@@ -12,6 +15,7 @@ use super::DirectoryLeader;
 use super::rows::Rows;
 use crate::credentials::{Inheritance, Verifier};
 use crate::record::{BackupJob, Change, Subject, TenantRecord};
+use crate::revocations::Withdrawer;
 use crate::{Error, Result};
 
 /// No name that a customer can give has a dot.
@@ -34,6 +38,36 @@ fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
 }
 
 impl DirectoryLeader {
+    fn withdrawer(&self) -> Withdrawer<'_> {
+        Withdrawer { agent: self.agent(), coordinator: &self.directory.coordinator }
+    }
+
+    /// REWIND-4. It holds no lock, so a rewind that waits here can be called off.
+    pub(super) async fn check_replaceable(&self, own_name: &str, id: TenantId) -> Result<()> {
+        let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
+        match self.agent().mirror.tenant(name).filter(|it| it.id == id) {
+            Some(former) => self.withdrawer().check_fenceable(&former).await,
+            None => Ok(()),
+        }
+    }
+
+    /// REWIND-5, before the tenant with this id, which has or had that name, is purged.
+    pub(super) async fn erase_rewind(&self, name: &str, id: TenantId) -> Result<()> {
+        let is_meant = |it: &TenantRecord| match it.backup_job.as_deref() {
+            Some(BackupJob::RestoreAt { replaces, .. }) => *replaces == Some(id),
+            _ => it.is_restoring(),
+        };
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(restored) = rows.tenant(&rewinding_name(name)).await?.filter(is_meant) else {
+            return Ok(());
+        };
+        self.erase(rows, restored.clone()).await?;
+        if let Some((source, hold)) = restored.held() {
+            self.directory.backups.release_order(source, hold).await;
+        }
+        Ok(())
+    }
+
     /// REWIND-2. `rows` has `restored` locked.
     pub(super) async fn replace(
         &self,
@@ -43,9 +77,14 @@ impl DirectoryLeader {
     ) -> Result<()> {
         let (feed, own_name) = (&self.directory.feed, restored.name.clone());
         let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
-        let is_suspended = self.agent().mirror.read().suspended.contains(&id);
-        let Some(mut former) = rows.tenant(name).await?.filter(|it| it.id == id && !is_suspended)
-        else {
+        let former = match rows.tenant(name).await?.filter(|it| it.id == id) {
+            Some(former) => Some((self.withdrawer().ask_root(&former).await?, former)),
+            None if self.was_purged(&mut rows, id).await? => {
+                return self.erase(rows, restored).await; // REWIND-5
+            }
+            None => None,
+        };
+        let Some((present, mut former)) = former.filter(|it| !it.0.suspension.is_in_force) else {
             let reason =
                 format!("{name:?} was dropped, suspended or moved to another cell meanwhile");
             restored.backup_job = Some(Box::new(BackupJob::FailedRestore(reason)));
@@ -54,6 +93,7 @@ impl DirectoryLeader {
         if former.migration.is_some() {
             return Err(Error::busy(name));
         }
+        self.withdrawer().fence(&former, present).await?; // REWIND-4
         let rewound = TenantRecord {
             name: former.name.clone(),
             quota: former.quota,
@@ -64,6 +104,8 @@ impl DirectoryLeader {
             backup_job: Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: false })),
             ..restored
         };
+        let created_at = rows.creation(id).await?;
+        rows.set_creation(rewound.id, created_at).await?;
         self.mark_dropped(&mut rows, &mut former, None).await?;
         self.monitoring().book(&mut rows, &rewound).await?;
         let release = self.release(&mut rows, &own_name).await?;

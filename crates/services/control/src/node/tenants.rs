@@ -14,7 +14,9 @@ use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
 use crate::api::RetirePolicy;
+use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Sighting;
+use crate::directory::rewinding_name;
 use crate::node::agent::Agent;
 use crate::record::TenantRecord;
 use crate::revocations::Withdrawer;
@@ -177,7 +179,7 @@ impl Tenants {
     }
 
     /// For a tenant that is suspended by a partition's word, and not by the mirror's. The partition may be
-    /// the one that is behind, if a call to resume the tenant failed halfway.
+    /// the one that is behind, if a call to resume the tenant failed halfway, or a rewind was called off.
     pub fn review_suspension(self: &Arc<Self>, name: &str) {
         let sighted = || self.sighting(name).map(|(_, seen)| Arc::new(seen.record.clone()));
         let record = self.agent.mirror.tenant(name).or_else(sighted);
@@ -186,11 +188,22 @@ impl Tenants {
         self.agent.cluster.env().spawn(async move {
             let Tenants { agent, coordinator, reviewed, .. } = &*tenants;
             let withdrawer = Withdrawer { agent, coordinator };
-            if let Ok(present) = withdrawer.ask_root(&record).await {
+            if let Ok(present) = withdrawer.ask_root(&record).await
+                && tenants.keeps_its_place(&record).await == Ok(true)
+            {
                 _ = withdrawer.spread(&record, present).await;
             }
             reviewed.lock().remove(&record.id);
         });
+    }
+
+    /// WITHDRAW-3. A rewind that ends between the two looks is seen by the second.
+    async fn keeps_its_place(&self, record: &TenantRecord) -> Result<bool> {
+        let rewind = self.search(&rewinding_name(&record.name), None, CHANGE_PATIENCE).await?;
+        // No tenant has this id, so only a mirror that has caught up answers.
+        let holder = self.search(&record.name, Some(TenantId(0)), CHANGE_PATIENCE).await?;
+        Ok(rewind.is_none_or(|it| !it.record.has_chore_to_do())
+            && holder.is_some_and(|it| it.record.id == record.id))
     }
 
     /// Whom a partition with these replicas may be waiting for, and what can be done about it.

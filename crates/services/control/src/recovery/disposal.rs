@@ -9,7 +9,8 @@
 //!     go on as such a one, since a directory that has gone on without them is in a far later term.
 //! END-5. It clears its tombstone of a partition that its mirror and the directory both list. So
 //!     what was purged at forgotten nodes is rebuilt on them when they return.
-//! END-6. A record of a purge also removes the files that it has set aside of that database.
+//! END-6. A record of a purge also removes the files that it has set aside of that database. A file
+//!     names its database by the home in its layout.
 
 use std::collections::BTreeMap;
 
@@ -64,10 +65,10 @@ impl Agent {
         let mut files = Vec::from_iter(files.filter_map(|it| Some((it.name, it.summary.ok()?))));
         files.retain(|(_, it)| !it.partition.is_directory());
         for files in files.chunks(PARTITIONS_PER_REQUEST_MAX) {
-            let strangers = Vec::from_iter(files.iter().map(|(_, it)| (it.partition, it.tenant)));
-            let fates = self.fates(&strangers).await?;
+            let homes = Vec::from_iter(files.iter().map(|(_, it)| (it.partitions[0], None)));
+            let fates = self.fates(&homes).await?;
             for (name, _) in
-                files.iter().filter(|it| fates.contains(&(it.1.partition, Fate::Purged)))
+                files.iter().filter(|it| fates.contains(&(it.1.partitions[0], Fate::Purged)))
             {
                 if let Err(error) = self.cluster.remove_set_aside(name.clone()).await {
                     tracing::warn!(name, error, "a file of a purged database stays for now");

@@ -13,6 +13,7 @@ use futures::future::join_all;
 use super::ledger::{Entry, Ledger, Month};
 use crate::api::{Totals, UsageReport};
 use crate::calls::REPORT_PATIENCE;
+use crate::credentials::Inheritance;
 use crate::directory::roles::Monitoring;
 use crate::directory::rows::Rows;
 use crate::node::agent;
@@ -103,7 +104,11 @@ impl Monitoring {
         let ledger = self.take_booked(&mut rows, &record).await?;
         rows.put_ledger(&ledger).await?;
         rows.commit().await?;
-        self.usage_in(vec![ledger], month).await
+        let (mut rows, mut ledgers) = (Rows::snapshot(&self.leader)?, vec![ledger]);
+        for former in record.inherited(Inheritance::History) {
+            ledgers.extend(rows.ledger(former).await?);
+        }
+        self.usage_in(ledgers, month).await
     }
 
     pub(super) async fn all_usage(&self, month: Option<String>) -> Result<UsageReport> {
@@ -151,6 +156,7 @@ impl Monitoring {
         let mut ledger = ledger.unwrap_or_else(|| {
             Ledger::new(record.id, record.given_name().into(), record.customer.clone(), now)
         });
+        ledger.name = record.given_name().into();
         let entry = self.watching().unbooked.lock().remove(&record.id);
         // An order that is refused after this, or given up, would take the smaller size along.
         if self.leader.order.is_some()

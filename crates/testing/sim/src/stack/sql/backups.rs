@@ -5,6 +5,7 @@
 //! `make test` tries a sample, and `make crash-points` every step and many seeds.
 
 mod moments;
+mod rewinds;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
@@ -83,6 +84,13 @@ impl Bank {
     /// After this, only their number keeps the backups that there are.
     async fn age_backups(&self) {
         self.pass_days(KEEP as i64 + 1).await;
+    }
+
+    /// Takes just enough backups, and lets enough time pass, for all earlier ones to go.
+    async fn push_backups_out(&self) -> [String; KEEP] {
+        let first = self.back_up_anew().await;
+        self.age_backups().await;
+        [first, self.back_up_anew().await]
     }
 
     fn set_speed(&self, speed: Speed) {
@@ -351,11 +359,20 @@ fn restore_order(tenant: usize, from: &str) -> RestoreDatabase {
 fn play<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     seed: u64,
     story: impl FnOnce(Arc<Bank>) -> F,
+    chance: impl FnMut(&Arc<Bank>, usize),
+) -> T {
+    play_on(MACHINES, seed, story, chance)
+}
+
+fn play_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    machines: usize,
+    seed: u64,
+    story: impl FnOnce(Arc<Bank>) -> F,
     mut chance: impl FnMut(&Arc<Bank>, usize),
 ) -> T {
-    let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
+    let (world, stack) = (World::new(seed), SqlStack::new(1, machines));
     let outside = Process::new(&world, String::new());
-    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let (transfers, is_at_risk, crashes_left, days_passed) = Default::default();
     let bank = Arc::new(Bank {
         fleet: fleet.clone(),
@@ -607,16 +624,13 @@ fn a_backup_that_is_replaced_while_it_is_looked_for_lets_no_older_one_pass_for_t
         let (older, files) = (bank.back_up_anew().await, &bank.stack.listing.files);
         bank.transfer().await;
         let latest = bank.back_up_anew().await;
-        bank.age_backups().await;
         if is_older_held {
             files.by_address.lock().insert(format!("{older}/restoring-0"), Default::default());
         }
         *files.folder_to_withhold.lock() = Some(latest.clone());
         let replace = async {
             bank.until("open the latest", || files.withholds_listing.load(Relaxed)).await;
-            for _ in 0..KEEP {
-                bank.back_up_anew().await;
-            }
+            bank.push_backups_out().await;
             assert_eq!((bank.has(&older), bank.has(&latest)), (is_older_held, false));
             files.withholds_listing.store(false, Relaxed);
         };
@@ -624,7 +638,9 @@ fn a_backup_that_is_replaced_while_it_is_looked_for_lets_no_older_one_pass_for_t
             let created = join(bank.try_restore(restore_order(1, &name(0))), replace).await.0;
             bank.audit(1, bank.await_restore(1, created.unwrap()).await, 1).await;
         } else {
-            let listed = join(bank.listed(), replace).await.0;
+            let list = async |it: Arc<Control>| it.backups_of(&Operator, &name(0)).await;
+            let listed =
+                join(bank.stack.control(&bank.fleet, list), replace).await.0.unwrap().unwrap();
             assert!(listed.first().is_some_and(|it| it.address != older), "{listed:?}");
         }
     };
@@ -730,10 +746,8 @@ fn a_backup_that_was_renamed_within_its_series_is_not_removed() {
             bank.rename(&backup, &renamed);
             kept.push(renamed);
         }
-        bank.age_backups().await;
-        for _ in 0..=KEEP {
-            bank.back_up_anew().await;
-        }
+        bank.push_backups_out().await;
+        bank.back_up_anew().await;
         for (tenant, backup) in (1..).zip(kept) {
             assert!(bank.has(&backup), "{backup} was removed");
             bank.audit(tenant, bank.restore(tenant, &backup).await, 0).await;
@@ -755,10 +769,7 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
         bank.crash(bank.fleet.machines().collect());
         bank.fleet.outside.sleep(5 * DOWNTIME).await;
         bank.transfer().await;
-        bank.age_backups().await;
-        for _ in 0..KEEP {
-            earlier.push(bank.back_up_anew().await);
-        }
+        earlier.extend(bank.push_backups_out().await);
         assert!(!bank.has(&earlier.remove(0)), "some node has always stayed where it was");
 
         bank.move_to("test bed", bank.fleet.machines().collect()).await;
@@ -781,10 +792,7 @@ fn a_cluster_whose_nodes_all_run_elsewhere_finds_its_backups_and_removes_none_un
         assert_eq!(bank.listed().await.len(), KEEP);
 
         bank.move_to("another test bed", bank.fleet.machines().collect()).await;
-        bank.age_backups().await;
-        for _ in 0..KEEP {
-            bank.back_up_anew().await;
-        }
+        bank.push_backups_out().await;
         assert!(bank.has(&adopted), "an adoption holds for no copy");
     };
     play(0, story, |_, _| {});
@@ -854,6 +862,7 @@ fn no_number_of_backups_pushes_out_a_young_one_whichever_node_has_a_wrong_clock(
         bank.fleet.outside.sleep(Duration::from_secs(70)).await;
         let before_the_mistake = bank.back_up_anew().await;
         bank.session(0).run_script("DROP TABLE account").await.unwrap();
+        bank.back_up_anew().await;
         bank.pass_days(KEEP as i64 - 1).await;
         bank.fleet.set_clock_error(wrong, days * DAY_MICROS);
         for _ in 0..7 {
@@ -862,10 +871,31 @@ fn no_number_of_backups_pushes_out_a_young_one_whichever_node_has_a_wrong_clock(
         bank.audit(1, bank.restore(1, &before_the_mistake).await, 0).await;
         bank.pass_days(1).await;
         bank.back_up_anew().await;
-        assert_eq!((bank.has(&before_the_mistake), bank.listed().await.len()), (false, 8));
+        assert_eq!((bank.has(&before_the_mistake), bank.listed().await.len()), (false, 9));
     };
     for wrong in 0..MACHINES {
         play(0, |bank| story(bank, wrong, 400), |_, _| {});
+    }
+}
+
+#[test]
+fn a_backup_that_grew_old_while_nothing_changed_outlasts_a_burst_of_later_ones() {
+    let story = async |bank: Arc<Bank>, every_seconds: u64| {
+        bank.open(1).await;
+        let before_the_mistake = bank.back_up_anew().await;
+        bank.schedule(every_seconds).await;
+        bank.pass_days(30).await;
+        bank.run("DROP TABLE account").await;
+        for _ in 0..=KEEP {
+            bank.back_up_anew().await;
+        }
+        assert!(bank.has(&before_the_mistake));
+        bank.age_backups().await;
+        bank.back_up_anew().await;
+        assert!(!bank.has(&before_the_mistake));
+    };
+    for every_seconds in [0, 24 * 3600] {
+        play(0, |bank| story(bank, every_seconds), |_, _| {});
     }
 }
 
@@ -877,10 +907,8 @@ fn a_backup_from_the_future_stays_and_keeps_no_other() {
         let ahead = bank.back_up_anew().await;
         bank.pass_days(-400).await;
         let old = bank.back_up_anew().await;
-        bank.age_backups().await;
-        for _ in 0..=KEEP {
-            bank.back_up_anew().await;
-        }
+        bank.push_backups_out().await;
+        bank.back_up_anew().await;
         assert_eq!((bank.has(&ahead), bank.has(&old)), (true, false));
     };
     play(0, story, |_, _| {});
@@ -891,6 +919,7 @@ fn the_schedule_in_force_says_how_long_a_backup_is_young() {
     let story = async |bank: Arc<Bank>| {
         bank.open(1).await;
         let first = bank.back_up_anew().await;
+        bank.back_up_anew().await;
         bank.schedule(7 * 24 * 3600).await;
         bank.pass_days(13).await;
         for _ in 0..KEEP {
@@ -995,12 +1024,9 @@ fn backups_that_cannot_be_removed_are_reported_until_they_can() {
     let story = async |bank: Arc<Bank>| {
         bank.open(1).await;
         let oldest = bank.back_up_anew().await;
-        bank.age_backups().await;
         for is_forbidden in [true, false] {
             bank.stack.listing.files.forbids_removals.store(is_forbidden, Relaxed);
-            for _ in 0..KEEP {
-                bank.back_up_anew().await;
-            }
+            bank.push_backups_out().await;
             let show =
                 |it: Arc<Control>| async move { it.schedule_backups(Default::default()).await };
             let failing = bank.call("show the schedule", show).await.outcome.failing;

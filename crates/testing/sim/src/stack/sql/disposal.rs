@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_control::api::{Cut, RestoreSetAside, SplitDatabase};
+use rookery_control::api::{CreateDatabase, Cut, RestoreSetAside, SplitDatabase};
 use rookery_control::{Control, Result, Scope, directory_of};
 use rookery_layout::PartitionId;
 use tokio_postgres::{Config, SimpleQueryMessage};
 
-use super::name;
 use super::salvage::{REST, Scene, play, play_in_cells};
+use super::{Tenant, name};
 use crate::stack::{Operator, Stack};
 
 const FILL: &str = "CREATE TABLE t (v text PRIMARY KEY); INSERT INTO t VALUES ('first')";
@@ -363,6 +363,28 @@ fn a_replica_that_nothing_accounts_for_is_set_aside_and_holds_up_nothing() {
             assert_eq!(scene.restore(holder, home, "SELECT v FROM t").await, ["first"]);
         });
     }
+}
+
+/// A creation that is repeated with the same key gets the same nonce, as a rewind does.
+#[test]
+fn a_purge_removes_no_file_of_another_database_with_the_same_nonce() {
+    play_in_cells(6, 6, async |scene: Scene| {
+        let create = |it: Arc<Control>| async move {
+            let order =
+                CreateDatabase { name: name(0), size_bytes: 1 << 30, tps: 1, customer: None };
+            it.create_database(&Scope::Operator, order, Some(b"key")).await
+        };
+        scene.purge_at(0).await;
+        let real = scene.at(0, "create", create).await;
+        let home = PartitionId(real.database.id[1..].parse().unwrap());
+        scene.stack.listing.tenants.lock()[0] =
+            Tenant { credentials: real.url.parse().unwrap(), partitions: vec![home], split: None };
+        let holder = scene.lose_a_purge().await;
+        scene.at(holder, "create", create).await;
+        scene.purge_at(holder).await;
+        scene.fleet.outside.sleep(10 * REST).await;
+        assert!(scene.has_set_aside(holder, "first"));
+    });
 }
 
 #[test]

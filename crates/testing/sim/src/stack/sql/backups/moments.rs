@@ -46,30 +46,30 @@ fn bulk_load(first: usize) -> String {
 }
 
 impl Bank {
-    fn time(&self) -> i64 {
+    pub(super) fn time(&self) -> i64 {
         self.fleet.outside.wall_clock().0
     }
 
-    async fn wait(&self, seconds: u64) {
+    pub(super) async fn wait(&self, seconds: u64) {
         self.fleet.outside.sleep(Duration::from_secs(seconds)).await;
     }
 
     /// One that is a second away from any commit.
-    async fn quiet_moment(&self) -> String {
+    pub(super) async fn quiet_moment(&self) -> String {
         self.wait(2).await;
         written(self.time() - SECOND_MICROS)
     }
 
-    async fn archive(&self) {
+    pub(super) async fn archive(&self) {
         self.schedule(DAY_SECONDS).await;
         self.fleet.insist("back up", || async { self.listed().await.pop() }).await;
     }
 
-    async fn run(&self, script: &str) {
+    pub(super) async fn run(&self, script: &str) {
         self.session(0).run_script(script).await.unwrap();
     }
 
-    async fn read(&self, tenant: usize, query: &str) -> Vec<Vec<String>> {
+    pub(super) async fn read(&self, tenant: usize, query: &str) -> Vec<Vec<String>> {
         let read = || async {
             let mut session = self.session(tenant);
             session.run_script("").await.ok()?;
@@ -79,7 +79,7 @@ impl Bank {
         rows.map(|row| row.into_iter().map(Option::unwrap_or_default).collect()).collect()
     }
 
-    async fn entries(&self, tenant: usize) -> usize {
+    pub(super) async fn entries(&self, tenant: usize) -> usize {
         self.read(tenant, "SELECT count(*) FROM entry").await[0][0].parse().unwrap()
     }
 
@@ -90,7 +90,7 @@ impl Bank {
     }
 
     /// Returns the new tenant once it is served, or why there is none.
-    async fn restore_at(&self, at: &str) -> Result<usize, String> {
+    pub(super) async fn restore_at(&self, at: &str) -> Result<usize, String> {
         let tenant = self.stack.listing.tenants.lock().len();
         let restore = |it: Arc<Control>| {
             let (name, from, at) = (name(tenant), name(0), Some(at.to_owned()));
@@ -125,7 +125,7 @@ impl Bank {
     }
 
     /// Returns once every node has heard.
-    async fn rewind(&self, to: &str) {
+    pub(super) async fn rewind(&self, to: &str) {
         self.switch_to(to).await;
         self.wait(5).await;
     }
@@ -145,7 +145,7 @@ impl Bank {
         self.call("drop", |it| async move { it.drop_database(&Operator, &name(0)).await }).await;
     }
 
-    async fn purge_bank(&self) {
+    pub(super) async fn purge_bank(&self) {
         self.call("purge", |it| async move { it.purge_database(&Operator, &name(0)).await }).await;
     }
 
@@ -188,7 +188,7 @@ impl Bank {
     }
 
     /// The sorted ones, the earliest of each partition first.
-    fn archived_files(&self) -> Vec<String> {
+    pub(super) fn archived_files(&self) -> Vec<String> {
         let mut files = self.files();
         files.retain(|it| it.ends_with(".log") && !it.contains("/incoming/"));
         files.sort_by_key(|it| u64::from_str_radix(it.rsplit('-').nth(2).unwrap(), 16).unwrap());

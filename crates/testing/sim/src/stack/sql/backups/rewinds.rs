@@ -1,0 +1,133 @@
+//! What a rewind leaves behind: the former state, with the URL that it had.
+
+use rookery_control::api::RewindDatabase;
+
+use super::*;
+use crate::world::Wires;
+
+impl Bank {
+    async fn call_at<T: Send + 'static, F>(
+        &self,
+        machine: usize,
+        call: impl FnOnce(Arc<Control>) -> F,
+    ) -> rookery_control::Result<T>
+    where
+        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
+    {
+        let control = self.stack.listing.nodes.lock()[&machine].control.clone();
+        self.fleet.on(machine, |_| call(control)).await.unwrap()
+    }
+
+    /// It gets no rows until `withholds_rows` is cleared.
+    async fn order_slow_rewind(&self) {
+        self.stack.listing.files.withholds_rows.store(true, Relaxed);
+        let order = RewindDatabase { to: "latest".into() };
+        let rewind =
+            async |it: Arc<Control>| it.rewind_database(&Operator, &name(0), order, None).await;
+        self.call_at(0, rewind).await.unwrap();
+    }
+
+    async fn commits_at(&self, machine: usize, login: &tokio_postgres::Config) -> bool {
+        let commit = async {
+            let session = self.stack.listing.log_in(&self.fleet, login, machine).await.ok()?;
+            session.batch_execute("INSERT INTO entry (teller) VALUES (0)").await.ok()
+        };
+        tokio::select! {
+            biased;
+            done = commit => done.is_some(),
+            () = self.wait(30) => false,
+        }
+    }
+
+    async fn ids(&self) -> Vec<String> {
+        let all = self.call("list", |it| async move { it.list_databases(&Operator).await }).await;
+        all.into_iter().map(|it| it.id).collect()
+    }
+}
+
+#[test]
+fn replicas_that_are_cut_off_commit_nothing_to_a_state_that_has_been_rewound() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.call("land", |it| async move { it.autopilot(Some(false)).await }).await;
+        bank.archive().await;
+        let (fleet, login) = (&bank.fleet, &bank.stack.listing.credentials(0));
+        let (home, former, mut apart) =
+            (fleet.stack.partitions(0), bank.show(0).await.id, Vec::new());
+        for machine in fleet.machines() {
+            if apart.len() < 2 && fleet.hosted(machine).await.unwrap() == home {
+                apart.push(machine);
+            }
+        }
+        assert_eq!(apart.len(), 2, "most of its replicas must lie apart from the directory's");
+        let rest = Vec::from_iter(fleet.machines().filter(|it| !apart.contains(it)));
+        let change_wires = |change: fn(&Wires, usize, usize)| {
+            for (&one, &other) in apart.iter().flat_map(|it| std::iter::repeat(it).zip(&rest)) {
+                change(&fleet.wires, one, other);
+                change(&fleet.wires, other, one);
+            }
+        };
+        bank.order_slow_rewind().await;
+        change_wires(Wires::cut);
+        bank.stack.listing.files.withholds_rows.store(false, Relaxed);
+        bank.wait(60).await;
+        let state = async |it: Arc<Control>| it.state_of(&Operator, &name(0)).await;
+        let is_rewound = bank.call_at(rest[0], state).await.unwrap().id != former;
+        assert!(!(is_rewound && bank.commits_at(apart[0], login).await));
+        change_wires(Wires::mend);
+        fleet.insist("rewind", async || (!bank.ids().await.contains(&former)).then_some(())).await;
+        bank.wait(10).await;
+        assert!(bank.commits_at(apart[0], login).await);
+    };
+    play_on(9, 0, story, |_, _| {});
+}
+
+#[test]
+fn a_former_state_comes_back_with_the_passwords_and_the_suspension_that_its_url_had_last() {
+    let story = async |bank: Arc<Bank>, suspends: bool| {
+        bank.open(2).await;
+        bank.archive().await;
+        bank.rewind("latest").await;
+        let retired = bank.stack.listing.credentials(0);
+        let renew = |it: Arc<Control>| async move { it.add_password(&Operator, &name(0)).await };
+        let renewed = bank.call("renew", renew).await.url.parse().unwrap();
+        bank.call("retire", |it| async move { it.retire_passwords(&Operator, &name(0)).await })
+            .await;
+        bank.call("suspend", |it| async move { it.set_suspended(&name(0), suspends).await }).await;
+        bank.purge_bank().await;
+        bank.call("undrop", |it| async move { it.undrop_database(&Operator, &name(0)).await })
+            .await;
+        assert_eq!(bank.commits_at(0, &renewed).await, !suspends);
+        assert!(!bank.commits_at(0, &retired).await);
+    };
+    for suspends in [false, true] {
+        play(0, |bank| story(bank, suspends), |_, _| {});
+    }
+}
+
+#[test]
+fn a_purge_in_the_middle_of_a_rewind_leaves_no_copy() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.archive().await;
+        bank.order_slow_rewind().await;
+        bank.purge_bank().await;
+        assert_eq!(bank.ids().await, [""; 0]);
+        assert!(bank.files().iter().all(|it| !it.contains("restoring-")));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_rewound_database_is_billed_under_its_name_beside_its_former_state() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.archive().await;
+        bank.rewind("latest").await;
+        let usage = |it: Arc<Control>| async move { it.usage(Operator, name(0), None).await };
+        let lines = bank.call("ask for its usage", usage).await.databases.into_iter();
+        let lines = Vec::from_iter(lines.map(|it| (it.name, it.dropped)));
+        assert_eq!(lines, [(name(0), false), (name(0), true)]);
+    };
+    play(0, story, |_, _| {});
+}

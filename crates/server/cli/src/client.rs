@@ -149,9 +149,18 @@ impl Client {
         path: &[&str],
         body: &impl Serialize,
     ) -> Result<T, Error> {
+        self.post_where(&format!("cell={cell}"), path, body)
+    }
+
+    /// `query` follows the `?`, and is escaped already.
+    pub fn post_where<T: DeserializeOwned>(
+        &self,
+        query: &str,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
         let mut request = self.request(Method::POST, path, body);
-        *request.uri_mut() =
-            format!("{}?cell={cell}", request.uri()).parse().expect("it is a number");
+        *request.uri_mut() = format!("{}?{query}", request.uri()).parse().expect("it is escaped");
         self.repeat(request)
     }
 

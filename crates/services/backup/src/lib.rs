@@ -45,14 +45,14 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
-pub use archive::{ArchivePolicy, Moment, Reachable, Replay};
+pub use archive::{ArchivePolicy, Incoming, Moment, Origin, Reach, Reachable, Replay};
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;
 pub use manifest::Manifest;
 pub use restore::Source;
 pub use retention::Retention;
-pub use series::{Entry, Series};
+pub use series::{Entry, Series, lineage_id};
 pub use set_aside::SetAsidePart;
 pub use take::{Need, Order, Outcome};
 

@@ -89,9 +89,12 @@ impl Backups {
             return Ok(Vec::new());
         }
         let young_after = self.now().await - retention.age;
-        let mut old = self.names(&series.folder(), None).await?;
+        let names = self.names(&series.folder(), None).await?;
+        let backed_up =
+            BTreeSet::from_iter(names.iter().filter_map(|it| Some(Name::parse(it)?.tenant)));
+        let mut old = names;
         old.retain(|name| Name::parse(name).is_some_and(|it| it.unix_time() < young_after));
-        let tenants = earlier.iter().chain([&series.tenant]);
+        let tenants = earlier.iter().chain([&series.tenant]).filter(|it| backed_up.contains(it));
         let mut states = Vec::from_iter(tenants.map(|&tenant| Series { tenant, ..series.clone() }));
         let last = states.iter().rposition(|state| old.iter().any(|name| state.has(name)));
         states.truncate(last.unwrap_or(0));

@@ -126,6 +126,12 @@ impl Name<'_> {
     }
 }
 
+/// It is the same for the backups of one tenant on one branch of one cluster. `None` if that is no backup's name.
+pub fn lineage_id(backup: &str) -> Option<u64> {
+    let digest = manifest::checksum(Name::parse(backup)?.lineage.as_bytes());
+    digest.first_chunk().copied().map(u64::from_be_bytes)
+}
+
 impl Found {
     fn parsed_name(&self) -> Name<'_> {
         Name::parse(&self.name).expect("it was not renamed")

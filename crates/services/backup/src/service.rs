@@ -60,6 +60,8 @@ pub(crate) enum Question {
     SetAsideContents(SetAsideSource),
     /// `Result<Page, String>`: its first rows from `start` on.
     SetAsideRows { source: SetAsideSource, index: rookery_kv::IndexId, start: Vec<u8> },
+    /// `Vec<(PartitionId, u64)>`: the index of each replica's last entry. From format 8 on.
+    LogEnds,
 }
 
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
@@ -203,6 +205,7 @@ impl Service for Services {
             Ok(Question::SetAsideRows { source, index, start }) => {
                 format::encode(&self.0.set_aside_rows(&source, index, start).await).into()
             }
+            Ok(Question::LogEnds) => format::encode(&self.0.cluster.log_ends().await).into(),
             Ok(Question::Site) => format::encode(&self.0.site).into(),
             Err(_) => Bytes::new(),
         }

@@ -32,6 +32,9 @@ const IDS_PER_TERM: u64 = 1 << 24;
 /// A backup that has begun waits this long for one file to be written. Its snapshot stays open meanwhile.
 const OUTAGE_MAX: Duration = Duration::from_secs(15 * 60);
 const RETRY_PAUSES: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(5);
+/// The archive does not continue the latest backup, and would not continue another either.
+const UNCONTINUED: &str =
+    "no moment after its backup can be restored until a large transaction has ended";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
@@ -133,6 +136,9 @@ impl Backups {
             return Ok(not_due);
         }
         let log_positions = self.log_positions(home).await?;
+        if log_positions.is_none() && order.need.not_due(latest.as_ref(), taken_at).is_some() {
+            return Err(Error::Interrupted(UNCONTINUED.into()));
+        }
         let (export, mut inventories) = (self.coordinator.export(home).await?, Vec::new());
         for &partition in &export.layout.scheme.partitions {
             inventories.push((partition, export.inventory(partition).await?));

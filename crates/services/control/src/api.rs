@@ -294,6 +294,13 @@ pub struct DropQuery {
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
+pub struct RestoreFleetQuery {
+    /// Restore each database to its last whole moment, even if the archive shows that it had later commits.
+    #[serde(default)]
+    pub partial: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 pub struct DroppedQuery {
     /// Only those that had this name.
     pub name: Option<String>,

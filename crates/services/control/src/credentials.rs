@@ -66,6 +66,11 @@ pub(crate) enum Inheritance {
     Login = 1,
     /// The backups and the archive, from before a rewind.
     History,
+    /// The same, from a cluster that was lost. In place of an id it notes a [`rookery_backup::lineage_id`].
+    /// From format 8 on, like the next.
+    Lineage,
+    /// It was suspended in that cluster.
+    Suspension,
 }
 
 impl Verifier {
@@ -83,7 +88,8 @@ impl Verifier {
     }
 
     pub fn is_note(&self) -> bool {
-        self.inherited(Inheritance::Login).or(self.inherited(Inheritance::History)).is_some()
+        use Inheritance::*;
+        [Login, History, Lineage, Suspension].into_iter().any(|it| self.inherited(it).is_some())
     }
 
     pub fn salt(&self) -> &[u8] {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rookery_auth::{TokenHash, TokenId};
 use rookery_backup::{Address, Branches, Hold, Placed, Replay, Retention, SetAsidePart, Source};
 use rookery_cluster::Members;
-use rookery_layout::{Account, PartitionId, Quota, TenantId};
+use rookery_layout::{Account, PartitionId, Quota, TenantId, TenantNonce};
 use rookery_partitioner::Explanation;
 use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
@@ -26,6 +26,9 @@ pub const CUSTOMER_QUOTA_DEFAULT: Totals =
 
 /// No name that a customer can give has it.
 const DROPPED_MARK: char = '~';
+
+/// It is the same for all tenants that have had one URL.
+pub type LoginKey = (TenantId, TenantNonce);
 
 /// What a tenant is called while it is dropped (DROP-1).
 pub fn dropped_name(name: &str, id: TenantId) -> String {
@@ -151,6 +154,10 @@ impl TenantRecord {
     /// The id in its URL. That is its own, unless it has taken another tenant's place.
     pub fn login_id(&self) -> TenantId {
         self.inherited(Inheritance::Login).next().unwrap_or(self.id)
+    }
+
+    pub(crate) fn login_key(&self) -> LoginKey {
+        (self.login_id(), self.verifier.nonce())
     }
 
     /// The ids that it has noted so, the earliest first.

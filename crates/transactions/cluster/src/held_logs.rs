@@ -60,6 +60,11 @@ impl Cluster {
         self.ask(|host| host.held_logs()).await
     }
 
+    /// The index of the last entry of each replica here. It wakes none.
+    pub async fn log_ends(&self) -> Vec<(PartitionId, u64)> {
+        self.ask(|host| host.log_ends()).await
+    }
+
     /// For [`HeldLog::read`].
     pub fn log(&self) -> Arc<dyn Log> {
         self.disk.log.clone()

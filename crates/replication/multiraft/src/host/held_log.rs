@@ -73,6 +73,11 @@ impl Host {
         partitions
     }
 
+    pub fn log_ends(&self) -> Vec<(PartitionId, u64)> {
+        let members = self.slots.iter().filter(|it| it.1.record().standing == Standing::Member);
+        members.map(|(&partition, slot)| (partition, slot.record().last_index)).collect()
+    }
+
     /// Whether a replica has this entry in its log, and has not heard that it is archived.
     pub fn holds_for_archive(&self, partition: PartitionId, index: u64) -> bool {
         let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };

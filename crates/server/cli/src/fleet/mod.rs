@@ -51,6 +51,9 @@ pub enum Command {
         /// The place that it was backed up to
         #[arg(long, value_name = "PLACE")]
         from: String,
+        /// Where the archive has a gap or is damaged, restore the last whole moment, and go on without the rest
+        #[arg(long)]
+        partial: bool,
     },
     /// Show the format in which data is stored and sent, and the newest that each node reads
     Format,
@@ -106,7 +109,7 @@ impl Command {
                 Ok(describe_format(&client.call(Method::POST, &["fleet", "upgrade"], &())?))
             }
             Command::Backups(order) => order.run(client),
-            Command::Restore { from } => restore::run(client, from),
+            Command::Restore { from, partial } => restore::run(client, from, partial),
             Command::Verify { database } => verify::run(client, database),
             Command::Plan => Ok(packing::describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {

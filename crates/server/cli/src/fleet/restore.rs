@@ -2,19 +2,18 @@
 
 use anyhow::{Result, bail};
 use rookery_control::api::{FleetRestore, OrderedRestore, RestoreFleet};
-use ureq::http::Method;
 
 use crate::backup::await_chore;
 use crate::client::Client;
 use crate::db::dropped;
 use crate::output::{Output, progress_bar, table};
 
-pub fn run(client: &Client, from: String) -> Result<Output> {
+pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
     let bar = progress_bar(format!("restoring from {from}"));
     let (mut order, mut all) = (RestoreFleet { from, after: None }, Vec::<OrderedRestore>::new());
     loop {
         let FleetRestore { count, databases } =
-            client.call(Method::POST, &["fleet", "restore"], &order)?;
+            client.post_where(&format!("partial={partial}"), &["fleet", "restore"], &order)?;
         let Some(last) = databases.last() else { break };
         order.after = Some(last.name.clone());
         bar.set_length(2 * count as u64);
@@ -36,7 +35,8 @@ pub fn run(client: &Client, from: String) -> Result<Output> {
         let count = failures.len();
         eprintln!("{}", table(["NOT RESTORED", "REASON"], failures));
         bail!(
-            "{count} of {} databases were not restored; the same command tries those again",
+            "{count} of {} databases were not restored; the same command tries those again, and with \
+             --partial it restores those that lack commits as far as they can be",
             all.len()
         );
     }

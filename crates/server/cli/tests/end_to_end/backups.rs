@@ -469,15 +469,15 @@ fn a_database_goes_back_to_a_moment_at_its_url_and_outlives_its_cluster() {
     cluster.run("db backup shop");
     sql(&url, "INSERT INTO t DEFAULT VALUES");
 
-    let new = Cluster::start();
     let address = |it: &Cluster| text(&it.json("local status")["address"]);
     let restored = || {
-        _ = new.command("db drop shop --purge").output();
+        let new = Cluster::start();
         _ = new.command(&format!("fleet restore --from {}", place.address)).output();
         try_sql(&url.replace(&address(&cluster), &address(&new)), "SELECT count(*) FROM t")
             .ok()
             .filter(|it| it == "101")
+            .map(|_| new)
     };
-    eventually("the last commit to be archived", restored);
+    let new = eventually("the last commit to be archived", restored);
     assert_eq!(text(&new.json(&hers("db show shop"))["customer"]), "ann");
 }

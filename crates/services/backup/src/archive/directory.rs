@@ -11,6 +11,8 @@ use crate::series::Name;
 use crate::{Address, Backups, Entry, Error, Result};
 
 const FOLDER: &str = "directory";
+/// Of an empty file after a cell's id, which shows that the cell's directory should be there.
+const CELL_SUFFIX: &str = ".cell";
 
 fn parse(name: &str) -> Option<(CellId, u64)> {
     let (cell, version) = name.split_once('-')?;
@@ -18,7 +20,8 @@ fn parse(name: &str) -> Option<(CellId, u64)> {
 }
 
 impl Backups {
-    /// It takes the place of the cell's earlier versions.
+    /// It takes the place of the cell's earlier versions. Without a schedule it only keeps an archive current
+    /// that there is, so that a restore from there lacks no later database.
     pub async fn save_directory(
         &self,
         cell: CellId,
@@ -30,11 +33,19 @@ impl Backups {
             archive.ok_or_else(|| Error::Interrupted("the branch is not known yet".into()))?;
         self.check_mount(&archive).await?;
         let folder = archive.join(FOLDER);
+        let earlier = self.backup_store.list(&folder).await?.files;
+        if earlier.is_empty() && !self.archiver.policy.is_on() {
+            return Ok(());
+        }
         bytes.extend(checksum(&bytes));
         self.backup_store
             .put(&folder.join(&format!("{cell}-{version:016x}")), bytes.into())
             .await?;
-        for name in self.backup_store.list(&folder).await?.files.into_keys() {
+        let sign = format!("{cell}{CELL_SUFFIX}");
+        if !earlier.contains_key(&sign) {
+            self.backup_store.put(&folder.join(&sign), Default::default()).await?;
+        }
+        for name in earlier.into_keys() {
             if parse(&name).is_some_and(|it| it.0 == cell && it.1 < version) {
                 self.backup_store.remove(&folder.join(&name)).await?;
             }
@@ -42,24 +53,29 @@ impl Backups {
         Ok(())
     }
 
-    /// The latest of each cell.
-    pub async fn read_directories(&self, archive: &Address) -> Result<Vec<Vec<u8>>> {
-        let (folder, mut all) = (archive.join(FOLDER), Vec::new());
-        let names = self.backup_store.list(&folder).await?.files.into_keys();
+    /// The latest of each cell, or why it cannot be had.
+    pub async fn read_directories(
+        &self,
+        archive: &Address,
+    ) -> Result<Vec<std::result::Result<Vec<u8>, String>>> {
+        let folder = archive.join(FOLDER);
+        let files = self.backup_store.list(&folder).await?.files;
         let latest = BTreeMap::from_iter(
-            names.filter_map(|name| Some((parse(&name)?.0, folder.join(&name)))),
+            files.keys().filter_map(|name| Some((parse(name)?.0, folder.join(name)))),
+        );
+        let cells = files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
+        let missing = cells.map(CellId).filter(|it| !latest.contains_key(it));
+        let mut all = Vec::from_iter(
+            missing.map(|it| Err(format!("{folder} lacks the list of the databases of cell {it}"))),
         );
         for file in latest.into_values() {
             let bytes = self.backup_store.get(&file).await?;
             let bytes = bytes.ok_or_else(|| Error::Interrupted(format!("{file} was replaced")))?;
-            match bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum) {
-                Some((body, _)) => all.push(body.to_vec()),
-                None => {
-                    return Err(Error::Refused(format!(
-                        "the archive is damaged: {file} has the wrong checksum; restore each database by its address"
-                    )));
-                }
-            }
+            let body = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+            all.push(
+                body.map(|it| it.0.to_vec())
+                    .ok_or_else(|| format!("{file} has the wrong checksum")),
+            );
         }
         Ok(all)
     }

@@ -85,14 +85,17 @@ impl<const N: usize> Name<N> {
     }
 
     /// Each with where its body lies in the file.
-    pub fn locate(&self, sections: Vec<Section>) -> Vec<(Section, Range<usize>)> {
+    pub fn locate<'a>(
+        &self,
+        sections: &'a [Section],
+    ) -> impl Iterator<Item = (&'a Section, Range<usize>)> {
         let mut end = self.head_bytes as usize;
-        let next = |section: Section| {
+        let next = move |section: &'a Section| {
             let start = end;
             end += section.bytes as usize;
             (section, start..end)
         };
-        sections.into_iter().map(next).collect()
+        sections.iter().map(next)
     }
 }
 
@@ -106,6 +109,32 @@ pub(super) fn pack(records: &[LogRecord]) -> Vec<u8> {
 }
 
 impl Section {
+    /// ARCHIVE-6. It has no entries, and says that the log had come this far by then.
+    pub fn mark(
+        tenant: TenantId,
+        partition: PartitionId,
+        last: Position,
+        applied_by: UnixMicros,
+    ) -> (Section, Vec<u8>) {
+        let body = pack(&[]);
+        let section = Section {
+            tenant,
+            partition,
+            after: last.index,
+            last,
+            timestamp: Timestamp::ZERO,
+            applied_by,
+            handovers: Vec::new(),
+            bytes: body.len() as u64,
+            checksum: checksum(&body),
+        };
+        (section, body)
+    }
+
+    pub fn is_mark(&self) -> bool {
+        self.after == self.last.index
+    }
+
     /// `None` if the body is not the one that was packed.
     pub fn unpack(&self, body: &[u8]) -> Option<Vec<LogRecord>> {
         let body = Some(body).filter(|it| checksum(it) == self.checksum)?;

@@ -1,23 +1,42 @@
 //! What the archive has of one tenant, from the heads of its files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rookery_layout::{LayoutVersion, PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
 
-use super::file::{ArchiveHead, LoggedLayout, Name, Section, body_in};
-use super::resolved::{Cut, LogStart};
-use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use super::file::{ArchiveHead, LoggedLayout, Name, Section};
+use super::resolved::Cut;
+use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Result};
 
 #[derive(Default)]
 pub(super) struct Index {
     pub logs: BTreeMap<PartitionId, ArchivedLog>,
     pub resolved: Vec<Cut>,
-    /// One of the tenant's files whose head cannot be read.
-    pub damaged: Option<Address>,
+    /// The tenant's files whose heads cannot be read, each with its partition and its last entry.
+    pub damaged: Vec<(PartitionId, u64, Address)>,
+    /// As in [`Incoming`].
+    pub damaged_unsorted: Option<(UnixMicros, Address)>,
+    /// Of those in the tenant's folder.
+    pub files_read: usize,
+}
+
+/// The heads of the files that have not been sorted by tenant.
+#[derive(Clone, Default)]
+pub struct Incoming {
+    heads: BTreeMap<Address, Arc<ArchiveHead>>,
+    /// The latest whose head cannot be read, and when it was written. It may be any tenant's.
+    damaged: Option<(UnixMicros, Address)>,
+}
+
+pub(super) enum Head {
+    Sound(ArchiveHead),
+    Damaged,
+    Gone,
 }
 
 #[derive(Default)]
@@ -29,16 +48,18 @@ pub(super) struct ArchivedLog {
     handovers: BTreeMap<LayoutVersion, LoggedLayout>,
 }
 
-pub(super) enum Body {
-    /// Its file is about to be sorted away.
-    Fetched(Bytes),
-    In(Address, Range<usize>),
-}
+/// Where a section's records lie. If that is an unsorted file, they may since have been sorted away.
+pub(super) struct Body(pub Address, pub Range<usize>);
 
 impl ArchivedLog {
     /// Whether it has the entries after the start of `entries`, up to and including its end.
     pub fn covers(&self, entries: &Range<u64>) -> bool {
         self.spans.iter().any(|span| span.start <= entries.start && entries.end <= span.end)
+    }
+
+    /// Whether it has come past an entry after this one, and lacks that.
+    pub fn has_gap_after(&self, index: u64) -> bool {
+        self.spans.iter().any(|span| span.start > index)
     }
 
     fn arrange(&mut self) {
@@ -60,52 +81,82 @@ impl Index {
         self.logs.get(&partition)?.handovers.get(&to)
     }
 
-    /// Whether it has commits that cannot be reached from a backup, for want of entries before them.
-    pub fn has_gap(&self, start: &LogStart) -> bool {
-        self.logs.iter().any(|(partition, log)| {
-            let after = start.after.iter().find(|it| it.0 == *partition);
-            let after = after.map_or(log.spans[0].start, |it| it.1);
-            log.spans.iter().any(|span| span.start > after)
-        })
-    }
-
     pub fn sections(&self, partition: PartitionId) -> &[(Section, Body)] {
         self.logs.get(&partition).map_or(&[], |it| &it.sections)
     }
 
-    fn add(&mut self, (sections, resolved): Found) {
-        for (section, body) in sections {
-            self.logs.entry(section.partition).or_default().sections.push((section, body));
+    pub fn all_sections(&self) -> impl Iterator<Item = &Section> {
+        self.logs.values().flat_map(|log| &log.sections).map(|it| &it.0)
+    }
+
+    /// Takes in what a file has of the tenant.
+    fn add<const N: usize>(&mut self, file: &Address, head: &ArchiveHead, tenant: TenantId) {
+        let name = Name::<N>::parse(file.name()).expect("its head was read");
+        for (section, range) in name.locate(&head.sections).filter(|it| it.0.tenant == tenant) {
+            let log = self.logs.entry(section.partition).or_default();
+            log.sections.push((section.clone(), Body(file.clone(), range)));
         }
-        self.resolved.extend(resolved);
+        self.resolved
+            .extend(head.resolved.iter().filter(|it| it.0 == tenant).map(|it| it.1.clone()));
     }
 }
 
-/// What one file has of a tenant.
-type Found = (Vec<(Section, Body)>, Vec<Cut>);
-
-fn found_in<const N: usize>(
-    name: &str,
-    head: ArchiveHead,
-    tenant: TenantId,
-    body: impl Fn(Range<usize>) -> Body,
-) -> Found {
-    let located = Name::<N>::parse(name).expect("its head was read").locate(head.sections);
-    let own = located.into_iter().filter(|it| it.0.tenant == tenant);
-    let resolved = head.resolved.into_iter().filter(|it| it.0 == tenant).map(|it| it.1);
-    (own.map(|(section, range)| (section, body(range))).collect(), resolved.collect())
+impl Head {
+    pub fn sound(self) -> Option<ArchiveHead> {
+        if let Head::Sound(head) = self { Some(head) } else { None }
+    }
 }
 
 impl Backups {
-    /// `None` if the file is gone, or its head is damaged.
+    /// Of a file that has been listed with this size.
     pub(super) async fn read_head<const N: usize>(
         &self,
-        folder: &Address,
-        text: &str,
-    ) -> Result<Option<ArchiveHead>> {
-        let Some(name) = Name::<N>::parse(text) else { return Ok(None) };
-        let start = self.backup_store.get_start(&folder.join(text), name.head_bytes).await?;
-        Ok(start.and_then(|it| name.head(&it)))
+        file: &Address,
+        bytes: u64,
+    ) -> Result<Head> {
+        let Some(name) = Name::<N>::parse(file.name()) else { return Ok(Head::Gone) };
+        if bytes < name.head_bytes {
+            return Ok(Head::Damaged);
+        }
+        let start = self.backup_store.get_start(file, name.head_bytes).await?;
+        Ok(start.map_or(Head::Gone, |it| name.head(&it).map_or(Head::Damaged, Head::Sound)))
+    }
+
+    async fn read_heads<const N: usize>(
+        &self,
+        files: Vec<(Address, u64)>,
+    ) -> Result<Vec<(Address, Head)>> {
+        let read = |(file, bytes): (Address, u64)| async move {
+            self.read_head::<N>(&file, bytes).await.map(|head| (file, head))
+        };
+        stream::iter(files).map(read).buffered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    async fn files_in(&self, folder: &Address) -> Result<Vec<(Address, u64)>> {
+        let files = self.backup_store.list(folder).await?.files.into_iter();
+        Ok(files.map(|(name, bytes)| (folder.join(&name), bytes)).collect())
+    }
+
+    /// It does not read again what is `known`.
+    pub async fn read_incoming(&self, archive: &Address, known: &Incoming) -> Result<Incoming> {
+        let (mut files, mut heads) =
+            (self.files_in(&archive.join(INCOMING)).await?, known.heads.clone());
+        let listed = BTreeSet::from_iter(files.iter().map(|it| it.0.clone()));
+        heads.retain(|file, _| listed.contains(file));
+        files.retain(|it| !heads.contains_key(&it.0));
+        let mut damaged = Vec::new();
+        for (file, head) in self.read_heads::<2>(files).await? {
+            match head {
+                Head::Sound(head) => drop(heads.insert(file, Arc::new(head))),
+                Head::Damaged => damaged.push(file),
+                Head::Gone => {}
+            }
+        }
+        damaged.extend(self.files_in(&archive.join(DAMAGED)).await?.into_iter().map(|it| it.0));
+        let dated = |file: Address| {
+            Some((UnixMicros(Name::<2>::parse(file.name())?.numbers[0] as i64), file))
+        };
+        Ok(Incoming { heads, damaged: damaged.into_iter().filter_map(dated).max() })
     }
 
     /// It passes over the sorted files unless `is_wanted` says yes to their partition and their range of indexes.
@@ -115,55 +166,42 @@ impl Backups {
         tenant: TenantId,
         is_wanted: impl Fn(PartitionId, Range<u64>) -> bool,
     ) -> Result<Index> {
-        let (mut index, incoming) = (Index::default(), &archive.join(INCOMING));
-        let names = self.backup_store.list(incoming).await?.files.into_keys();
-        let read = |name| self.read_incoming(incoming, name, tenant);
-        let mut unsorted = stream::iter(names).map(read).buffered(REQUESTS_AT_ONCE);
-        while let Some(found) = unsorted.try_next().await? {
-            index.add(found);
-        }
+        let incoming = self.read_incoming(archive, &Incoming::default()).await?;
+        self.read_index_after(&incoming, archive, tenant, is_wanted).await
+    }
 
-        let folder = &tenant_folder(archive, tenant);
-        let mut files = self.backup_store.list(folder).await?.files;
-        files.retain(|name, _| {
-            let numbers = Name::parse(name).map(|it| it.numbers);
-            numbers.is_some_and(|[partition, after, last]| {
+    pub(super) async fn read_index_after(
+        &self,
+        incoming: &Incoming,
+        archive: &Address,
+        tenant: TenantId,
+        is_wanted: impl Fn(PartitionId, Range<u64>) -> bool,
+    ) -> Result<Index> {
+        let numbers = |file: &Address| Name::<3>::parse(file.name()).map(|it| it.numbers);
+        let mut files = self.files_in(&tenant_folder(archive, tenant)).await?;
+        files.retain(|(file, _)| {
+            numbers(file).is_some_and(|[partition, after, last]| {
                 is_wanted(PartitionId(partition), after..last)
             })
         });
-        let read = |(name, bytes): (String, u64)| async move {
-            let head = if bytes > 0 { self.read_head::<3>(folder, &name).await? } else { None };
-            Result::Ok((head, name))
-        };
-        let mut sorted = stream::iter(files).map(read).buffered(REQUESTS_AT_ONCE);
-        while let Some((head, name)) = sorted.try_next().await? {
-            let file = folder.join(&name);
+        let (damaged_unsorted, files_read) = (incoming.damaged.clone(), files.len());
+        let mut index = Index { damaged_unsorted, files_read, ..Index::default() };
+        for (file, head) in self.read_heads::<3>(files).await? {
+            let [partition, _, last] = numbers(&file).expect("it was wanted");
             match head {
-                Some(head) => {
-                    index.add(found_in::<3>(&name, head, tenant, |it| Body::In(file.clone(), it)))
-                }
-                None => index.damaged = Some(file),
+                Head::Sound(head) => index.add::<3>(&file, &head, tenant),
+                Head::Damaged => index.damaged.push((PartitionId(partition), last, file)),
+                Head::Gone => {}
             }
         }
+        incoming.heads.iter().for_each(|(file, head)| index.add::<2>(file, head, tenant));
         index.logs.values_mut().for_each(ArchivedLog::arrange);
         Ok(index)
     }
+}
 
-    async fn read_incoming(
-        &self,
-        incoming: &Address,
-        name: String,
-        tenant: TenantId,
-    ) -> Result<Found> {
-        let Some(head) = self.read_head::<2>(incoming, &name).await? else {
-            return Ok(Found::default());
-        };
-        let file = match head.sections.iter().any(|it| it.tenant == tenant) {
-            true => self.backup_store.get(&incoming.join(&name)).await?,
-            false => Some(Bytes::new()),
-        };
-        let Some(file) = file else { return Ok(Found::default()) };
-        let copy = |range| Body::Fetched(Bytes::copy_from_slice(body_in(&file, range)));
-        Ok(found_in::<2>(&name, head, tenant, copy))
+impl Incoming {
+    pub(super) fn sections(&self) -> impl Iterator<Item = &Section> {
+        self.heads.values().flat_map(|it| &it.sections)
     }
 }

@@ -17,11 +17,16 @@
 //! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
 //!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1).
 //! ARCHIVE-5. Each branch of a cluster has an archive of its own, which continues only that branch's backups.
+//! ARCHIVE-6. A partition's last commits are followed by a *mark* in a later file. So the archive itself shows
+//!            whether it has lost them, or has long lacked a cut for them. `latest` is then refused (`reach`).
+//! ARCHIVE-7. What a node has yet to archive is only in its memory and its log. So the directory keeps holding each
+//!            tenant's reach against its logs, and mends what is short.
 
 mod directory;
 mod file;
 mod index;
 mod plan;
+mod reach;
 mod reader;
 mod replay;
 mod resolved;
@@ -32,7 +37,9 @@ mod witness;
 use async_trait::async_trait;
 use rookery_layout::{PartitionId, TenantId};
 
+pub use index::Incoming;
 pub use plan::{Moment, Reachable, Replay};
+pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
 pub(crate) use upload::Archiver;
 
@@ -42,6 +49,7 @@ use crate::{Address, Placed, Writer};
 pub(crate) const REQUESTS_AT_ONCE: usize = 16;
 /// No database has a dot in its name.
 const PREFIX: &str = "archive.";
+const DAMAGED: &str = "damaged";
 const INCOMING: &str = "incoming";
 
 /// What the archive needs of the control plane.

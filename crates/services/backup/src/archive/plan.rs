@@ -2,21 +2,25 @@
 
 use std::ops::Range;
 
+use futures::future::OptionFuture;
 use rookery_layout::{Layout, LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::index::Index;
-use super::resolved::{Cut, LogStart};
+use super::reach::{LOSS_MAX, Shortfall};
+use super::resolved::{Cut, LogStart, behind};
 use crate::series::Name;
 use crate::{Address, Backups, Entry, Error, Manifest, Placed, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     At(UnixMicros),
-    /// As far as the archive goes.
+    /// As far as the archive goes, unless that shows that the tenant went further.
     Latest,
+    /// The same, whatever it shows.
+    LastWhole,
 }
 
 /// What is to be laid over a backup.
@@ -44,7 +48,7 @@ pub(super) struct Epoch {
     pub entries: Vec<(PartitionId, Range<u64>)>,
 }
 
-fn index_of(indexes: &[(PartitionId, u64)], partition: PartitionId) -> Option<u64> {
+pub(super) fn index_of(indexes: &[(PartitionId, u64)], partition: PartitionId) -> Option<u64> {
     indexes.iter().find(|it| it.0 == partition).map(|it| it.1)
 }
 
@@ -54,17 +58,21 @@ impl LogStart {
         index_of(&self.after, partition).is_none_or(|after| entries.end >= after)
     }
 
-    /// The first moment that its backup serves. One clock that is ahead takes timestamps along.
+    /// The first moment that its backup serves. One clock that is ahead takes timestamps along, and commits
+    /// from before format 6 have none.
     fn earliest(&self) -> UnixMicros {
-        self.time.min(UnixMicros(self.timestamp.0 as i64))
+        match self.timestamp {
+            Timestamp::ZERO => self.time,
+            last_commit => self.time.min(UnixMicros(last_commit.0 as i64)),
+        }
     }
 }
 
 impl Index {
     /// The entries that take a backup to `cut`, unless the archive lacks some.
-    pub fn epochs(&self, backup: &Manifest, cut: &Cut) -> Option<Vec<Epoch>> {
-        let start = backup.log_start.as_ref().filter(|it| it.timestamp <= cut.timestamp)?;
-        let (mut layout, mut epochs) = (&backup.layout, Vec::new());
+    pub fn epochs(&self, first: &Layout, start: &LogStart, cut: &Cut) -> Option<Vec<Epoch>> {
+        let start = Some(start).filter(|it| it.timestamp <= cut.timestamp)?;
+        let (mut layout, mut epochs) = (first, Vec::new());
         loop {
             let (home, next_version) = (layout.home(), LayoutVersion(layout.version.0 + 1));
             let home_end = index_of(&cut.through, home)?;
@@ -91,7 +99,7 @@ impl Index {
 
     /// Those that may be whole, the earliest first. A home's own timestamps never go back while it is
     /// its tenant's only partition, so each of its sections ends one.
-    fn cuts(&self, home: PartitionId) -> Vec<Cut> {
+    pub fn cuts(&self, home: PartitionId) -> Vec<Cut> {
         let ends = self.sections(home).iter().map(|(it, _)| (it.timestamp, it.last.index));
         let ends = ends.map(|(timestamp, last)| Cut { timestamp, through: vec![(home, last)] });
         let mut cuts = Vec::from_iter(ends.chain(self.resolved.clone()));
@@ -103,7 +111,7 @@ impl Index {
     fn add_present(&mut self, present: &Cut, ended_at: Option<UnixMicros>) {
         self.resolved.push(present.clone());
         let Some(ended_at) = ended_at else { return };
-        let commits = self.logs.values().flat_map(|log| &log.sections).map(|it| it.0.timestamp);
+        let commits = self.all_sections().map(|it| it.timestamp);
         let end = commits.fold(ended_at.into(), Timestamp::max);
         self.resolved.iter_mut().for_each(|cut| cut.timestamp = cut.timestamp.min(end));
     }
@@ -122,6 +130,10 @@ fn written(time: UnixMicros, is_rounded_up: bool) -> jiff::Timestamp {
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
 }
 
+fn archive_of(backup: &Entry) -> Option<Address> {
+    Some(Name::parse(&backup.name)?.archive(&backup.address.parent()?.parent()?))
+}
+
 /// A backup that an archive continues.
 struct Base<'a> {
     entry: &'a Entry,
@@ -136,18 +148,17 @@ impl Base<'_> {
     fn all_of(backups: &[Entry]) -> Vec<Base<'_>> {
         let mut bases = Vec::from_iter(backups.iter().filter_map(Base::of));
         // While a rewind fills its tenant, and until that takes over, the database is still the former one.
-        let home = |it: &Base| it.manifest.layout.home();
-        for successor in bases.chunk_by_mut(|one, other| home(one) == home(other)).rev().skip(1) {
-            let first = successor.last_mut().expect("no chunk is empty");
-            first.earliest = first.earliest.max(first.manifest.taken_at);
+        // Likewise, a new branch may be on disks that lack the last commits of the one before.
+        for successor in bases.chunk_by_mut(|one, other| one.is_of_same_log(other)).rev().skip(1) {
+            let began = successor.last().expect("no chunk is empty").manifest.taken_at;
+            successor.iter_mut().for_each(|it| it.earliest = it.earliest.max(began));
         }
         bases
     }
 
     fn of(entry: &Entry) -> Option<Base<'_>> {
         let manifest = entry.manifest.as_ref().ok().filter(|_| !entry.is_renamed)?;
-        let archive = Name::parse(&entry.name)?.archive(&entry.address.parent()?.parent()?);
-        let start = manifest.log_start.as_ref()?;
+        let (archive, start) = (archive_of(entry)?, manifest.log_start.as_ref()?);
         Some(Base { entry, manifest, start, archive, earliest: start.earliest() })
     }
 
@@ -159,8 +170,22 @@ impl Base<'_> {
 impl Moment {
     /// Whose state a database had then. Each rewind makes it another tenant.
     pub fn tenant_among(self, backups: &[Entry]) -> Result<TenantId> {
-        let bases = Base::all_of(backups);
-        Ok(TenantId(choose(&bases, self)?.1.manifest.layout.home().0))
+        let home = match self.uncontinued(backups)? {
+            Some((_, manifest)) => manifest.layout.home(),
+            None => choose(&Base::all_of(backups), self)?.1.manifest.layout.home(),
+        };
+        Ok(TenantId(home.0))
+    }
+
+    /// The latest backup, if the latest moment is meant and the archive does not continue that one.
+    /// It must not be passed over, nor must one that is damaged.
+    fn uncontinued(self, backups: &[Entry]) -> Result<Option<(&Entry, &Manifest)>> {
+        let counts =
+            |it: &&Entry| !it.is_renamed && (self == Moment::Latest || it.manifest.is_ok());
+        let latest = backups.iter().find(counts).filter(|_| !matches!(self, Moment::At(_)));
+        let Some(entry) = latest else { return Ok(None) };
+        let manifest = entry.manifest.as_ref().map_err(Error::clone)?;
+        Ok(manifest.log_start.is_none().then_some((entry, manifest)))
     }
 }
 
@@ -174,21 +199,62 @@ impl Backups {
         tenant: Option<Reachable>,
     ) -> Result<(Address, Option<Replay>)> {
         let bases = Base::all_of(backups);
-        let (later, base) = choose(&bases, moment)?;
+        if let Some((entry, manifest)) = moment.uncontinued(backups)? {
+            let is_continued =
+                bases.first().is_some_and(|it| it.manifest.layout.home() == manifest.layout.home());
+            let (older, taken_at) =
+                (is_continued.then(|| self.plan_from(&bases, moment, tenant)), manifest.taken_at);
+            return match OptionFuture::from(older).await {
+                Some(Ok((backup, Some(replay)))) if replay.cut.timestamp > taken_at.into() => {
+                    Ok((backup, Some(replay)))
+                }
+                _ if moment == Moment::Latest
+                    && self.has_commits_after(entry, manifest).await? =>
+                {
+                    Err(Error::Refused(format!(
+                        "the archive has later commits than its latest backup, and does not continue that; \
+                         restore {} by itself, which is of {}",
+                        entry.address,
+                        written(taken_at, false)
+                    )))
+                }
+                _ => Ok((entry.address.clone(), None)),
+            };
+        }
+        self.plan_from(&bases, moment, tenant).await
+    }
+
+    async fn has_commits_after(&self, backup: &Entry, manifest: &Manifest) -> Result<bool> {
+        let Some(archive) = archive_of(backup) else { return Ok(false) };
+        let index =
+            self.read_index(&archive, TenantId(manifest.layout.home().0), |_, _| true).await?;
+        Ok(index.all_sections().any(|it| it.timestamp > manifest.taken_at.into()))
+    }
+
+    async fn plan_from(
+        &self,
+        bases: &[Base<'_>],
+        moment: Moment,
+        tenant: Option<Reachable>,
+    ) -> Result<(Address, Option<Replay>)> {
+        let (later, base) = choose(bases, moment)?;
         let home = base.manifest.layout.home();
         let ended_at = tenant.as_ref().and_then(|it| it.ended_at);
         let present = match tenant.filter(|it| it.archive == base.archive) {
             Some(it) if self.is_archiving() => Some(self.archive_present(&it.home).await),
             _ => None,
         };
+        if moment == Moment::Latest && present == Some(Err(behind())) {
+            return Err(behind());
+        }
         let attempt = |index: &mut Index| {
             present.iter().flatten().for_each(|cut| index.add_present(cut, ended_at));
-            replay_to(index, base, moment)
+            replay_to(index, base, moment, present.iter().flatten().next())
         };
         // Whatever shows that the moment is whole comes long before the backup after the next.
         let bound = later.iter().rev().filter(|it| it.is_of_same_log(base)).nth(1);
         let bound =
-            bound.filter(|_| moment != Moment::Latest).map_or(&[][..], |it| &it.start.after);
+            bound.filter(|_| matches!(moment, Moment::At(_))).map_or(&[][..], |it| &it.start.after);
         let is_wanted = |partition, entries: Range<u64>| {
             base.start.needs(partition, &entries)
                 && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
@@ -203,8 +269,8 @@ impl Backups {
         let is_last = !later.iter().any(|it| it.is_of_same_log(base));
         match (outcome, present) {
             (Ok(replay), _) => Ok((base.entry.address.clone(), replay)),
-            (Err(_), Some(Err(silence))) if index.damaged.is_none() && is_last => Err(silence),
-            (Err(reach), _) => Err(out_of_reach(&index, base, reach, later.last())),
+            (Err((_, None)), Some(Err(silence))) if is_last => Err(silence),
+            (Err(reach), _) => Err(out_of_reach(reach, later.last())),
         }
     }
 }
@@ -213,7 +279,7 @@ impl Backups {
 fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], &'a Base<'a>)> {
     let serves = |it: &Base| match moment {
         Moment::At(time) => it.earliest <= time,
-        Moment::Latest => true,
+        Moment::Latest | Moment::LastWhole => true,
     };
     if let Some(position) = bases.iter().position(serves) {
         return Ok((&bases[..position], &bases[position]));
@@ -231,45 +297,61 @@ fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], 
     }))
 }
 
-/// Fails with the last moment that can be reached from this backup.
+/// The last moment that can be reached from a backup, and why no later one can, if the archive shows that.
+type Limit = (Timestamp, Option<Shortfall>);
+
 fn replay_to(
     index: &Index,
     base: &Base,
     moment: Moment,
-) -> std::result::Result<Option<Replay>, UnixMicros> {
-    let cuts = index.cuts(base.manifest.layout.home());
+    present: Option<&Cut>,
+) -> std::result::Result<Option<Replay>, Limit> {
+    let (layout, start) = (&base.manifest.layout, base.start);
     let replay = |cut: Cut| {
-        let partitions = index.epochs(base.manifest, &cut)?.pop()?.entries.len();
+        let partitions = index.epochs(layout, start, &cut)?.pop()?.entries.len();
         Some(Replay { archive: base.archive.clone(), cut, partitions })
     };
     if let Moment::At(time) = moment {
-        let timestamp = index.timestamp_at(time).max(base.start.timestamp);
-        let mut later = cuts.iter().filter(|it| it.timestamp >= timestamp);
-        if let Some(replay) = later.find_map(|it| replay(Cut { timestamp, ..it.clone() })) {
+        let timestamp = index.timestamp_at(time).max(start.timestamp);
+        let mut later =
+            index.cuts(layout.home()).into_iter().filter(|it| it.timestamp >= timestamp);
+        if let Some(replay) = later.find_map(|it| replay(Cut { timestamp, ..it })) {
             return Ok(Some(replay));
         }
     }
-    match cuts.into_iter().rev().find_map(replay) {
-        last if moment == Moment::Latest
-            && index.damaged.is_none()
-            && !index.has_gap(base.start) =>
-        {
-            Ok(last)
-        }
-        last => Err(UnixMicros(last.map_or(base.start.timestamp, |it| it.cut.timestamp).0 as i64)),
+    let last = index.last_cut(layout, start).map(|it| it.0);
+    let reached = last.as_ref().map_or(start.timestamp, |it| it.timestamp);
+    let shortfall = index.shortfall(layout, start, reached, index.end() - LOSS_MAX);
+    let shortfall = match present.map(|it| replay(it.clone())) {
+        Some(Some(_)) => None,
+        Some(None) => shortfall.or(Some(Shortfall::Gap)),
+        None => shortfall,
+    };
+    match (moment, shortfall) {
+        (Moment::Latest, None) | (Moment::LastWhole, _) => Ok(last.and_then(replay)),
+        (_, shortfall) => Err((reached, shortfall)),
     }
 }
 
-fn out_of_reach(index: &Index, base: &Base, reach: UnixMicros, next: Option<&Base>) -> Error {
-    let reach = jiff::Timestamp::from_microsecond(reach.0).unwrap_or(jiff::Timestamp::MAX);
-    let cause = match (&index.damaged, next.is_some() || index.has_gap(base.start)) {
-        (Some(file), _) => format!("the archive is damaged: {file} has the wrong checksum"),
-        (None, true) => "the archive has a gap there".into(),
-        (None, false) => "the archive does not reach that far".into(),
-    };
+fn out_of_reach((reach, shortfall): Limit, next: Option<&Base>) -> Error {
+    let reach = jiff::Timestamp::from_microsecond(reach.0 as i64).unwrap_or(jiff::Timestamp::MAX);
+    let shortfall = shortfall.or(next.map(|_| Shortfall::Gap));
+    let cause = shortfall.map_or("the archive does not reach that far".into(), |it| it.to_string());
     let or_later = next.map(|it| format!(", or from {} on", written(it.earliest, true)));
     Error::Refused(format!(
         "{cause}; choose a moment up to {reach}{}",
         or_later.unwrap_or_default()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_whose_commits_have_no_timestamps_serves_no_moment_before_it() {
+        let start = |timestamp| LogStart { after: Vec::new(), timestamp, time: UnixMicros(9) };
+        assert_eq!(start(Timestamp::ZERO).earliest(), UnixMicros(9));
+        assert_eq!(start(Timestamp(5)).earliest(), UnixMicros(5));
+    }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rookery_transaction::{LogEffect, LogRecord, RunId, Timestamp};
 
 use super::file::{Section, body_in};
-use super::index::Body;
+use super::index::{Body, Incoming};
 use crate::{Address, Backups, Error, Result};
 
 /// Gives each record once, though sections overlap. It leaves out the commits after a timestamp.
@@ -44,20 +44,38 @@ impl Backups {
     /// `file` is the last that was fetched.
     pub(super) async fn body_of(
         &self,
+        section: &Section,
         body: &Body,
         file: &mut Option<(Address, Bytes)>,
     ) -> Result<Bytes> {
-        let (address, range) = match body {
-            Body::Fetched(body) => return Ok(body.clone()),
-            Body::In(address, range) => (address, range.clone()),
+        if let Some(bytes) = self.fetch_body(body, file).await? {
+            return Ok(bytes);
+        }
+        let archive = body.0.parent().and_then(|it| it.parent()).expect("it is in an archive");
+        let may_have_it = |partition, entries: Range<u64>| {
+            partition == section.partition
+                && entries.start <= section.after
+                && section.last.index <= entries.end
         };
+        let sorted = self
+            .read_index_after(&Incoming::default(), &archive, section.tenant, may_have_it)
+            .await?;
+        let vanished = || Error::BackupStore(format!("{} was there a moment ago", body.0));
+        let mut sorted = sorted.sections(section.partition).iter();
+        let (_, body) = sorted.find(|it| it.0.checksum == section.checksum).ok_or_else(vanished)?;
+        self.fetch_body(body, file).await?.ok_or_else(vanished)
+    }
+
+    async fn fetch_body(
+        &self,
+        Body(address, range): &Body,
+        file: &mut Option<(Address, Bytes)>,
+    ) -> Result<Option<Bytes>> {
         if file.as_ref().is_none_or(|it| it.0 != *address) {
-            let vanished = || Error::BackupStore(format!("{address} was there a moment ago"));
-            let bytes = self.backup_store.get(address).await?.ok_or_else(vanished)?;
+            let Some(bytes) = self.backup_store.get(address).await? else { return Ok(None) };
             *file = Some((address.clone(), bytes));
         }
-        let (_, bytes) = file.as_ref().expect("it was just fetched");
-        Ok(bytes.slice_ref(body_in(bytes, range)))
+        Ok(file.as_ref().map(|(_, bytes)| bytes.slice_ref(body_in(bytes, range.clone()))))
     }
 }
 
@@ -87,7 +105,9 @@ impl<'a> Records<'a> {
                 assert!(self.entries.is_empty(), "ARCHIVE-4: entries are missing from a cut");
                 return Ok(None);
             };
-            if section.last.index > self.first_after && section.after < self.entries.end {
+            let is_wanted =
+                section.last.index > self.first_after && section.after < self.entries.end;
+            if is_wanted && !section.is_mark() {
                 self.take_in(section, body).await?;
             }
         }
@@ -97,12 +117,11 @@ impl<'a> Records<'a> {
 
     async fn take_in(&mut self, section: &Section, body: &Body) -> Result<()> {
         assert!(section.after <= self.entries.start, "ARCHIVE-4: a cut has a gap");
-        let (bytes, packed) = (self.backups.body_of(body, &mut self.file).await?, section.clone());
+        let (bytes, packed) =
+            (self.backups.body_of(section, body, &mut self.file).await?, section.clone());
         let records = self.backups.cluster.env().offload(move || packed.unpack(&bytes)).await;
-        let mut records = records.ok_or_else(|| match body {
-            Body::In(file, _) => damaged(format!("{file} has the wrong checksum")),
-            Body::Fetched(_) => damaged("one of its latest files has the wrong checksum"),
-        })?;
+        let mut records =
+            records.ok_or_else(|| damaged(format!("{} has the wrong checksum", body.0)))?;
         let wanted = self.first_after + 1..=self.entries.end;
         records.retain(|it| wanted.contains(&it.index) && it.timestamp() <= self.timestamp);
 

@@ -66,7 +66,7 @@ impl Backups {
         let index = self
             .read_index(&replay.archive, tenant, |it, entries| start.needs(it, &entries))
             .await?;
-        let Some(epochs) = index.epochs(&manifest, &replay.cut) else {
+        let Some(epochs) = index.epochs(&manifest.layout, start, &replay.cut) else {
             self.check_place(&replay.archive).await?;
             return Err(damaged("some of its files have gone"));
         };

@@ -66,6 +66,10 @@ struct LogEnd {
     unstaged_at: Option<u64>,
 }
 
+pub(super) fn behind() -> Error {
+    Error::Interrupted("the archive is behind".into())
+}
+
 impl Backups {
     pub(crate) async fn answer_for_archive(
         &self,
@@ -180,7 +184,7 @@ impl Backups {
         self.cluster.hurry_archiver();
         while tracks.lock().get(&partition).is_none_or(|it| it.archived.end < index) {
             if env.now() >= deadline || !self.is_archiving() {
-                return Err(Error::Interrupted("the archive is behind".into()));
+                return Err(behind());
             }
             env.sleep(UPLOAD_POLL).await;
         }

@@ -12,7 +12,7 @@ use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 
 use super::file::{Draft, Name, body_in};
-use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Manifest, Placed, Replay, Result};
 
 /// A busy tenant gets a file this often, and one that commits once a day gets one a day.
@@ -22,18 +22,21 @@ const BATCH_BYTES: usize = 32 << 20;
 /// Another node's file that is this old has been left behind.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
-/// What is to go into the folder of each tenant, for each of its partitions.
-type Drafts = BTreeMap<(TenantId, PartitionId), Draft>;
+/// What is to go into the folder of each tenant, for each of its partitions. Marks go into a file of their own,
+/// so that they are not lost with what they tell of.
+type Drafts = BTreeMap<(TenantId, PartitionId, bool), Draft>;
 
 /// It keeps every resolved timestamp, since a cluster may be lost before all that the latest covers is archived.
 fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
     let head = name.head(file)?;
-    for (section, range) in name.locate(head.sections) {
-        let draft = drafts.entry((section.tenant, section.partition)).or_default();
-        draft.push(section, body_in(file, range));
+    for (section, range) in name.locate(&head.sections) {
+        let draft =
+            drafts.entry((section.tenant, section.partition, section.is_mark())).or_default();
+        draft.push(section.clone(), body_in(file, range));
     }
     for (tenant, cut) in head.resolved {
-        let kept = &mut drafts.entry((tenant, PartitionId(tenant.0))).or_default().head.resolved;
+        let kept =
+            &mut drafts.entry((tenant, PartitionId(tenant.0), false)).or_default().head.resolved;
         kept.push((tenant, cut));
     }
     Some(())
@@ -84,7 +87,7 @@ impl Backups {
             let Some(file) = self.backup_store.get(&address).await? else { continue };
             if sort_into(&mut drafts, &name, &file).is_none() {
                 tracing::warn!(%address, "a file of the archive is damaged, and is put aside");
-                self.backup_store.put(&archive.join("damaged").join(&text), file.clone()).await?;
+                self.backup_store.put(&archive.join(DAMAGED).join(&text), file.clone()).await?;
             }
             sorted.push(address);
             bytes += file.len();
@@ -98,7 +101,7 @@ impl Backups {
     }
 
     async fn file(&self, archive: &Address, drafts: Drafts, sorted: Vec<Address>) -> Result<()> {
-        let put = |((tenant, partition), draft): (_, Draft)| async move {
+        let put = |((tenant, partition, _), draft): (_, Draft)| async move {
             let (name, bytes) = draft.seal(&numbers_of(partition, &draft));
             self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
         };
@@ -126,8 +129,8 @@ impl Backups {
                 if section.last.index <= entries.start || section.after >= entries.end {
                     continue;
                 }
-                let draft = drafts.entry((section.tenant, *partition)).or_default();
-                draft.push(section.clone(), &self.body_of(body, &mut file).await?);
+                let draft = drafts.entry((section.tenant, *partition, false)).or_default();
+                draft.push(section.clone(), &self.body_of(section, body, &mut file).await?);
                 if draft.size_bytes() >= BATCH_BYTES {
                     self.file(to, std::mem::take(&mut drafts), Vec::new()).await?;
                 }
@@ -136,14 +139,15 @@ impl Backups {
         self.file(to, drafts, Vec::new()).await
     }
 
-    /// Records that the archive has all of a tenant up to the present. It is for one that has been dropped,
-    /// whose leaders will not be there to say so.
-    pub async fn conclude_archive(&self, home: &Placed) -> Result<()> {
+    /// Records that the archive has all of a tenant up to the present. It returns how far each log goes for that.
+    pub async fn conclude_archive(&self, home: &Placed) -> Result<Vec<(PartitionId, u64)>> {
         let folder = if self.is_archiving() { self.archiver.policy.folder().await } else { None };
-        let Some(folder) = folder else { return Ok(()) };
+        let Some(folder) = folder else { return Ok(Vec::new()) };
         let (tenant, mut draft) = (TenantId(home.0.0), Draft::default());
-        draft.head.resolved.push((tenant, self.archive_present(home).await?));
-        self.file(&folder, [((tenant, home.0), draft)].into(), Vec::new()).await
+        let present = self.archive_present(home).await?;
+        draft.head.resolved.push((tenant, present.clone()));
+        self.file(&folder, [((tenant, home.0, false), draft)].into(), Vec::new()).await?;
+        Ok(present.through)
     }
 
     /// Removes what comes before the `oldest` of a tenant's backups that the archive continues.
@@ -157,22 +161,22 @@ impl Backups {
         let Some(oldest @ Manifest { log_start: Some(start), .. }) = oldest else {
             return self.backup_store.remove_folder(&folder).await;
         };
-        let mut by_partition = BTreeMap::<u64, Vec<(u64, String)>>::new();
-        for text in self.backup_store.list(&folder).await?.files.into_keys() {
+        let mut by_partition = BTreeMap::<u64, Vec<(u64, Address, u64)>>::new();
+        for (text, bytes) in self.backup_store.list(&folder).await?.files {
             let Some(Name { numbers: [partition, _, last], .. }) = Name::parse(&text) else {
                 continue;
             };
-            by_partition.entry(partition).or_default().push((last, text));
+            by_partition.entry(partition).or_default().push((last, folder.join(&text), bytes));
         }
         let mut unneeded = Vec::new();
         for (partition, mut files) in by_partition {
             files.sort();
             let after = start.after.iter().find(|it| it.0.0 == partition);
-            for (last, text) in files {
+            for (last, file, bytes) in files {
                 let is_older = match after {
                     Some(&(_, after)) => last < after,
                     // It was merged away before the backup, or was made since.
-                    None => self.read_head::<3>(&folder, &text).await?.is_some_and(|head| {
+                    None => self.read_head::<3>(&file, bytes).await?.sound().is_some_and(|head| {
                         let time = oldest.taken_at;
                         head.sections
                             .iter()
@@ -182,7 +186,7 @@ impl Backups {
                 if !is_older {
                     break;
                 }
-                unneeded.push(folder.join(&text));
+                unneeded.push(file);
             }
         }
         self.remove_all(unneeded).await

@@ -3,10 +3,13 @@
 //! It runs beside the commit path, which never waits for it. A leader's node uploads at every round, and
 //! tells the other replicas how far it has come. A replica that hears nothing for a few rounds uploads by
 //! itself (ARCHIVE-2). All of this is in memory: after a restart, a replica begins where its log does.
+//!
+//! A round writes one file for all tenants. A log with a *backlog* is uploaded beside the rounds, in files of
+//! its own, so that a bulk load keeps no other tenant's commits waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,9 +22,10 @@ use rookery_runtime::{Moment, NodeId, ServiceId, UnixMicros};
 use rookery_storage::{Entry, Log};
 use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::file::{Draft, LoggedLayout, Section, pack};
+use super::reach::LOSS_MAX;
 use super::resolved::Cut;
 use super::witness::{Testimony, Unsorted};
 use super::{ArchivePolicy, INCOMING, REQUESTS_AT_ONCE};
@@ -41,6 +45,12 @@ const RESOLVE_PATIENCE: Duration = Duration::from_millis(500);
 pub(super) const SECTION_BYTES_MAX: usize = 8 << 20;
 /// Give or take a section.
 const FILE_BYTES_MAX: usize = 16 << 20;
+/// More entries than this are a backlog.
+const ROUND_BYTES_MAX: usize = 1 << 20;
+/// So many of their files are in memory at once.
+const BACKLOGS_AT_ONCE: usize = 3;
+/// ARCHIVE-6.
+const MARK_DELAY: Duration = LOSS_MAX.saturating_add(Duration::from_millis(500));
 
 pub(crate) struct Archiver {
     pub policy: Box<dyn ArchivePolicy>,
@@ -51,6 +61,7 @@ pub(crate) struct Archiver {
     pub(super) uploaded: Notify,
     pub(super) unsorted_at_start: Unsorted,
     behind_since: Mutex<Option<Moment>>,
+    backlog_slots: Semaphore,
 }
 
 #[derive(Default)]
@@ -69,6 +80,11 @@ pub(super) struct Track {
     /// A commit that this node has archived, and that no resolved timestamp of its own covers.
     unresolved: Option<Timestamp>,
     has_gap: bool,
+    /// The end of the last commits that this node has uploaded, and when it did, until it has marked them.
+    unmarked: Option<(TenantId, Position, Moment)>,
+    /// It lives as long as a task is uploading a backlog.
+    backlog: Weak<()>,
+    backlog_since: Option<Moment>,
 }
 
 /// Which entries of each partition a node knows to be archived.
@@ -92,6 +108,7 @@ impl Archiver {
             uploaded,
             unsorted_at_start: Unsorted::default(),
             behind_since,
+            backlog_slots: Semaphore::new(BACKLOGS_AT_ONCE),
         }
     }
 
@@ -124,9 +141,11 @@ impl Track {
             self.unstaged_at.get_or_insert(start);
         }
         self.waiting.take_if(|&mut (index, _)| index <= self.archived.end);
+        self.backlog_since.take_if(|_| self.waiting.is_none());
         self.archived.end < applied
             && (now - self.waiting.get_or_insert((applied, now)).1 >= FOLLOWER_PATIENCE
                 || log.leads)
+            && self.backlog.strong_count() == 0
     }
 
     fn join_heard(&mut self) {
@@ -142,10 +161,18 @@ pub(super) fn disk_error(error: rookery_storage::Error) -> rookery_kv::Error {
 }
 
 impl Due {
-    /// Adds its next entries to `draft`, and says whether there were any. It blocks.
-    fn read(&mut self, log: &dyn Log, applied_by: UnixMicros, draft: &mut Draft) -> Result<bool> {
-        let entries = self.log.read(log, self.after, SECTION_BYTES_MAX);
-        let entries = entries.map_err(disk_error)?;
+    /// Its next entries. It blocks.
+    fn read(&self, log: &dyn Log) -> Result<Vec<Entry>> {
+        Ok(self.log.read(log, self.after, SECTION_BYTES_MAX).map_err(disk_error)?)
+    }
+
+    /// Adds those to `draft`, and says whether there were any.
+    fn draft(
+        &mut self,
+        entries: Vec<Entry>,
+        applied_by: UnixMicros,
+        draft: &mut Draft,
+    ) -> Result<bool> {
         let Some(&Entry { term, index, .. }) = entries.last() else { return Ok(false) };
         let (mut records, mut handovers, mut timestamp) = (Vec::new(), Vec::new(), Timestamp::ZERO);
         for entry in &entries {
@@ -172,21 +199,43 @@ impl Due {
     }
 }
 
-/// Takes the next file's worth off `due`. It blocks.
-fn draft_from(due: &mut Vec<Due>, log: &dyn Log, applied_by: UnixMicros) -> Result<Draft> {
-    let mut draft = Draft::default();
-    while let Some(next) = due.last_mut().filter(|_| draft.size_bytes() < FILE_BYTES_MAX) {
-        if !next.read(log, applied_by, &mut draft)? {
-            due.pop();
+/// Takes the next file's worth off `due`, and the backlogs that it meets. It blocks.
+fn draft_round(
+    due: &mut Vec<Due>,
+    log: &dyn Log,
+    applied_by: UnixMicros,
+) -> Result<(Draft, Vec<Due>)> {
+    let (mut draft, mut backlogs) = (Draft::default(), Vec::new());
+    while let Some(mut next) = due.pop_if(|_| draft.size_bytes() < FILE_BYTES_MAX) {
+        let entries = next.read(log)?;
+        if entries.iter().map(|it| it.data.len()).sum::<usize>() > ROUND_BYTES_MAX {
+            backlogs.push(next);
+        } else {
+            next.draft(entries, applied_by, &mut draft)?;
         }
     }
+    Ok((draft, backlogs))
+}
+
+/// The next file's worth. It blocks.
+fn draft_backlog(due: &mut Due, log: &dyn Log, applied_by: UnixMicros) -> Result<Draft> {
+    let mut draft = Draft::default();
+    while draft.size_bytes() < FILE_BYTES_MAX
+        && due.draft(due.read(log)?, applied_by, &mut draft)?
+    {}
     Ok(draft)
+}
+
+fn members_of(logs: &[HeldLog]) -> BTreeMap<PartitionId, Vec<NodeId>> {
+    logs.iter().map(|it| (it.partition, it.state.members.all().collect())).collect()
 }
 
 impl Backups {
     /// How long this node has had entries to upload, and has not got them all to the archive.
     pub fn archive_lag(&self) -> Duration {
-        self.archiver.behind_since.lock().map_or(Duration::ZERO, |it| self.cluster.env().now() - it)
+        let backlog = self.archiver.tracks.lock().values().filter_map(|it| it.backlog_since).min();
+        let since = backlog.into_iter().chain(*self.archiver.behind_since.lock()).min();
+        since.map_or(Duration::ZERO, |it| self.cluster.env().now() - it)
     }
 
     pub(crate) fn is_archiving(&self) -> bool {
@@ -227,28 +276,96 @@ impl Backups {
         }
     }
 
-    async fn archive_round(&self, folder: &Address) -> Result<()> {
+    async fn archive_round(self: &Arc<Self>, folder: &Address) -> Result<()> {
         // First, so that this node's part of what they cover goes with them.
         let mut resolved = self.resolve_archived().await;
         let logs = self.witnessed_logs(folder).await?;
-        let voters = logs.iter().map(|it| (it.partition, it.state.members.all().collect()));
-        let (members, mut due) = (BTreeMap::from_iter(voters), self.choose_due(logs));
-        if !due.is_empty() || !resolved.is_empty() {
-            let applied_by = self.now().await;
-            while !due.is_empty() || !resolved.is_empty() {
-                let log = self.cluster.log();
-                let read = move || draft_from(&mut due, &*log, applied_by).map(|it| (it, due));
-                let mut draft;
-                (draft, due) = self.cluster.env().offload(read).await?;
-                draft.head.resolved = std::mem::take(&mut resolved);
-                if !draft.is_empty() {
-                    self.upload(folder, &draft, applied_by).await?;
-                    self.note_uploaded(&draft, &members);
-                }
+        self.settle_inherited(&logs).await;
+        let (members, mut due, mut unmarked) =
+            (members_of(&logs), self.choose_due(logs), self.marks_due());
+        while !due.is_empty() || !resolved.is_empty() || !unmarked.is_empty() {
+            let (log, applied_by) = (self.cluster.log(), self.now().await);
+            let read = move || draft_round(&mut due, &*log, applied_by).map(|it| (it, due));
+            let (mut draft, backlogs);
+            ((draft, backlogs), due) = self.cluster.env().offload(read).await?;
+            backlogs.into_iter().for_each(|it| self.start_backlog(folder, it, applied_by));
+            draft.head.resolved = std::mem::take(&mut resolved);
+            for (tenant, partition, last) in unmarked.drain(..) {
+                let (mark, body) = Section::mark(tenant, partition, last, applied_by);
+                draft.push(mark, &body);
+            }
+            if !draft.is_empty() {
+                self.upload(folder, &draft, applied_by).await?;
+                self.note_uploaded(&draft, &members);
             }
         }
         self.mend_gaps().await;
         Ok(())
+    }
+
+    /// A client is answered once all partitions have prepared, but only a decision is archived. A new leader
+    /// does not look for that until it is asked something.
+    async fn settle_inherited(&self, logs: &[HeldLog]) {
+        for log in logs {
+            if let Some(leader) = self.cluster.leader(log.partition)
+                && self.archiver.policy.home_of(log.partition).is_some_and(|it| it.1)
+                && matches!(
+                    self.cluster.env().timeout(RESOLVE_PATIENCE, leader.open()).await,
+                    Ok(Ok(()))
+                )
+                && !leader.unfinished(ROUND).is_empty()
+            {
+                self.coordinator.attend(&leader);
+            }
+        }
+    }
+
+    /// ARCHIVE-6.
+    fn marks_due(&self) -> Vec<(TenantId, PartitionId, Position)> {
+        let (tracks, now) = (self.archiver.tracks.lock(), self.cluster.env().now());
+        let due = |(&partition, track): (&PartitionId, &Track)| {
+            let (tenant, last, _) = track.unmarked.filter(|it| now - it.2 >= MARK_DELAY)?;
+            Some((tenant, partition, last))
+        };
+        tracks.iter().filter_map(due).collect()
+    }
+
+    fn start_backlog(self: &Arc<Self>, folder: &Address, due: Due, applied_by: UnixMicros) {
+        let (backups, folder, token) = (self.clone(), folder.clone(), Arc::new(()));
+        if let Some(track) = self.archiver.tracks.lock().get_mut(&due.log.partition) {
+            track.backlog = Arc::downgrade(&token);
+            track.backlog_since.get_or_insert(self.cluster.env().now());
+        }
+        self.cluster.env().spawn(async move {
+            if let Err(error) = backups.upload_backlog(&folder, due, applied_by, token).await {
+                tracing::info!(%error, "a backlog will be archived later");
+            }
+        });
+    }
+
+    async fn upload_backlog(
+        &self,
+        folder: &Address,
+        mut due: Due,
+        applied_by: UnixMicros,
+        token: Arc<()>,
+    ) -> Result<()> {
+        let members = members_of(std::slice::from_ref(&due.log));
+        loop {
+            let (_slot, log) = (self.archiver.backlog_slots.acquire().await, self.cluster.log());
+            let read = move || draft_backlog(&mut due, &*log, applied_by).map(|it| (it, due));
+            let draft;
+            (draft, due) = self.cluster.env().offload(read).await?;
+            if draft.is_empty() {
+                return Ok(());
+            }
+            self.upload(folder, &draft, applied_by).await?;
+            // Its track is forgotten when the archive ends, or moves to another place.
+            if Arc::weak_count(&token) == 0 {
+                return Ok(());
+            }
+            self.note_uploaded(&draft, &members);
+        }
     }
 
     /// WITNESS-1 and WITNESS-2.
@@ -272,10 +389,13 @@ impl Backups {
         Ok(checked.into_iter().flatten().collect())
     }
 
-    /// The smallest comes last, so that a bulk load keeps no other tenant's commits waiting.
+    /// The smallest comes last, and is uploaded first.
     fn choose_due(&self, logs: Vec<HeldLog>) -> Vec<Due> {
         let (now, policy) = (self.cluster.env().now(), &self.archiver.policy);
         let (mut tracks, mut due, mut released) = (self.archiver.tracks.lock(), vec![], vec![]);
+        for (partition, track) in tracks.iter_mut() {
+            track.backlog_since.take_if(|_| logs.iter().all(|it| it.partition != *partition));
+        }
         for log in logs {
             let Some(((home, _), _)) = policy.home_of(log.partition) else { continue };
             let track = tracks.entry(log.partition).or_default();
@@ -317,9 +437,17 @@ impl Backups {
             }
         }
         let mut notices = BTreeMap::<NodeId, Vec<_>>::new();
-        for Section { partition, last, timestamp, handovers, .. } in &draft.head.sections {
+        for section @ Section { tenant, partition, last, timestamp, handovers, .. } in
+            &draft.head.sections
+        {
             let track = tracks.entry(*partition).or_default();
-            track.archived.end = last.index;
+            if section.is_mark() {
+                track.unmarked.take_if(|it| it.1 == *last);
+                continue;
+            } else if *timestamp > Timestamp::ZERO {
+                track.unmarked = Some((*tenant, *last, self.cluster.env().now()));
+            }
+            track.archived.end = track.archived.end.max(last.index);
             if handovers.last().is_some_and(|it| !it.layout.may_have_rows_in(*partition)) {
                 track.unresolved = None;
             } else if *timestamp > Timestamp::ZERO

@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rookery_cluster::HeldLog;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_storage::Log;
@@ -18,7 +17,7 @@ use rookery_transaction::{LogRecord, Timestamp};
 
 use super::file::{Name, Section};
 use super::upload::{SECTION_BYTES_MAX, disk_error};
-use super::{INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use super::{Incoming, tenant_folder};
 use crate::{Address, Backups, Result};
 
 #[derive(Clone, Default)]
@@ -54,8 +53,14 @@ fn has_logged(held: &HeldLog, log: &dyn Log, section: &Section) -> Result<Option
             (after, term) = (entry.index, entry.term);
         }
     }
-    let is_partly_truncated = held.start.index > section.after && timestamp == Timestamp::ZERO;
-    Ok(Some(term == section.last.term && (timestamp == section.timestamp || is_partly_truncated)))
+    Ok(Some(is_same(section, held.start.index, term, timestamp)))
+}
+
+/// Of a log that begins after `start`: its last term and its greatest timestamp within the section.
+fn is_same(section: &Section, start: u64, term: u64, timestamp: Timestamp) -> bool {
+    // A decision can follow a commit with a later timestamp.
+    let may_lack_greatest = start > section.after && timestamp < section.timestamp;
+    term == section.last.term && (timestamp == section.timestamp || may_lack_greatest)
 }
 
 impl Backups {
@@ -119,19 +124,20 @@ impl Backups {
         self.check_mount(archive).await?;
         let mut last = self.last_unsorted(archive, log.partition).await?;
         let (folder, mut files) = (tenant_folder(archive, tenant), Vec::new());
-        for name in self.backup_store.list(&folder).await?.files.into_keys() {
+        for (name, bytes) in self.backup_store.list(&folder).await?.files {
             if let Some(Name { numbers: [partition, _, end], .. }) = Name::parse(&name)
                 && partition == log.partition.0
             {
-                files.push((end, name));
+                files.push((end, folder.join(&name), bytes));
             }
         }
         files.sort();
         let reach = |last: &Option<Section>| {
             last.as_ref().map_or(0, |it| it.last.index).max(log.start.index)
         };
-        while let Some((_, name)) = files.pop_if(|it| it.0 > reach(&last)) {
-            let sections = self.read_head::<3>(&folder, &name).await?.unwrap_or_default().sections;
+        while let Some((_, file, bytes)) = files.pop_if(|it| it.0 > reach(&last)) {
+            let sections =
+                self.read_head::<3>(&file, bytes).await?.sound().unwrap_or_default().sections;
             last =
                 sections.into_iter().filter(has_commits).chain(last).max_by_key(|it| it.last.index);
         }
@@ -145,25 +151,33 @@ impl Backups {
     ) -> Result<Option<Section>> {
         let mut unsorted = self.archiver.unsorted_at_start.lock().await;
         if unsorted.as_ref().is_none_or(|it| it.0 != *archive) {
-            let (incoming, mut lasts) = (&archive.join(INCOMING), BTreeMap::<_, Section>::new());
-            let names = self.backup_store.list(incoming).await?.files.into_keys();
-            let read = |name: String| async move { self.read_head::<2>(incoming, &name).await };
-            let mut heads = stream::iter(names).map(read).buffered(REQUESTS_AT_ONCE);
-            while let Some(head) = heads.try_next().await? {
-                for section in head.unwrap_or_default().sections.into_iter().filter(has_commits) {
-                    if lasts
-                        .get(&section.partition)
-                        .is_none_or(|it| it.last.index < section.last.index)
-                    {
-                        lasts.insert(
-                            section.partition,
-                            Section { handovers: Vec::new(), ..section },
-                        );
-                    }
+            let incoming = self.read_incoming(archive, &Incoming::default()).await?;
+            let mut lasts = BTreeMap::<_, Section>::new();
+            for section in incoming.sections().filter(|it| has_commits(it)) {
+                if lasts.get(&section.partition).is_none_or(|it| it.last.index < section.last.index)
+                {
+                    lasts.insert(section.partition, Section { handovers: Vec::new(), ..*section });
                 }
             }
             *unsorted = Some((archive.clone(), lasts));
         }
         Ok(unsorted.as_ref().and_then(|it| it.1.get(&partition).cloned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_cluster::Position;
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_begins_inside_a_section_may_lack_its_greatest_timestamp() {
+        let last = Position { term: 1, index: 9 };
+        let (mark, _) = Section::mark(TenantId(1), PartitionId(1), last, Default::default());
+        let section = Section { after: 5, timestamp: Timestamp(50), ..mark };
+        let verdicts = |start| [0, 49, 50, 51].map(|it| is_same(&section, start, 1, Timestamp(it)));
+        assert_eq!(verdicts(5), [false, false, true, false]);
+        assert_eq!(verdicts(7), [true, true, true, false]);
     }
 }

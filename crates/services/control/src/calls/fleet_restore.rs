@@ -1,31 +1,53 @@
 //! Making a cluster that was lost again, from its backups and its archive.
 //!
-//! Each database is an ordinary restore to the latest moment, which keeps its logins. What is there already
-//! is left as it is, so the whole can be repeated.
+//! Each database is an ordinary restore to the latest moment, which keeps its logins. What has been restored
+//! once is left as it has since become, so the whole can be repeated.
 
 use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join_all};
 use jiff::Timestamp;
-use rookery_backup::{Address, Moment};
+use rookery_backup::{Address, Moment, lineage_id};
+use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format};
 
 use super::CHANGE_PATIENCE;
-use crate::api::{FleetRestore, OrderedRestore, RestoreFleet, RetirePolicy, SetQuota, Totals};
+use crate::api::{FleetRestore, OrderedRestore, RestoreFleet, RetirePolicy};
+use crate::credentials::Inheritance;
 use crate::directory::{ArchiveRequest, ArchivedDirectory, ArchivedTenant, NewTenant, Request};
+use crate::record::{Change, TenantRecord};
 use crate::{Control, Error, Result};
 
 const DATABASES_PER_CALL: usize = 16;
 const RECORDS_AT_ONCE: usize = 64;
 
+fn once(change: Change) -> Request {
+    Request::Archive(ArchiveRequest::RestoreOnce(Box::new(change)))
+}
+
+fn is_as_restored(record: &TenantRecord) -> bool {
+    let has = |kind| record.inherited(kind).next().is_some();
+    has(Inheritance::Lineage) && !has(Inheritance::History)
+}
+
 impl Control {
     pub async fn restore_fleet(&self, order: RestoreFleet) -> Result<FleetRestore> {
-        if self.format_in_force().await? < Format::SIX {
+        self.restore_fleet_to(order, Moment::Latest).await
+    }
+
+    /// The same, of as much as an archive with gaps or damage still has.
+    pub async fn restore_fleet_partly(&self, order: RestoreFleet) -> Result<FleetRestore> {
+        self.restore_fleet_to(order, Moment::LastWhole).await
+    }
+
+    async fn restore_fleet_to(&self, order: RestoreFleet, moment: Moment) -> Result<FleetRestore> {
+        if self.format_in_force().await? < Format::EIGHT {
             return Err(Error::Refused("this cluster needs `rookery fleet upgrade` first".into()));
         }
-        let (archive, cells) =
-            self.find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?).await?;
+        let (archive, cells) = self
+            .find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?, moment)
+            .await?;
         if order.after.is_none() {
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
@@ -35,17 +57,32 @@ impl Control {
         let tenants = BTreeMap::from_iter(tenants.map(|it| (Some(it.name.clone()), it)));
         let count = tenants.len();
         let next = tenants.iter().filter(|it| *it.0 > order.after).take(DATABASES_PER_CALL);
-        let restores = Vec::from_iter(next.map(|(_, tenant)| self.order_restore(&archive, tenant)));
+        let restores =
+            Vec::from_iter(next.map(|(_, tenant)| self.order_restore(&archive, tenant, moment)));
         Ok(FleetRestore { count, databases: join_all(restores).await })
     }
 
     /// With the directories of its cells, the latest last. This cluster's own archive is not meant.
-    async fn find_archive(&self, at: &Address) -> Result<(Address, Vec<ArchivedDirectory>)> {
+    async fn find_archive(
+        &self,
+        at: &Address,
+        moment: Moment,
+    ) -> Result<(Address, Vec<ArchivedDirectory>)> {
         let (own, mut found) = (self.archive().await?.map(|it| it.folder()), Vec::new());
         for archive in self.backups.archives_at(at).await? {
             let mut cells = Vec::<ArchivedDirectory>::new();
             if Some(&archive) != own.as_ref() {
                 for bytes in self.backups.read_directories(&archive).await? {
+                    let bytes = match bytes {
+                        Ok(bytes) => bytes,
+                        Err(_) if moment == Moment::LastWhole => continue,
+                        Err(flaw) => {
+                            return Err(Error::Refused(format!(
+                                "the archive is damaged: {flaw}; --partial restores those of any other cells, \
+                                 and `rookery db restore` each of the rest by its address"
+                            )));
+                        }
+                    };
                     let unreadable =
                         |error| Error::Refused(format!("cannot read {archive}: {error}"));
                     cells.push(format::decode(&bytes).map_err(unreadable)?);
@@ -70,18 +107,13 @@ impl Control {
     }
 
     async fn restore_customers(&self, directory: &ArchivedDirectory) -> Result<()> {
-        let set_quota = |(customer, limit): &(Option<std::sync::Arc<str>>, Totals)| {
-            let (databases, size_bytes, tps) =
-                (Some(limit.databases), Some(limit.size_bytes), Some(limit.tps));
-            Request::SetQuota(SetQuota {
-                customer: customer.as_deref().map(String::from),
-                databases,
-                size_bytes,
-                tps,
-            })
-        };
-        let tokens = directory.tokens.iter().cloned().map(Request::IssueToken);
-        let requests = Vec::from_iter(directory.quotas.iter().map(set_quota).chain(tokens));
+        let quotas = directory
+            .quotas
+            .iter()
+            .cloned()
+            .map(|(customer, limit)| Change::Quota { customer, limit });
+        let tokens = directory.tokens.iter().cloned().map(Change::Token);
+        let requests = Vec::from_iter(quotas.chain(tokens).map(once));
         for requests in requests.chunks(RECORDS_AT_ONCE) {
             let ask = |it| self.agent.ask_directory::<()>(self.agent.root(), it, CHANGE_PATIENCE);
             try_join_all(Vec::from_iter(requests.iter().map(ask))).await?;
@@ -89,23 +121,35 @@ impl Control {
         Ok(())
     }
 
-    async fn order_restore(&self, archive: &Address, tenant: &ArchivedTenant) -> OrderedRestore {
-        let failure = Box::pin(self.recreate(archive, tenant)).await.err();
+    async fn order_restore(
+        &self,
+        archive: &Address,
+        tenant: &ArchivedTenant,
+        moment: Moment,
+    ) -> OrderedRestore {
+        let failure = Box::pin(self.recreate(archive, tenant, moment)).await.err();
         OrderedRestore { name: tenant.name.clone(), failure: failure.map(|it| it.to_string()) }
     }
 
-    async fn recreate(&self, archive: &Address, old: &ArchivedTenant) -> Result<()> {
+    async fn recreate(
+        &self,
+        archive: &Address,
+        old: &ArchivedTenant,
+        moment: Moment,
+    ) -> Result<()> {
         let ArchivedTenant { name, customer, .. } = old;
         let seen = self.tenants.search(name, None, CHANGE_PATIENCE).await?;
         let record = match seen.filter(|it| it.record.verifier.salt() == old.verifier.salt()) {
-            Some(seen) if !seen.record.is_restoring() => return Ok(()),
+            // It has been rewound since, or was restored by a build that recorded nothing of that.
+            Some(seen) if !is_as_restored(&seen.record) => return Ok(()),
             Some(seen) => seen.record.clone(),
             None => {
+                self.check_not_ended(old).await?;
                 let backups = self.backups.list_for(archive, name, old.id).await?;
-                if backups.is_empty() {
+                let Some(lineage) = backups.first().and_then(|it| lineage_id(&it.name)) else {
                     return Err(Error::Refused("it had not been backed up yet".into()));
-                }
-                let (backup, replay) = self.backups.plan(&backups, Moment::Latest, None).await?;
+                };
+                let (backup, replay) = self.backups.plan(&backups, moment, None).await?;
                 let (held, manifest) = self
                     .hold_backup(&backup, None, name, self.draw_hold(name, customer, None))
                     .await?;
@@ -119,7 +163,11 @@ impl Control {
                     restore: Some(restore),
                     check: None,
                 });
-                let former_verifiers = old.former_verifiers.clone();
+                let mut former_verifiers = old.former_verifiers.clone();
+                former_verifiers.push(old.verifier.noting(Inheritance::Lineage, TenantId(lineage)));
+                former_verifiers.extend(
+                    old.is_suspended.then(|| old.verifier.noting(Inheritance::Suspension, old.id)),
+                );
                 let request =
                     Request::Archive(ArchiveRequest::Recreate { tenant, former_verifiers });
                 self.conclude_order(held, self.create_somewhere(name, &request).await).await?.1
@@ -127,11 +175,26 @@ impl Control {
         };
         let (tenant, policy) = (record.id, old.retire_policy);
         if old.is_suspended {
-            self.change_fleet_wide::<()>(&Request::Suspend { tenant, is_suspended: true }).await?;
+            self.change_fleet_wide::<()>(&once(Change::Suspension(tenant))).await?;
         }
         if policy != RetirePolicy::Auto {
-            self.change_fleet_wide::<()>(&Request::SetRetirePolicy { tenant, policy }).await?;
+            self.change_fleet_wide::<()>(&once(Change::RetirePolicy(tenant, policy))).await?;
         }
         Ok(())
+    }
+
+    async fn check_not_ended(&self, old: &ArchivedTenant) -> Result<()> {
+        let login = old.former_verifiers.iter().find_map(|it| it.inherited(Inheritance::Login));
+        let request = Request::Archive(ArchiveRequest::HasEnded((
+            login.unwrap_or(old.id),
+            old.verifier.nonce(),
+        )));
+        let ask = |cell| self.agent.ask_directory::<bool>(cell, &request, CHANGE_PATIENCE);
+        match try_join_all(self.agent.cells().into_iter().map(ask)).await?.contains(&true) {
+            true => {
+                Err(Error::Refused("it was restored before, and has been dropped since".into()))
+            }
+            false => Ok(()),
+        }
     }
 }

@@ -17,17 +17,13 @@ fn passwords(record: &TenantRecord) -> Vec<Verifier> {
     record.former_passwords().chain([&record.verifier]).cloned().collect()
 }
 
-fn has_same_url(one: &TenantRecord, other: &TenantRecord) -> bool {
-    (one.login_id(), one.verifier.nonce()) == (other.login_id(), other.verifier.nonce())
-}
-
 impl Control {
     /// The dropped databases that have this one's URL, in the order in which they were dropped.
     async fn dropped_states(&self, record: &TenantRecord) -> Result<Vec<(CellId, TenantRecord)>> {
         let all = self.dropped(&Scope::Operator, Some(record.given_name())).await?.into_iter();
         Ok(all
             .map(|(cell, it)| (cell, it.record))
-            .filter(|it| has_same_url(&it.1, record))
+            .filter(|it| it.1.login_key() == record.login_key())
             .collect())
     }
 
@@ -42,7 +38,8 @@ impl Control {
 
     /// For a database that is about to be purged.
     pub(super) async fn bequeath_url(&self, record: &TenantRecord) -> Result<()> {
-        let is_sibling = |it: &TenantRecord| it.id != record.id && has_same_url(it, record);
+        let is_sibling =
+            |it: &TenantRecord| it.id != record.id && it.login_key() == record.login_key();
         if record.inherited(Inheritance::History).next().is_none()
             && !self.mirror.dropped().iter().any(|it| is_sibling(it))
         {

@@ -1,7 +1,7 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Entry, Moment, Need, Reachable, Replay, Series};
+use rookery_backup::{Address, Entry, Moment, Need, Reachable, Replay, Series, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
@@ -59,7 +59,13 @@ impl Control {
                 let all = Vec::from_iter(
                     earlier.chain([record.id]).map(|tenant| Series { tenant, ..series.clone() }),
                 );
-                self.backups.list(place, writer, |name| all.iter().any(|it| it.has(name))).await?
+                let lost =
+                    record.inherited(Inheritance::Lineage).filter(|_| moment != Moment::Latest);
+                let lost = Vec::from_iter(lost.map(|it| Some(it.0)));
+                let is_its = |name: &str| {
+                    all.iter().any(|it| it.has(name)) || lost.contains(&lineage_id(name))
+                };
+                self.backups.list(place, writer, is_its).await?
             }
             _ => self.backups.list_like_latest(place, writer).await?,
         };

@@ -74,14 +74,19 @@ impl DirectoryLeader {
         loop {
             self.cluster().env().sleep(SAVE_PAUSE).await;
             let (generation, version) = (mirror.generation(), mirror.cursor());
-            if seen == Some(generation) || !mirror.read().fleet_settings.archives_logs() {
+            let settings = mirror.read().fleet_settings.clone();
+            if seen == Some(generation)
+                || settings.format < Format::SIX
+                || settings.backups.is_none()
+            {
                 continue;
             }
             let (mut directory, folder) = (
                 ArchivedDirectory::of(mirror),
                 super::Archive::of(&mirror.read()).map(|it| it.folder()),
             );
-            let digest = Some((hash(&format::encode(&directory)), folder));
+            let digest =
+                Some((hash(&format::encode(&directory)), folder, settings.archives_logs()));
             if digest != saved {
                 directory.saved_at = self.agent().cell_time().await;
                 let bytes = format::encode_in(Format::SIX, &directory);

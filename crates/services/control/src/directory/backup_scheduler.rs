@@ -21,7 +21,7 @@ use rookery_layout::TenantId;
 use rookery_runtime::Moment;
 use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::reconciler::Task;
 use super::rows::{Rows, SHARED};
@@ -30,7 +30,7 @@ use crate::api::Database;
 use crate::calls::summary;
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::{Mirror, State};
-use crate::record::{BackupJob, BackupPolicy, Change, TenantRecord};
+use crate::record::{BackupJob, BackupPolicy, Change, LoginKey, TenantRecord};
 use crate::{Error, Result};
 
 const SCHEDULED_AT_ONCE_MAX: usize = 16;
@@ -61,6 +61,10 @@ pub enum ArchiveRequest {
     Stop { name: String, id: TenantId },
     /// `TenantRecord`. It creates one with the logins that it had in another cluster. From format 6 on.
     Recreate { tenant: Box<NewTenant>, former_verifiers: Vec<Verifier> },
+    /// `()`, once this fleet-wide record of a lost cluster has been restored, now or before. From format 8 on.
+    RestoreOnce(Box<Change>),
+    /// `bool`: whether a tenant with this URL has been dropped or purged here. From format 8 on.
+    HasEnded(LoginKey),
 }
 
 pub struct Calendar {
@@ -138,6 +142,8 @@ impl DirectoryLeader {
             ArchiveRequest::Recreate { tenant, former_verifiers } => {
                 reply(Box::pin(self.create(*tenant, former_verifiers)).await)
             }
+            ArchiveRequest::RestoreOnce(change) => reply(self.restore_once(*change).await),
+            ArchiveRequest::HasEnded(login) => reply(self.has_ended(login).await),
             ArchiveRequest::Unpruned => reply(Ok(unpruned(&self.agent().mirror))),
         }
     }
@@ -252,7 +258,11 @@ impl DirectoryLeader {
             .map(|it| (rows, it)))
     }
 
-    async fn conclude_chore(&self, seen: &TenantRecord, failure: Option<BackupJob>) -> Result<()> {
+    pub(super) async fn conclude_chore(
+        &self,
+        seen: &TenantRecord,
+        failure: Option<BackupJob>,
+    ) -> Result<()> {
         let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         record.backup_job = failure.map(Box::new);
         if let Some(reason) = record.failure() {
@@ -286,6 +296,7 @@ impl DirectoryLeader {
             let Some((rows, record)) = self.still(seen).await? else { return Ok(()) };
             return self.replace(rows, record, id).await;
         }
+        self.restore_suspension(seen).await?;
         let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         record.backup_job = None; // V2
         tracing::info!(tenant = %record.id, "a tenant has been restored");
@@ -358,14 +369,31 @@ impl DirectoryLeader {
                 let slot = calendar.slots.clone().acquire_owned().await;
                 let record = self.agent().mirror.tenant(&name);
                 let Some(record) = record.filter(|it| it.can_be_backed_up()) else { continue };
-                let (controller, task) = (self.clone(), Task::BackupJob(record.id));
-                let work = async move {
-                    let _slot = slot;
-                    controller.back_up_on_schedule(&record, period).await
-                };
-                self.launch(task, work).await;
+                self.launch_backup(record, Need::Within(period), slot.expect("it is never closed"))
+                    .await;
             }
         }
+    }
+
+    /// For a check of the archive, which asks again if all slots are taken.
+    pub(super) async fn back_up_now(&self, record: Arc<TenantRecord>, need: Need) {
+        if let Ok(slot) = self.directory.calendar.slots.clone().try_acquire_owned() {
+            self.launch_backup(record, need, slot).await;
+        }
+    }
+
+    async fn launch_backup(
+        &self,
+        record: Arc<TenantRecord>,
+        need: Need,
+        slot: OwnedSemaphorePermit,
+    ) {
+        let (controller, task) = (self.clone(), Task::BackupJob(record.id));
+        let work = async move {
+            let _slot = slot;
+            controller.back_up_unasked(&record, need).await
+        };
+        self.launch(task, work).await;
     }
 
     /// It also forgets those that have been dropped.
@@ -378,12 +406,13 @@ impl DirectoryLeader {
         tenants.iter().map(|record| record.name.clone()).collect()
     }
 
-    async fn back_up_on_schedule(&self, seen: &TenantRecord, period: Duration) -> Result<()> {
+    async fn back_up_unasked(&self, seen: &TenantRecord, need: Need) -> Result<()> {
         let (began, due) = (self.cluster().env().now(), &self.directory.calendar.due);
         let policy = due.lock().0.clone();
-        let outcome = self.back_up(seen, Need::Within(period)).await;
+        let outcome = self.back_up(seen, need).await;
         if let (Ok((outcome, _)), (current, due)) = (&outcome, &mut *due.lock())
             && *current == policy
+            && let Need::Within(period) = need
         {
             due.insert(
                 seen.id,

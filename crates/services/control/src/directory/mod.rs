@@ -5,6 +5,7 @@
 //! for a caller of the API is an order, and cannot come late (`orders.rs`).
 
 mod access;
+mod archive_checks;
 mod archived;
 mod authority;
 mod autopilot;
@@ -23,6 +24,7 @@ mod provision;
 mod quotas;
 mod reconciler;
 mod recovery;
+mod recreation;
 mod reservation;
 mod retirement;
 mod rewind;
@@ -259,6 +261,8 @@ impl Request {
                 | ArchiveRequest::CheckSites
                 | ArchiveRequest::Unpruned
                 | ArchiveRequest::Stop { .. }
+                | ArchiveRequest::RestoreOnce(_)
+                | ArchiveRequest::HasEnded(_)
                 | ArchiveRequest::MendGap { .. },
             )
             | Request::Suspension(_)
@@ -275,7 +279,9 @@ impl Request {
                 | Request::RevokeToken(_)
                 | Request::Amend(_)
                 | Request::Archive(
-                    ArchiveRequest::BeginBranch(_) | ArchiveRequest::AdoptBackups(_)
+                    ArchiveRequest::BeginBranch(_)
+                        | ArchiveRequest::AdoptBackups(_)
+                        | ArchiveRequest::RestoreOnce(_)
                 )
                 | Request::SetQuota(_)
                 | Request::Suspend { .. }

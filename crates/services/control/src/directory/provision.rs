@@ -202,6 +202,7 @@ impl DirectoryLeader {
     pub(super) async fn erase(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
         self.monitoring().close_ledger(&mut rows, &record).await?;
         self.record_purge(&mut rows, &record).await?;
+        self.note_purged_login(&mut rows, &record).await?;
         self.note_purged_archive(&mut rows, &record).await?;
         self.delete_rows(rows, record).await
     }

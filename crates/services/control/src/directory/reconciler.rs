@@ -50,6 +50,7 @@ pub(super) enum Task {
     Reap(TenantId),
     CellMigration(TenantId),
     BackupJob(TenantId),
+    ArchiveCheck(TenantId),
 }
 
 impl Default for Reconciler {
@@ -127,6 +128,7 @@ impl DirectoryLeader {
                     root.remind_silent_cells(),
                     controller.keep_calendar(),
                     controller.keep_archived(),
+                    controller.keep_checking_archives(),
                     controller.purge_when_due(),
                     controller.remove_archives_when_due(),
                 );
@@ -252,6 +254,10 @@ impl DirectoryLeader {
             }
         }
         found_work
+    }
+
+    pub(super) fn is_running(&self, task: &Task) -> bool {
+        self.reconciler().running.lock().contains(task)
     }
 
     /// Starts a task, unless it is already running. A move first waits until there is room.

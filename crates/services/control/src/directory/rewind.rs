@@ -21,7 +21,7 @@ use crate::{Error, Result};
 /// No name that a customer can give has a dot.
 const SUFFIX: &str = ".rewinding";
 /// The moments of a state that is more rewinds back are restored by the address of one of its backups.
-const HISTORIES_MAX: usize = 16;
+const HISTORIES_MAX: usize = 1024;
 
 /// REWIND-1.
 pub fn rewinding_name(name: &str) -> String {
@@ -34,7 +34,9 @@ fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
     let kept = &histories[histories.len().saturating_sub(HISTORIES_MAX)..];
     let notes = kept.iter().map(|&id| former.verifier.noting(Inheritance::History, id));
     let login = former.verifier.noting(Inheritance::Login, former.login_id());
-    notes.chain([login]).chain(former.former_passwords().cloned()).collect()
+    let lineages =
+        former.former_verifiers.iter().filter(|it| it.inherited(Inheritance::Lineage).is_some());
+    notes.chain([login]).chain(lineages.chain(former.former_passwords()).cloned()).collect()
 }
 
 impl DirectoryLeader {

@@ -313,9 +313,13 @@ async fn rewind(
 
 async fn restore_fleet(
     State(control): Shared,
+    Query(query): Query<RestoreFleetQuery>,
     Body(order): Body<RestoreFleet>,
 ) -> Answer<FleetRestore> {
-    control.restore_fleet(order).await.map(Json)
+    match query.partial {
+        true => control.restore_fleet_partly(order).await.map(Json),
+        false => control.restore_fleet(order).await.map(Json),
+    }
 }
 
 async fn backup_schedule(State(control): Shared) -> Answer<FleetBackups> {

@@ -36,6 +36,8 @@ pub struct Files {
     /// The odds that a request fails, before or after it has had its effect. Zero means never.
     pub failure_odds: AtomicU32,
     pub speed: Mutex<Speed>,
+    /// What each upload takes besides.
+    pub millis_per_mib: AtomicU32,
     /// While this is set, whoever asks for rows waits.
     pub withholds_rows: AtomicBool,
     /// The same, for whoever would remove a file.
@@ -46,6 +48,8 @@ pub struct Files {
     pub forbids_removals: AtomicBool,
     /// The folders that have been listed.
     pub listed: Mutex<BTreeSet<String>>,
+    /// The files that have been read whole.
+    pub fetched: Mutex<BTreeSet<String>>,
 }
 
 /// One node's way there.
@@ -83,6 +87,14 @@ impl SimulatedVault {
         self.travel(|speed| speed.reads_ms).await.map(|()| answer)
     }
 
+    async fn fetch(&self, file: &Address) -> Result<Option<Bytes>> {
+        self.enter(&file.parent().expect("a file is in a folder")).await;
+        while self.1.withholds_rows.load(Relaxed) && file.to_string().ends_with(".rows") {
+            self.0.sleep(STALL_POLL).await;
+        }
+        self.read(|files| files.get(&file.to_string()).cloned()).await
+    }
+
     async fn write(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>)) -> Result<()> {
         self.travel(|speed| speed.writes_ms).await?;
         change(&mut self.1.by_address.lock());
@@ -93,19 +105,21 @@ impl SimulatedVault {
 #[async_trait]
 impl BackupStore for SimulatedVault {
     async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        if let millis @ 1.. =
+            (bytes.len() as u64 * u64::from(self.1.millis_per_mib.load(Relaxed))) >> 20
+        {
+            self.0.sleep(Duration::from_millis(millis)).await;
+        }
         self.write(|files| drop(files.insert(file.to_string(), bytes))).await
     }
 
     async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
-        self.enter(&file.parent().expect("a file is in a folder")).await;
-        while self.1.withholds_rows.load(Relaxed) && file.to_string().ends_with(".rows") {
-            self.0.sleep(STALL_POLL).await;
-        }
-        self.read(|files| files.get(&file.to_string()).cloned()).await
+        self.1.fetched.lock().insert(file.to_string());
+        self.fetch(file).await
     }
 
     async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>> {
-        Ok(self.get(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
+        Ok(self.fetch(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
     }
 
     async fn copy(&self, from: &Address, to: &Address) -> Result<()> {

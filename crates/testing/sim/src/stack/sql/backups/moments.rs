@@ -9,7 +9,7 @@ use rookery_layout::{Declaration, DeclaredPlacement};
 
 use super::*;
 
-const DAY_SECONDS: u64 = 24 * 3600;
+pub(super) const DAY_SECONDS: u64 = 24 * 3600;
 const SECOND_MICROS: i64 = 1_000_000;
 /// Its rows float, so that no key says where they are.
 const SHOP: &str = "CREATE TABLE buyer (id int PRIMARY KEY, region int, note text);
@@ -38,7 +38,7 @@ fn written(micros: i64) -> String {
 }
 
 /// More than a transaction keeps in memory.
-fn bulk_load(first: usize) -> String {
+pub(super) fn bulk_load(first: usize) -> String {
     let last = first + 4999;
     format!(
         "INSERT INTO account SELECT n, 0, repeat('y', 2000) FROM generate_series({first}, {last}) n"
@@ -340,8 +340,9 @@ fn a_moment_that_cannot_be_had_is_refused_with_one_that_can() {
         assert!(refusal("yesterday".into()).await.contains("a moment looks like"));
         assert!(refusal(written(bank.time() + DAY_MICROS)).await.contains("yet to come"));
 
+        let has_entries = |it: &String| it.rsplit('-').nth(2) != it.rsplit('-').nth(3);
         let (second, files) = (
-            bank.archived_files().into_iter().nth_back(1).unwrap(),
+            bank.archived_files().into_iter().filter(has_entries).nth_back(1).unwrap(),
             &bank.stack.listing.files.by_address,
         );
         let sound = files.lock()[&second].clone();
@@ -396,22 +397,27 @@ fn commits_go_on_while_the_archive_is_away_and_followers_archive_them_without_wa
 }
 
 /// What is left of a cluster: its files, and the URL that its customer has.
-type Remains = (Vec<(String, bytes::Bytes)>, tokio_postgres::Config);
+pub(super) type Remains = (Vec<(String, bytes::Bytes)>, tokio_postgres::Config);
 
-fn lose(bank: &Bank) -> Remains {
+pub(super) fn lose(bank: &Bank) -> Remains {
     (
         Vec::from_iter(bank.stack.listing.files.by_address.lock().clone()),
         bank.stack.listing.credentials(0),
     )
 }
 
-/// Returns how many transfers the bank has in a new cluster.
-async fn recover(bank: Arc<Bank>, (files, credentials): Remains) -> usize {
+/// Founds an empty cluster that sees what is left of another.
+pub(super) async fn succeed(bank: &Bank, (files, credentials): Remains) {
     run::start(&bank.fleet).await;
     bank.fleet.stack.found(&bank.fleet).await;
     bank.purge_bank().await;
     bank.stack.listing.files.by_address.lock().extend(files);
     bank.stack.listing.tenants.lock()[0].credentials = credentials;
+}
+
+/// Returns how many transfers the bank has in a new cluster.
+async fn recover(bank: Arc<Bank>, remains: Remains) -> usize {
+    succeed(&bank, remains).await;
     for _ in 0..2 {
         let order = RestoreFleet { from: "/vault".into(), after: None };
         let restore = |it: Arc<Control>| async move { it.restore_fleet(order).await };

@@ -6,7 +6,7 @@ use super::*;
 use crate::world::Wires;
 
 impl Bank {
-    async fn call_at<T: Send + 'static, F>(
+    pub(super) async fn call_at<T: Send + 'static, F>(
         &self,
         machine: usize,
         call: impl FnOnce(Arc<Control>) -> F,
@@ -27,7 +27,7 @@ impl Bank {
         self.call_at(0, rewind).await.unwrap();
     }
 
-    async fn commits_at(&self, machine: usize, login: &tokio_postgres::Config) -> bool {
+    pub(super) async fn commits_at(&self, machine: usize, login: &tokio_postgres::Config) -> bool {
         let commit = async {
             let session = self.stack.listing.log_in(&self.fleet, login, machine).await.ok()?;
             session.batch_execute("INSERT INTO entry (teller) VALUES (0)").await.ok()
@@ -128,6 +128,42 @@ fn a_rewound_database_is_billed_under_its_name_beside_its_former_state() {
         let lines = bank.call("ask for its usage", usage).await.databases.into_iter();
         let lines = Vec::from_iter(lines.map(|it| (it.name, it.dropped)));
         assert_eq!(lines, [(name(0), false), (name(0), true)]);
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_database_is_rewound_to_the_same_moment_again_and_again() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let baseline = bank.quiet_moment().await;
+        for _ in 0..20 {
+            bank.rewind(&baseline).await;
+        }
+        assert_eq!(bank.entries(0).await, 0);
+    };
+    play(0, story, |_, _| {});
+}
+
+/// The rewind is held up between its last row and its takeover, while it releases its backup.
+#[test]
+fn no_later_backup_of_a_rewound_database_serves_a_moment_before_the_takeover() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let (empty, files) = (bank.quiet_moment().await, &bank.stack.listing.files);
+        bank.transfer().await;
+        files.withholds_removals.store(true, Relaxed);
+        let hold_up = async {
+            bank.wait(10).await;
+            let moment = bank.quiet_moment().await;
+            files.withholds_removals.store(false, Relaxed);
+            moment
+        };
+        let moment = join(hold_up, bank.rewind(&empty)).await.0;
+        bank.back_up_anew().await;
+        assert_eq!(bank.entries(bank.restore_at(&moment).await.unwrap()).await, 1);
     };
     play(0, story, |_, _| {});
 }

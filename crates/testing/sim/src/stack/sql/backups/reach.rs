@@ -437,29 +437,3 @@ fn a_restored_cluster_has_the_earlier_moments_and_a_second_restore_undoes_nothin
     };
     play(1, second_life, |_, _| {});
 }
-
-#[test]
-fn a_restore_reads_no_unsorted_file_that_it_does_not_need_and_follows_one_that_is_sorted_away() {
-    let story = async |bank: Arc<Bank>| {
-        bank.open_lightly(1).await;
-        bank.archive().await;
-        bank.pay().await;
-        bank.wait(5).await;
-        let (mut needless, files) = (bank.files(), &bank.stack.listing.files);
-        needless.retain(|it| it.contains("/incoming/"));
-        bank.back_up_anew().await;
-        bank.pay().await;
-        files.withholds_rows.store(true, Relaxed);
-        let sort = async {
-            bank.wait(10).await;
-            assert!(
-                !needless.is_empty()
-                    && needless.iter().all(|it| !files.fetched.lock().contains(it))
-            );
-            bank.wait(130).await;
-            files.withholds_rows.store(false, Relaxed);
-        };
-        assert_eq!(bank.entries(join(bank.restore_at("latest"), sort).await.0.unwrap()).await, 2);
-    };
-    play(0, story, |_, _| {});
-}

@@ -12,6 +12,8 @@ use crate::error::UNCATCHABLE;
 const RAISED: &str = "exec_stmt_raise";
 /// A context names no more callers once it is this long.
 const CONTEXT_BYTES_MAX: usize = 8 << 10;
+/// The arguments and options of one RAISE, as text. They must fit in an answer.
+const RAISED_BYTES_MAX: usize = 120 << 20;
 
 impl<'a> Interpreter<'a, '_> {
     /// Runs a block that has handlers, under a savepoint unless it can have nothing to undo.
@@ -123,13 +125,22 @@ impl<'a> Interpreter<'a, '_> {
 
     pub async fn raise(&mut self, raise: &Raise) -> Result<()> {
         let (mut condition, mut message) = (raise.condition.clone(), raise.format.first().cloned());
+        let mut bytes = 0;
+        let mut admit = |text: Option<String>| {
+            bytes += text.as_ref().map_or(0, String::len);
+            if bytes > RAISED_BYTES_MAX {
+                let message = format!("RAISE can report at most {} MiB", RAISED_BYTES_MAX >> 20);
+                return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+            }
+            Ok(text)
+        };
         for (argument, piece) in raise.arguments.iter().zip(raise.format.iter().skip(1)) {
-            let text = self.text(argument).await?;
+            let text = admit(self.text(argument).await?)?;
             message.get_or_insert_default().extend([text.as_deref().unwrap_or("<NULL>"), piece]);
         }
         let mut error = Error::new(SqlState::RAISE_EXCEPTION, "").with_routine(RAISED);
         for (part, sql) in &raise.options {
-            let text = self.text(sql).await?.ok_or_else(|| {
+            let text = admit(self.text(sql).await?)?.ok_or_else(|| {
                 Error::new(
                     SqlState::NULL_VALUE_NOT_ALLOWED,
                     "RAISE statement option cannot be null",

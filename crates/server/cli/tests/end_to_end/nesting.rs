@@ -9,6 +9,12 @@ const DESCEND: &str = "CREATE FUNCTION descend(n int, statement text) RETURNS in
         RETURN descend(n - 1, statement) + 1;
     END; END; END; END; END; END $$";
 
+/// Empty if it succeeds.
+fn state_after(session: &mut postgres::Client, statement: &str) -> String {
+    let state = |error: postgres::Error| error.code().expect("an answer").code().to_owned();
+    session.batch_execute(statement).err().map(state).unwrap_or_default()
+}
+
 fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
     [&open.repeat(depth), core, &close.repeat(depth)].concat()
 }
@@ -20,26 +26,29 @@ fn the_deepest_of_each_kind_can_be_read_in_the_deepest_call() {
     let (before, mut session) = (pids(), connect(&cluster.create("deep")).unwrap());
     session.batch_execute(DESCEND).unwrap();
     let json = nested("[", "1", "]", 255);
-    for (is_allowed, expression) in [
-        (true, format!("'{}'::jsonpath::text", nested("(", "1", ")", 990))),
-        (true, format!("'1'::jsonb @? '${}'", "[0]".repeat(490))),
-        (true, format!("'1'::jsonb @? '${}'", nested(" ? (exists (@", "", "))", 320))),
-        (true, format!("'a'::tsvector @@ '{}'::tsquery", nested("!(", "a", ")", 4000))),
-        (true, format!("jsonb_pretty('{json}') < json_strip_nulls('{json}')::text")),
-        (true, format!("'a' ~ '{}'", nested("(", "a", ")", 30))),
-        (true, nested("abs(", "1", ")", 300)),
-        (true, nested("(SELECT ", "1", ")", 100)),
-        (false, "1 + ".repeat(24_000) + "1"),
-        (false, nested("(SELECT ", "1", ")", 990)),
+    let mut state = |depth: usize, expression: &str| {
+        let call = format!("SELECT descend({depth}, $q$SELECT {expression}$q$)");
+        state_after(&mut session, &call)
+    };
+    let too_deep = Vec::from_iter(0..512).partition_point(|&depth| state(depth, "1").is_empty());
+    for (usual_state, expression) in [
+        ("42601", format!("'{}'::jsonpath", nested("exists (", "1", ")", 990))),
+        ("", format!("'{}'::jsonpath::text", nested("(", "1", ")", 990))),
+        ("", format!("'1'::jsonb @? '${}'", "[0]".repeat(490))),
+        ("", format!("'1'::jsonb @? '${}'", nested(" ? (exists (@", "", "))", 320))),
+        ("", format!("'a'::tsvector @@ '{}'::tsquery", nested("!(", "a", ")", 4000))),
+        ("", format!("jsonb_pretty('{json}') < json_strip_nulls('{json}')::text")),
+        ("", format!("'a' ~ '{}'", nested("(", "a", ")", 30))),
+        ("", nested("abs(", "1", ")", 300)),
+        ("", nested("(SELECT ", "1", ")", 100)),
+        ("54001", "1 + ".repeat(24_000) + "1"),
+        ("54001", nested("(SELECT ", "1", ")", 990)),
     ] {
-        let statement = format!("SELECT {expression}");
-        let deepest = Vec::from_iter(0..512).partition_point(|depth: &i32| {
-            let outcome = session.execute("SELECT descend($1, $2)", &[depth, &statement]);
-            let state = outcome.as_ref().err().map(|it| it.code().map(|it| it.code()));
-            assert!(matches!(state, None | Some(Some("54001"))), "{expression:.60}: {outcome:?}");
-            outcome.is_ok()
-        });
-        assert_eq!(deepest > 0, is_allowed, "{expression:.60}");
+        assert_eq!(state(0, &expression), usual_state, "{expression:.60}");
+        for spare_calls in [1, 2, 4, 8, 16, 32, 64, 128] {
+            let state = state(too_deep.saturating_sub(spare_calls), &expression);
+            assert!([usual_state, "54001"].contains(&&*state), "{state}: {expression:.60}");
+        }
     }
     assert_eq!(pids(), before);
 }
@@ -51,10 +60,8 @@ fn assignments_nest_a_row_no_deeper_than_expressions_do() {
     let types = (1..12).map(|level| format!("CREATE TYPE t{} AS (a t{level});", level + 1));
     let types = format!("CREATE TYPE t1 AS (a text); {}", String::from_iter(types));
     session.batch_execute(&types).unwrap();
-    let mut state = |block: &str| {
-        let outcome = session.batch_execute(&format!("DO $$ DECLARE {block}; END $$"));
-        outcome.err().map_or(String::new(), |error| error.code().unwrap().code().to_owned())
-    };
+    let mut state =
+        |block: &str| state_after(&mut session, &format!("DO $$ DECLARE {block}; END $$"));
     let declared = |levels| format!("v t{levels}; BEGIN v{} := 'x'", ".a".repeat(levels));
     assert_eq!([6, 7, 12].map(|levels| state(&declared(levels))), ["", "54001", "54001"]);
     for (first, place) in [("row(1)", "r.a"), ("ARRAY[row(1)]", "r.a[1]")] {

@@ -72,6 +72,8 @@ pub struct TransactionState {
     pub asked_for_lock: bool,
     /// The schema has changed under a statement, which then made no sense. For the caller to take.
     pub has_failed_to_plan: bool,
+    /// The latest catalog in which this role was found to have lost nothing.
+    pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
     /// It may have waited for an advisory lock of its session's.
     pub session_has_waited: bool,
     /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.

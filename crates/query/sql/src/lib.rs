@@ -27,6 +27,7 @@ mod notification;
 mod outcome;
 mod plan;
 mod prepared;
+mod revocation;
 mod role;
 mod routine;
 mod scheme;

@@ -146,8 +146,11 @@ impl Context<'_> {
     }
 
     fn role_to_set(&self, name: &str) -> Result<Oid> {
-        self.role_named(name)
-            .map_err(|error| Error::new(SqlState::INVALID_PARAMETER_VALUE, &error.message))
+        let found = match self.session.pinned_role(name) {
+            Some(role) => self.role_name(role).map(|_| role).ok_or_else(|| no_such_role(name)),
+            None => self.role_named(name),
+        };
+        found.map_err(|error| Error::new(SqlState::INVALID_PARAMETER_VALUE, &error.message))
     }
 
     /// ROLE-1, for a step that may have run nothing, or has changed the session's role.
@@ -160,7 +163,7 @@ impl Context<'_> {
         self.catalog().roles().name(role, self.session.user())
     }
 
-    pub(crate) fn role_named(&self, name: &str) -> Result<Oid> {
+    pub fn role_named(&self, name: &str) -> Result<Oid> {
         self.catalog().roles().named(name, self.session.user()).ok_or_else(|| no_such_role(name))
     }
 

@@ -26,6 +26,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 
+    /// The role that a name in its identity stood for when that was set, if that is known.
+    fn pinned_role(&self, name: &str) -> Option<crate::catalog::Oid>;
+
     /// What a SET without LOCAL has last made of a setting in this step, if there was one. `None` within is a RESET.
     fn lasting_change(&self, name: &str) -> Option<Option<String>>;
 

@@ -129,6 +129,7 @@ impl Session {
     /// It keeps `blocks` filled with what each of its polls will touch.
     pub async fn converse(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
         self.client.encoding = self.settings.encoding();
+        self.show_idle();
         self.settings.report(&mut self.client.output);
         let secret = SecretKey::I32(self.seat.secret);
         self.client.output.send(BackendKeyData::new(self.seat.pid, secret));

@@ -1,9 +1,11 @@
 //! SET, RESET and SHOW, and how long a change lasts.
 
+use std::collections::BTreeMap;
+
 use bytes::BytesMut;
 use pgwire::messages::startup::ParameterStatus;
 use rookery_backend::protocol::{Change, Work};
-use rookery_backend::settings::{self, IDEMPOTENCY_KEY, REPORTED, Settings, Summary};
+use rookery_backend::settings::{self, IDEMPOTENCY_KEY, PINNED_ROLES, REPORTED, Settings, Summary};
 use rookery_backend::wire::Column;
 use rookery_syntax::{Setting, TransactionModes};
 use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod};
@@ -125,17 +127,50 @@ impl Layers {
         Ok(())
     }
 
-    /// Takes up the changes that a statement made at the leader, which has checked them.
+    /// Takes up the changes that a statement made at the leader, which has checked them. It may have committed, so it
+    /// is too late to fail. Only a change that would overflow the settings, and that the leader could not foresee, is lost.
     pub fn adopt(&mut self, changes: Vec<Change>, has_succeeded: bool) {
-        for Change { name, value, local } in changes {
-            // The statement may have committed, so it is too late to fail. Only a change that would
-            // overflow the settings, and that the leader could not foresee, is lost.
-            let _ = if has_succeeded {
-                self.set(&name, value.as_deref(), local)
-            } else {
-                self.define(&name)
+        let (custom, others): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|it| settings::is_custom(&it.name));
+        for Change { name, value, local } in others.into_iter().filter(|_| has_succeeded) {
+            _ = match (PINNED_ROLES.iter().find(|it| it.1 == name), value) {
+                (Some(&names), Some(value)) => self.pin_role(names, &value),
+                (_, value) => self.set(&name, value.as_deref(), local),
             };
         }
+        if !custom.is_empty() {
+            self.adopt_custom(&custom, has_succeeded);
+        }
+    }
+
+    /// There may be thousands, so each layer is rebuilt for all of them at once.
+    fn adopt_custom(&mut self, changes: &[Change], has_succeeded: bool) {
+        let none: Settings = Settings::default();
+        let names = none.with_custom(changes.iter().map(|it| (&*it.name, "")));
+        let Layers { initial, committed, now: Snapshot { lasting, current }, .. } = self;
+        for layer in [&mut *initial, committed, &mut *lasting, &mut *current] {
+            *layer = layer.with_names_of(&names);
+        }
+        if has_succeeded {
+            let defaults = BTreeMap::from_iter(initial.pairs());
+            let values = changes.iter().map(|Change { name, value, local }| {
+                let value = value.as_deref().or(defaults.get(&**name).copied());
+                ((&**name, value.unwrap_or_default()), *local)
+            });
+            *lasting = lasting.with_custom(values.clone().filter(|it| !it.1).map(|it| it.0));
+            *current = current.with_custom(values.map(|it| it.0));
+        }
+    }
+
+    /// In each layer that names that role, and has no pin yet.
+    fn pin_role(&mut self, (setting, pin): (&str, &str), value: &str) -> Result<()> {
+        let name = value.split_once(' ').map(|it| it.1);
+        for layer in [&mut self.committed, &mut self.now.lasting, &mut self.now.current] {
+            if layer.explicit(setting) == name && layer.explicit(pin).is_none() {
+                *layer = layer.with(pin, Some(value))?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the transaction the modes that it has in `other`.
@@ -147,8 +182,9 @@ impl Layers {
         let Snapshot { current: before, lasting } = self.now.clone();
         self.now = Snapshot { lasting: self.initial.clone(), current: self.initial.clone() };
         if before.explicit("role").is_some() {
-            IDENTITY.iter().try_for_each(|name| self.set(name, lasting.explicit(name), false))?;
-            IDENTITY.iter().try_for_each(|name| self.set(name, before.explicit(name), true))?;
+            let kept = || IDENTITY.into_iter().chain(PINNED_ROLES.map(|it| it.1));
+            kept().try_for_each(|name| self.set(name, lasting.explicit(name), false))?;
+            kept().try_for_each(|name| self.set(name, before.explicit(name), true))?;
         }
         self.keep_modes(&before)
     }

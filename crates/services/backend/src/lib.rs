@@ -37,6 +37,7 @@ pub mod pipeline;
 pub mod protocol;
 pub mod replay_log;
 pub mod resend;
+mod roles;
 mod rows;
 mod session;
 pub mod settings;

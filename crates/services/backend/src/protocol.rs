@@ -290,6 +290,11 @@ impl Effects {
         self.settings.push(Change { name, value, local: true });
     }
 
+    /// See [`crate::settings::PINNED_ROLES`].
+    pub(crate) fn pin_role(&mut self, pin: &str, value: String) {
+        self.settings.push(Change { name: pin.to_owned(), value: Some(value), local: false });
+    }
+
     pub(crate) fn changes_settings(&self) -> bool {
         self.settings.iter().any(|change| change.name != LITERALS_READ)
     }

@@ -257,6 +257,10 @@ impl rookery_sql::Session for Session<'_, '_> {
         })
     }
 
+    fn pinned_role(&self, name: &str) -> Option<rookery_sql::catalog::Oid> {
+        self.settings().pinned_role(name).map(rookery_sql::catalog::Oid)
+    }
+
     fn all_settings(&self) -> Vec<(&str, &str)> {
         self.view.settings.all()
     }

@@ -60,7 +60,7 @@ impl Worker<'_, '_, '_> {
             && !matches!(work, Work::Nothing)
             && progress.as_ref().err().is_none_or(sql::may_show_catalog)
         {
-            progress = Box::pin(self.sql().0.confirm_role()).await.and(progress);
+            progress = Box::pin(self.confirm_role(work)).await.and(progress);
         }
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;

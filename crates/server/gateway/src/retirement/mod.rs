@@ -22,6 +22,7 @@ mod pool;
 use std::time::Duration;
 
 use pgwire::messages::response::TransactionStatus;
+use rookery_backend::resend::{is_among, words};
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
 use rookery_budget::prefetch::Lines;
 use rookery_control::api::RetirePolicy;
@@ -121,8 +122,14 @@ impl Retirement {
             self.habits.note_sequence(class, text);
         }
         self.has_prepared_by_sql |= matches!(class, Class::Prepare { .. });
-        let is_work =
-            || is_remote(class) && !is_check(class, as_written) && !text.contains("set_config");
+        let only_sets = || {
+            text.contains("set_config")
+                && !words(text).any(|word| is_among(word, &["from", "into"]))
+        };
+        let is_work = || match class {
+            Class::DeclareCursor { .. } | Class::Execute { .. } | Class::Fetch { .. } => true,
+            _ => is_remote(class) && !is_check(class, as_written) && !only_sets(),
+        };
         if self.setup.is_none() && is_work() {
             self.setup = Some(settings.clone());
         }

@@ -7,7 +7,7 @@
 mod kind;
 mod table;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ pub const IDEMPOTENCY_KEY: &str = "rookery.idempotency_key";
 pub const RETIRE_CONNECTION: &str = "rookery.retire_connection";
 /// The oid of the role that logged in, unless that is the owner. No client can set it.
 pub const LOGIN: &str = "rookery.login";
+/// From format 8. Each setting that names a role has another beside it, as `oid name`, from the first step that
+/// looks the name up until it is set again. So the session keeps that role, whatever is renamed. No client can set them.
+pub const PINNED_ROLES: [(&str, &str); 2] =
+    [("role", "rookery.role"), ("session_authorization", "rookery.session_authorization")];
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +62,7 @@ impl<T: AsRef<str>> Settings<T> {
         Settings(self.0.as_ref())
     }
 
-    fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
+    pub fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
         let mut rest = self.0.as_ref();
         // The parts are short, and `str::split` takes longer to set out than this does to arrive.
         let mut part = move || {
@@ -97,7 +101,11 @@ impl<T: AsRef<str>> Settings<T> {
         // Nor is `role`, which also tells that `session_authorization` has been set.
         let value = value.or((name == "role").then_some("none"));
         let resets_role = name == "session_authorization" && self.explicit(name).is_some();
-        let kept = self.pairs().filter(|pair| pair.0 != name && !(resets_role && pair.0 == "role"));
+        let is_replaced = |other: &str| {
+            let other = PINNED_ROLES.iter().find(|it| it.1 == other).map_or(other, |it| it.0);
+            other == name || resets_role && other == "role"
+        };
+        let kept = self.pairs().filter(|pair| pair.0 != name && !is_replaced(pair.0));
         let kept = kept.chain(resets_role.then_some(("role", "none")));
         let changed = pack(kept.chain(value.map(|value| (name, value))));
         if changed.0.len() > BYTES_MAX.max(self.0.as_ref().len()) {
@@ -105,6 +113,29 @@ impl<T: AsRef<str>> Settings<T> {
             return Err(Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
         }
         Ok(changed)
+    }
+
+    /// [`Settings::with`] for many of the application's own at once. A value for which there is no room is left out.
+    pub fn with_custom<'a>(
+        &'a self,
+        changes: impl Iterator<Item = (&'a str, &'a str)>,
+    ) -> Settings {
+        let (mut all, mut bytes) = (BTreeMap::from_iter(self.pairs()), self.0.as_ref().len());
+        for (name, value) in changes {
+            let size = |value: &&str| name.len() + value.len() + 2;
+            let changed = bytes + size(&value) - all.get(name).map_or(0, size);
+            if changed <= BYTES_MAX.max(bytes) {
+                all.insert(name, value);
+                bytes = changed;
+            }
+        }
+        pack(all.into_iter())
+    }
+
+    /// The oid of the role that had this name when the session took it on.
+    pub fn pinned_role(&self, name: &str) -> Option<u32> {
+        let mut pins = PINNED_ROLES.iter().filter_map(|it| self.explicit(it.1)?.split_once(' '));
+        pins.find(|it| it.1 == name)?.0.parse().ok()
     }
 
     /// These, with an empty value for each of the application's own settings that only `other` has.
@@ -118,6 +149,7 @@ impl<T: AsRef<str>> Settings<T> {
     pub fn is_like(&self, other: &Settings) -> bool {
         let counts = |(name, value): &(&str, &str)| {
             !(value.is_empty() && is_custom(name) || (*name, *value) == ("role", "none"))
+                && PINNED_ROLES.iter().all(|it| it.1 != *name)
         };
         self.borrowed() == other.borrowed()
             || BTreeSet::from_iter(self.pairs().filter(counts))

@@ -14,7 +14,7 @@ use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
 use rookery_budget::prefetch::{Lines, PrefetchList};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_syntax::{Class, Piece, parse_script};
-use rookery_value::{Encoding, Error, Notice, Result, Severity, SqlState};
+use rookery_value::{Encoding, Error, Notice, Result, SqlState, Text};
 
 use crate::Gateway;
 use crate::authentication::startup::Admission;
@@ -76,6 +76,8 @@ pub struct Session {
     pub recorder: Recorder,
     /// How many the last statement returned or changed.
     pub rows: u64,
+    /// That of the last statement that the leader has completed.
+    pub tag: Option<Text>,
     pub statement_start: UnixMicros,
     pub statement_deadline: Option<Moment>,
     /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
@@ -99,6 +101,7 @@ impl Session {
                 .filter(|_| settings.explicit(rookery_backend::settings::LOGIN).is_none()),
             recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
             rows: 0,
+            tag: None,
             remote: RemoteTransaction::new(gateway.clone(), tenant),
             retirement: pool.map(Retirement::new),
             block: Block::default(),
@@ -158,6 +161,10 @@ impl Session {
             self.is_extended = tag != b'Q';
             let result = match tag {
                 b'X' => return Ok(()),
+                b'S' if is_ready && self.remote.holds_locks() => {
+                    self.start_watch();
+                    self.confirm_locks().await
+                }
                 b'S' => self.end_implicit().await,
                 // COPY data may still be on its way when the COPY fails.
                 _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
@@ -203,7 +210,12 @@ impl Session {
         if matches!(tag, b'Q' | b'P' | b'B' | b'E') {
             rookery_budget::check()?;
         }
-        match self.client.encoding {
+        // A change holds from the next message, though the client is told of it later.
+        match if self.settings.are_reported() {
+            self.client.encoding
+        } else {
+            self.settings.encoding()
+        } {
             Encoding::Utf8 => body,
             other => crate::wire::transcoding::incoming(other, tag, body?),
         }
@@ -253,6 +265,8 @@ impl Session {
             ),
             false => (summary.idle_session_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
+        // A client that has yet to send its Sync is not idle.
+        let limit = limit.filter(|_| is_ready);
         let (limit, state, idle) = match self.transaction_time_left() {
             Some(left) if self.block.is_under_way() && limit.is_none_or(|limit| left < limit) => {
                 (Some(left), SqlState::TRANSACTION_TIMEOUT, "transaction")
@@ -387,15 +401,7 @@ impl Session {
     }
 
     pub fn notice(&mut self, notice: &Notice) {
-        let least = self.settings.current().explicit("client_min_messages").unwrap_or("notice");
-        let wanted = match notice.severity {
-            Severity::Info => true,
-            Severity::Warning => least != "error",
-            Severity::Notice => !matches!(least, "error" | "warning"),
-            Severity::Log => least == "log" || least.starts_with("debug"),
-            Severity::Debug => least.starts_with("debug"),
-        };
-        if wanted {
+        if self.settings.current().wants(notice.severity) {
             self.client.output.notice(notice);
         }
     }
@@ -446,6 +452,8 @@ impl Session {
         let pieces = self.parse_new(script, parse_script).await?;
         if pieces.is_empty() {
             self.retire_at_check(&Class::Empty, script)?;
+            self.start_watch();
+            self.confirm_locks().await?;
             let settings = self.settings.lasting();
             self.retirement
                 .iter_mut()

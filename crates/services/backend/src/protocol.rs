@@ -262,6 +262,15 @@ pub enum Arguments<'a> {
 }
 
 impl<'a> Arguments<'a> {
+    /// The settings at the time of their Bind, if those may have changed since.
+    pub fn bound_under(&self) -> Option<&Settings> {
+        match self {
+            Arguments::Prepared(_, inner) => inner.bound_under(),
+            Arguments::BoundUnder(settings, _) => Some(settings),
+            _ => None,
+        }
+    }
+
     /// Without what says how to read them.
     pub fn bare(&self) -> &Arguments<'a> {
         match self {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
-use rookery_runtime::format::Format;
+use rookery_runtime::format::{self, Format};
 use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::{AdvisoryLock, Drawn};
-use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
+use rookery_value::{self as value, Error, Notice, Result, Severity, SqlState, Timestamp};
 
 use crate::advisory::{AdvisoryLocks, Prolonged};
 use crate::contention::Surroundings;
@@ -19,8 +19,8 @@ use crate::protocol::{Change, Effects, Reading, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings, Summary};
 use crate::survey::{Survey, Surveyed, Surveyor};
 
-/// A statement that has more to remark than this is no longer being read.
-const NOTICES_MAX: usize = 1000;
+/// A step's notices leave with its reply. As many again may be warnings, which must not drown among the rest.
+const NOTICE_BYTES_MAX: usize = 16 << 20;
 
 static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
 
@@ -37,6 +37,8 @@ pub(crate) struct Session<'a, 'k> {
     /// What is written now was asked for while the transaction could write.
     pub is_committing: bool,
     effort: Effort,
+    /// Of other notices, and of warnings.
+    notice_bytes: [usize; 2],
     /// These two are surveyed when the step first needs them.
     activity: Option<Arc<Activity>>,
     statements: Option<Arc<[StatementStatistics]>>,
@@ -80,6 +82,7 @@ impl<'a, 'k> Session<'a, 'k> {
             is_reading_ahead: false,
             is_committing: false,
             effort: Effort::default(),
+            notice_bytes: [0; 2],
             activity: None,
             statements: None,
             prepared: None,
@@ -139,9 +142,9 @@ impl<'a, 'k> Session<'a, 'k> {
 
     /// Warns the client if the answer is not the whole of it.
     fn accept<T>(&mut self, surveyed: Surveyed<T>) -> T {
-        if surveyed.is_partial && self.effects.notices.len() < NOTICES_MAX {
+        if surveyed.is_partial {
             let message = "some nodes did not answer, so any sessions and locks there are left out";
-            self.effects.notices.push(Notice::warning(SqlState::WARNING, message));
+            rookery_sql::Session::notify(self, Notice::warning(SqlState::WARNING, message));
         }
         surveyed.found
     }
@@ -304,9 +307,18 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn notify(&mut self, notice: Notice) {
-        if self.effects.notices.len() < NOTICES_MAX {
-            self.effects.notices.push(notice);
+        let is_wanted = self.settings().wants(notice.severity);
+        let bytes = &mut self.notice_bytes[usize::from(notice.severity == Severity::Warning)];
+        if !is_wanted || *bytes > NOTICE_BYTES_MAX {
+            return;
         }
+        *bytes += size_of::<Notice>() + format::encode(&notice).len();
+        self.effects.notices.push(if *bytes <= NOTICE_BYTES_MAX {
+            notice
+        } else {
+            let message = "the statement has raised too many messages, and the rest are left out";
+            Notice::warning(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        });
     }
 
     fn drawn(&mut self) -> &mut Drawn {

@@ -407,6 +407,9 @@ impl Worker<'_, '_, '_> {
             error.position = None;
             error
         })?;
+        if !prepared.is_pure_read() {
+            Box::pin(self.finish_portals(Some(&prepared))).await?;
+        }
         let (mut sql, _) = self.sql();
         let row = match sql.execute(&prepared, Vec::new()).await? {
             Outcome::Rows(mut rows) => rows.next(&mut sql).await?,

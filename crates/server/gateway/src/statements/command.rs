@@ -13,7 +13,7 @@ use rookery_backend::protocol::{
     Work,
 };
 use rookery_backend::wire::{self, Column, Formats, Preface};
-use rookery_syntax::{Class, Discard, Piece};
+use rookery_syntax::{Class, Discard, Piece, TransactionControl};
 use rookery_transaction::NOTE_BYTES_MAX;
 use rookery_value::{AbortCause, Error, Result, SqlState, Type};
 
@@ -156,6 +156,11 @@ impl Session {
             self.provide_for(class);
             return self.run_at_leader(query, wanted, last).await;
         }
+        // The end of a transaction must not fail for this, since that may have committed.
+        if !matches!(class, Class::Transaction(it) if !matches!(it, TransactionControl::Begin { .. }))
+        {
+            self.confirm_locks().await?;
+        }
         match class {
             Class::Transaction(control) => {
                 self.send_preface(None, &wanted);
@@ -173,6 +178,14 @@ impl Session {
                 Ok(None)
             }
         }
+    }
+
+    /// For what needs no leader. A client takes any answer to mean that it still has its advisory locks.
+    pub async fn confirm_locks(&mut self) -> Result<()> {
+        if self.remote.holds_locks() {
+            Box::pin(self.step(Work::Nothing, Ending::AsFound)).await?;
+        }
+        Ok(())
     }
 
     async fn run_here(
@@ -201,7 +214,8 @@ impl Session {
                     self.block.require_shared("DECLARE CURSOR")?;
                 }
                 let scrolls = *scroll == Some(true);
-                let held = (scrolls || *hold).then(|| Held::new(scrolls, *hold));
+                let held = (scrolls || *hold)
+                    .then(|| Held::new(scrolls, *hold, self.settings.current().clone()));
                 let tag = self.declare(name, excerpt, query, *binary, held).await?;
                 self.portals.get_mut(name)?.is_no_scroll = *scroll == Some(false);
                 tag
@@ -318,6 +332,7 @@ impl Session {
         self.rows = row_count(&progress);
         if let Progress::Done { tag, .. } = progress {
             self.client.output.complete(&tag);
+            self.tag = Some(tag);
             return Ok(None);
         }
         self.client.output.send(PortalSuspended::new());
@@ -489,12 +504,13 @@ impl Session {
         if matches!(work, Work::Execute(..) | Work::Open(..) | Work::Describe { .. }) {
             self.reading = None;
         }
+        let with_former_path = self.with_path_of_bind(&work)?;
         let view = SessionView {
             database: &self.database,
             user: &self.user,
             password: (!self.has_parted).then_some(self.password),
             pid: self.seat.pid,
-            settings: self.settings.current().borrowed(),
+            settings: with_former_path.as_ref().unwrap_or(self.settings.current()).borrowed(),
             in_block: self.block.is_shared(),
             follows_command: self.block.has_run_command,
             drawn: std::mem::take(&mut self.drawn),

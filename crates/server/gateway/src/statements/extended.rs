@@ -78,9 +78,9 @@ impl Session {
         if name.is_empty() {
             self.close_portal("");
         }
-        let is_early = !(bind.parameters.is_empty() || runs_next(&name, self.client.ahead()));
+        let is_early = !runs_next(&name, self.client.ahead());
         let settings =
-            (is_early && self.may_send_readings()).then(|| self.settings.current().for_input());
+            (is_early && self.may_send_readings()).then(|| self.settings.current().for_binding());
         let rows =
             Rows::Bound(Binding { values: bind.parameters, formats: argument_formats, settings });
         let depth = Some(self.block.depth());
@@ -94,6 +94,7 @@ impl Session {
                 depth,
                 owes_description: false,
                 passed: 0,
+                tag: None,
                 is_no_scroll: true,
             },
         )?;
@@ -145,7 +146,7 @@ impl Session {
         let prepared = portal.prepared.clone();
         let is_followed = name.is_empty() && is_statement(self.client.ahead());
         let joins = (is_followed || !self.queued.is_empty())
-            && portal.is_unrun()
+            && matches!(&portal.rows, Rows::Bound(it) if it.settings.is_none())
             && self.queued.takes(&prepared.class, prepared.text.len() + portal.argument_bytes());
         if !joins {
             let next =
@@ -163,6 +164,7 @@ impl Session {
         let owed = std::mem::take(&mut portal.owes_description);
         let preface = if owed { Preface::DescriptionOrNoData } else { Preface::Nothing };
         let wanted = Wanted { formats: portal.formats.clone(), preface, limit };
+        portal.passed = portal.passed.saturating_add(limit.unwrap_or(u64::MAX));
         if matches!(portal.rows, Rows::Held(_) | Rows::Spent) {
             return Box::pin(self.execute_again(&name, &prepared, wanted)).await;
         }
@@ -196,6 +198,9 @@ impl Session {
             _ => return Err(cannot_run(&name)),
         };
         self.portals.park(&name, rest);
+        if let (Ok(portal), None) = (self.portals.get_mut(&name), rest) {
+            portal.tag = self.tag.take();
+        }
         Ok(())
     }
 
@@ -213,7 +218,10 @@ impl Session {
         match self.advance(name, wanted.limit, wanted.formats, false).await? {
             rows if Some(rows) == wanted.limit => self.client.output.send(PortalSuspended::new()),
             rows => {
-                let tag = own_tag(class, rows).unwrap_or_else(|| format!("SELECT {rows}"));
+                let former =
+                    self.portals.get(name)?.tag.as_ref().and_then(|it| it.rsplit_once(' '));
+                let command = former.map_or("SELECT", |it| it.0);
+                let tag = own_tag(class, rows).unwrap_or_else(|| format!("{command} {rows}"));
                 self.client.output.complete(&tag);
             }
         }

@@ -10,13 +10,13 @@ use rookery_backend::protocol::{self, Arguments, PortalId, Progress, Query, Work
 use rookery_backend::settings::Settings;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::{Class, Direction, Excerpt};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, Text};
 
 use crate::outcome::Ending;
 use crate::session::Session;
 use crate::statements::by_name::ByName;
 use crate::statements::command::{Wanted, is_remote};
-use crate::statements::held::Held;
+use crate::statements::held::{Held, Restyling};
 use crate::statements::prepared::Prepared;
 
 const PORTALS_MAX: usize = 4096;
@@ -33,8 +33,10 @@ pub struct Portal {
     pub may_be_query: bool,
     /// A Describe message is to be answered when the portal runs.
     pub owes_description: bool,
-    /// How many rows FETCH and MOVE have gone past, unless it scrolls.
+    /// How many rows FETCH, MOVE and Execute have gone past, unless it scrolls.
     pub passed: u64,
+    /// The one that it was completed with.
+    pub tag: Option<Text>,
     /// Whether PostgreSQL too would refuse to go backward. Without NO SCROLL it can, for most queries.
     pub is_no_scroll: bool,
 }
@@ -225,6 +227,16 @@ impl Session {
         Ok(())
     }
 
+    /// A portal is planned only when it first runs, but its names mean what they did at its Bind.
+    /// These are the settings for that step, if the path has changed since.
+    pub fn with_path_of_bind(&self, work: &Work<'_>) -> Result<Option<Settings>> {
+        let (Work::Execute(query, _) | Work::Open(query, _)) = work else { return Ok(None) };
+        let now = self.settings.current();
+        let former = query.arguments.bound_under().map(|it| it.explicit("search_path"));
+        let former = former.filter(|&it| it != now.explicit("search_path"));
+        former.map(|path| now.with("search_path", path)).transpose()
+    }
+
     /// CLOSE. Returns its tag.
     pub fn close_cursor(&mut self, name: Option<&str>) -> Result<&'static str> {
         let Some(name) = name else {
@@ -279,6 +291,7 @@ impl Session {
             may_be_query: false,
             owes_description: false,
             passed: 0,
+            tag: None,
             is_no_scroll: true,
         };
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
@@ -293,7 +306,8 @@ impl Session {
         query: Query<'_>,
         wanted: Wanted,
     ) -> Result<()> {
-        let (start, mut held) = (self.client.output.len(), Held::new(false, false));
+        let (start, mut held) =
+            (self.client.output.len(), Held::new(false, false, self.settings.current().clone()));
         self.withholds_rows = true;
         let ran = self.run(&prepared.class, query, &prepared.text, wanted, false).await;
         self.withholds_rows = false;
@@ -382,10 +396,15 @@ impl Session {
                 "changing the format of a cursor with SCROLL or WITH HOLD",
             ));
         }
-        let start = held.position;
+        let columns = portal.prepared.columns().filter(|_| !skip);
+        let restyling = Restyling::between(&held.settings, self.settings.current())?.zip(columns);
+        let (start, output) = (held.position, &mut self.client.output);
         let sent = held.fetch(direction, count).try_fold(0, |sent, row| {
             rookery_budget::check()?;
-            self.client.output.extend_from_slice(if skip { &[] } else { row });
+            match &restyling {
+                Some((restyling, columns)) => restyling.write(row, columns, formats, output)?,
+                None => output.extend_from_slice(if skip { &[] } else { row }),
+            }
             Ok(sent + 1)
         });
         sent.inspect_err(|_| held.position = start)

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rookery_budget::prefetch::Lines;
 use rookery_runtime::format::Format;
-use rookery_value::{Error, IntervalStyle, Result, SqlState, TimeZone, Timestamp};
+use rookery_value::{Error, IntervalStyle, Result, Severity, SqlState, TimeZone, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use kind::Kind;
@@ -163,6 +163,11 @@ impl<T: AsRef<str>> Settings<T> {
         }))
     }
 
+    /// Those, and the path by which names are found.
+    pub fn for_binding(&self) -> Settings {
+        pack(self.for_input().pairs().chain(self.pairs().filter(|pair| pair.0 == "search_path")))
+    }
+
     pub fn summary(&self) -> Summary {
         let (mut summary, mut read_only) = (Summary::default(), None);
         for (name, value) in self.pairs() {
@@ -182,6 +187,18 @@ impl<T: AsRef<str>> Settings<T> {
             }
         }
         Summary { is_read_only: read_only == Some("on"), ..summary }
+    }
+
+    /// Whether the client is to get notices of this severity.
+    pub fn wants(&self, severity: Severity) -> bool {
+        let least = self.explicit("client_min_messages").unwrap_or("notice");
+        match severity {
+            Severity::Info => true,
+            Severity::Warning => least != "error",
+            Severity::Notice => !matches!(least, "error" | "warning"),
+            Severity::Log => least == "log" || least.starts_with("debug"),
+            Severity::Debug => least.starts_with("debug"),
+        }
     }
 
     pub fn is_read_only(&self) -> bool {

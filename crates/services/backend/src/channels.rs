@@ -29,7 +29,9 @@ use crate::protocol::{Action, Request, Step, StepId, TxnOutcome};
 
 /// Of a hub's notifications that some listener has yet to fetch.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
-const REPLY_BYTES: usize = 256 << 10;
+/// A transaction's notifications go out in batches of about this size. So it bounds the work of a poll, and what
+/// each listener holds outside the hub.
+const BATCH_BYTES: usize = 32 << 10;
 const POLL_MAX: Duration = Duration::from_secs(10);
 /// After this, a commit's outcome counts as not known.
 const COMMIT_MAX: Duration = Duration::from_secs(60);
@@ -228,11 +230,19 @@ impl State {
     }
 
     fn deliver(&mut self, pid: i32, notifications: Vec<Notification>) {
-        let (channels, batch) = (channels_of(&notifications), self.batch(pid, notifications));
-        for listener in self.listeners.values_mut().filter(|it| !it.channels.is_disjoint(&channels))
-        {
-            listener.backlog.push_back(batch.clone());
-            listener.news.notify_one();
+        let mut rest = notifications.into_iter().peekable();
+        while rest.peek().is_some() {
+            let (mut some, mut bytes) = (Vec::new(), 0);
+            while let Some(next) = rest.next_if(|_| bytes < BATCH_BYTES) {
+                bytes += next.size_bytes();
+                some.push(next);
+            }
+            let (channels, batch) = (channels_of(&some), self.batch(pid, some));
+            let listeners = self.listeners.values_mut();
+            for listener in listeners.filter(|it| !it.channels.is_disjoint(&channels)) {
+                listener.backlog.push_back(batch.clone());
+                listener.news.notify_one();
+            }
         }
         let behind = |it: &Listener| it.backlog.iter().map(|batch| batch.bytes).sum::<usize>();
         if self.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX {
@@ -354,7 +364,7 @@ impl Hub {
         let mut state = self.state.lock();
         let listener = state.listeners.get_mut(&listener)?;
         let (mut deliveries, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = listener.backlog.pop_front_if(|_| bytes < REPLY_BYTES) {
+        while let Some(batch) = listener.backlog.pop_front_if(|_| bytes < BATCH_BYTES) {
             let wanted =
                 batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
             deliveries.extend(wanted.map(|it| (batch.pid, it.clone())));
@@ -415,7 +425,7 @@ impl Hubs {
 
     pub async fn answer(&self, leader: &Arc<Leader>, link: Link, action: ChannelAction) -> Vec<u8> {
         match self.carry_out(leader, link, action).await {
-            None if leader.has_moved() => Vec::new(),
+            None if leader.has_begun_to_move() => Vec::new(),
             answer => format::encode(&answer),
         }
     }

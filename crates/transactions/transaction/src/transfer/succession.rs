@@ -158,6 +158,11 @@ impl Leader {
         self.is_deposed() && self.shared().succession.is_some()
     }
 
+    /// The same for a service that finds its state passed on, which happens a moment earlier under the same lock.
+    pub fn has_begun_to_move(&self) -> bool {
+        self.shared().succession.is_some()
+    }
+
     /// Whom to ask instead, if `result` is a failure of a leader that has handed over.
     pub(crate) fn successors_after<T>(
         &self,

@@ -344,3 +344,27 @@ impl Session {
         "SHOW"
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_that_are_taken_up_together_come_to_what_they_would_one_by_one() {
+        let none: Settings = Settings::default();
+        let initial = none.with("app.n0", Some("first")).unwrap();
+        let (mut together, mut singly) = (Layers::new(initial.clone()), Layers::new(initial));
+        let changes = Vec::from_iter((0..43).map(|it| Change {
+            name: format!("app.n{}", it % 7),
+            value: (it % 3 > 0).then(|| it.to_string()),
+            local: it % 2 > 0,
+        }));
+        changes.iter().for_each(|it| singly.set(&it.name, it.value.as_deref(), it.local).unwrap());
+        together.adopt(changes, true);
+        let all = |it: &Layers| {
+            [&it.initial, &it.committed, it.lasting(), it.current()]
+                .map(|layer| format!("{:?}", BTreeMap::from_iter(layer.pairs())))
+        };
+        assert_eq!(all(&together), all(&singly));
+    }
+}

@@ -480,3 +480,29 @@ impl Hubs {
         Some(Vec::new())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listener_is_given_only_small_batches_that_have_something_for_it() {
+        let mut state = State::default();
+        for (id, channel) in [(0, "rare"), (1, "busy")] {
+            let (channels, (backlog, news)) = ([channel.to_owned()].into(), Default::default());
+            let _watched = oneshot::channel().0;
+            state
+                .listeners
+                .insert(id, Listener { channels, backlog, news, is_linked: true, _watched });
+        }
+        let notification = |number: u32| Notification {
+            channel: if number == 5000 { "rare" } else { "busy" }.into(),
+            payload: number.to_string(),
+        };
+        state.deliver(1, (0..10_000).map(notification).collect());
+        let [rare, busy] = [0, 1].map(|id| &state.listeners[&id].backlog);
+        assert!(rare.len() == 1 && busy.iter().all(|it| it.bytes < 2 * BATCH_BYTES));
+        let payloads = busy.iter().flat_map(|it| &it.notifications).map(|it| it.payload.clone());
+        assert!(payloads.eq((0..10_000).map(|it| it.to_string())));
+    }
+}

@@ -120,8 +120,8 @@ fn no_handler_hears_that_a_query_was_run_as_read_only() {
     let url = cluster.create("shop");
     sql(
         &url,
-        "CREATE FUNCTION has_id() RETURNS text STABLE LANGUAGE plpgsql AS $$
-             BEGIN RETURN txid_current() > 0; EXCEPTION WHEN others THEN RETURN 'caught'; END $$",
+        "CREATE SEQUENCE ids; CREATE FUNCTION has_id() RETURNS text STABLE LANGUAGE plpgsql AS $$
+             BEGIN RETURN nextval('ids') > 0; EXCEPTION WHEN others THEN RETURN 'caught'; END $$",
     );
     let heard = Wire::open(&url).query("SELECT has_id()");
     assert!(!heard.contains("caught"), "{heard}");

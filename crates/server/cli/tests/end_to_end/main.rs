@@ -40,6 +40,7 @@ mod overflow;
 mod packing;
 mod planning;
 mod pools;
+mod portals;
 mod protocol;
 mod random;
 mod reference;

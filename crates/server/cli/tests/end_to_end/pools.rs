@@ -78,6 +78,14 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
         assert!(!wire.query(state).contains("ERROR"));
         wire
     }));
+    for first in [
+        format!("BEGIN; DECLARE c CURSOR FOR {READ}; FETCH c; COMMIT"),
+        format!("SELECT set_config('app.request', '7', true) FROM ({READ}) it"),
+    ] {
+        let mut wire = Wire::open(&url);
+        assert!([first.as_str(), states[0]].iter().all(|it| !wire.query(it).contains("ERROR")));
+        staying.push(wire);
+    }
     staying.push(Wire::open_with(&url, &["rookery.retire_connection", "off"]).unwrap());
     for address in ["127.0.0.1".to_owned(), ip_of(&shop.cluster, (former + 2) % 3)] {
         staying.extend([(); 2].map(|()| session(&shop.at(&address), "-")));

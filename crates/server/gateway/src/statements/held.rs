@@ -88,7 +88,7 @@ impl Restyling {
         }
         let mut written = from.decode(cell)?;
         if !is_binary && has_styles(ty) {
-            // A zone's abbreviation may be ambiguous, and a record may have no type to be read by.
+            // A zone's abbreviation may be ambiguous.
             let read = text::parse(&written, ty, &self.from).ok();
             let read = read
                 .filter(|it| text::to_string(it, ty, &self.from) == written)
@@ -104,9 +104,7 @@ impl Restyling {
 }
 
 fn has_styles(ty: Type) -> bool {
-    use Type::*;
-    matches!(
-        ty.element().unwrap_or(ty),
-        Date | Timestamp | Timestamptz | Interval | Bytea | Range(_) | Multirange(_)
-    )
+    use Type::{Bytea, Date, Interval, Timestamp, Timestamptz};
+    let item = ty.element().unwrap_or(ty);
+    matches!(item.subtype().unwrap_or(item), Date | Timestamp | Timestamptz | Interval | Bytea)
 }

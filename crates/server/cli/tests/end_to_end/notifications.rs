@@ -84,7 +84,10 @@ fn a_listener_that_may_have_missed_something_loses_its_connection() {
             "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n",
         );
     }
-    behind.batch_execute("ROLLBACK").unwrap();
+    // The driver may report the end of the connection in place of the answer that came before it.
+    if let Err(error) = behind.batch_execute("ROLLBACK") {
+        assert_eq!(error.code().map(|it| it.code()), Some("57P01"));
+    }
     eventually("the end of a listener that is far behind", || is_cut_off(&mut behind));
 
     let leader = cluster.leader("own");

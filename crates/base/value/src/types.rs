@@ -395,9 +395,18 @@ impl Type {
         }
     }
 
-    /// Whether nodes that know only earlier formats cannot read it.
-    pub const fn needs_format_6(self) -> bool {
-        matches!(self.base().ty(), canonical_text!() | Type::Citext | Type::Row(_))
+    /// Nodes that know only earlier formats cannot read it.
+    pub const fn first_format(self) -> u8 {
+        use Type::*;
+        match self.base().ty() {
+            Unknown | Bool | Int2 | Int4 | Int8 | Float4 | Float8 | Numeric | Text | Varchar
+            | Bpchar | Name | Char | Oid | Regclass | Regtype | Regproc | Regprocedure
+            | Regrole | Regnamespace | Xid8 | Bytea | Uuid | Inet | Cidr | Date | Time | Timetz
+            | Timestamp | Timestamptz | Interval | Json | Jsonb | Void | Record | Int2Vector
+            | OidVector | Enum(_) | Array(_) => 4,
+            canonical_text!() | Citext | Row(_) => 6,
+            Int4Range | Int8Range | DateRange | TsRange | TstzRange => 7,
+        }
     }
 }
 

@@ -70,11 +70,12 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn admit_type(&self, ty: Type) -> Result<()> {
-        if ty.needs_format_6() {
-            self.all_names().require_upgrade(&format!("the type {ty}"))
-        } else {
-            Ok(())
+    pub fn admit_type(&self, ty: Type) -> Result<()> {
+        match rookery_runtime::format::Format(ty.first_format()) {
+            format if format > self.format => {
+                self.all_names().require_format(format, &format!("the type {ty}"))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -225,6 +225,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        self.admit_types(before, changed)?;
         self.admit_reshaped(before, changed)?;
         // NEST-5, in `crate::routine`.
         let used = changed.iter().find(|&&oid| self.context.state.snapshots.any_uses(oid));

@@ -71,6 +71,7 @@ impl Editor<'_, '_> {
     /// a relation, a type, a schema or a function by its oid. Gives those of the relations too.
     fn pin(&mut self, text: &str, survey: Survey) -> Result<(String, Vec<Oid>)> {
         survey.outcome.clone()?;
+        self.admit_vocabulary(text)?;
         let (mut edits, mut relations, mut types) = (Edits::to(text), Vec::new(), BTreeSet::new());
         for (location, name) in &survey.literals {
             let (Kind::Constant(value), Ok(start)) = (&name.kind, usize::try_from(*location))
@@ -318,7 +319,7 @@ fn rewrite_columns(mut text: String, mut rename: impl FnMut(&str) -> String) -> 
     Ok(text)
 }
 
-fn last_name(path: &Json) -> Option<&str> {
+pub fn last_name(path: &Json) -> Option<&str> {
     path.as_array()?.last()?["node"]["String"]["sval"].as_str()
 }
 

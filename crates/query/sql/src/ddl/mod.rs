@@ -19,6 +19,7 @@ mod constraint;
 mod dependency;
 mod domain;
 mod drop;
+mod earlier_release;
 mod editor;
 mod enumeration;
 mod extension;

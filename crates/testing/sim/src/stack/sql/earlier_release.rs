@@ -1,0 +1,60 @@
+//! Until the upgrade is finished, the catalog gets only what the release of the format in force can read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_runtime::format::Format;
+
+use super::{SqlSession, SqlStack};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 3;
+const KNOWN: &str = "
+    CREATE TABLE t (id serial PRIMARY KEY, a text CHECK (length(a) < 20), at timestamptz DEFAULT now());
+    CREATE INDEX ON t (lower(a)) WHERE id BETWEEN 1 AND 9;
+    CREATE VIEW v AS WITH w AS (SELECT * FROM t) SELECT (ARRAY[a])[1], rank() OVER (ORDER BY id) FROM w";
+const UNKNOWN: [&str; 9] = [
+    "CREATE TABLE booking (during tstzrange)",
+    "ALTER TABLE t ADD spans int4range[]",
+    "CREATE TABLE flags AS SELECT B'101' AS bits",
+    "CREATE VIEW spanned AS SELECT '[1,2)'::int4range::text",
+    "CREATE VIEW flagged AS SELECT B'101' IS NULL",
+    "ALTER TABLE t ADD CHECK (length(convert_to(a, 'WIN1252')) < 20)",
+    "ALTER TABLE t ADD guarded bool DEFAULT row_security_active('pg_class')",
+    "CREATE INDEX ON t (((ROW(id, 1)).f1))",
+    "CREATE VIEW offered AS SELECT name FROM pg_available_extensions",
+];
+
+async fn define(fleet: Arc<Fleet>, stack: SqlStack) {
+    run::start(&fleet).await;
+    fleet.stack.found(&fleet).await;
+    let mut session = SqlSession::new(&fleet, &stack.listing, 0);
+    session.run_script(KNOWN).await.unwrap();
+    for definition in UNKNOWN {
+        assert_eq!(session.state_after(definition).await, "0A000", "{definition}");
+    }
+    for machine in fleet.machines() {
+        fleet.crash(machine);
+        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
+        fleet.start(machine);
+        fleet.outside.sleep(Duration::from_secs(10)).await;
+    }
+    let upgrade = async || stack.control(&fleet, |it| async move { it.upgrade().await }).await;
+    fleet.insist("reach a node", &upgrade).await.unwrap();
+    let mut session = SqlSession::new(&fleet, &stack.listing, 0);
+    for definition in UNKNOWN {
+        assert_eq!(session.state_after(definition).await, "ok", "{definition}");
+    }
+}
+
+#[test]
+fn what_the_earlier_release_may_not_read_is_refused_until_the_upgrade() {
+    let (world, stack) =
+        (World::new(0), SqlStack::new(1, MACHINES).in_format(Format::BASE, MACHINES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    world.block_on(&outside, define(fleet.clone(), stack));
+    run::end(&fleet);
+}

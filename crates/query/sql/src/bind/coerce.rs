@@ -250,6 +250,11 @@ impl Binder<'_> {
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
                 let literal = self.literal(text, to).at(location)?;
+                if let Some(value) = literal.as_apply().and_then(|_| self.month_first(text, to)) {
+                    let literal = Expr::constant(value, to);
+                    self.note_relative(location, literal.clone());
+                    return Ok(literal.at(location));
+                }
                 if is_named(to) || to.definition().is_some() || literal.as_apply().is_some() {
                     self.note_relative(location, literal.clone());
                 }
@@ -297,10 +302,8 @@ impl Binder<'_> {
             return Ok(Expr::constant(self.catalog.ranked(value, to)?, to));
         }
         if !cast::is_immutable(Type::Unknown, to) {
-            let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
-            let interval_style = IntervalStyle::SqlStandard;
             let elsewhere =
-                text::parse(literal, to, &Settings { zone, now, interval_style, ..day_first });
+                text::parse(literal, to, &Settings { is_day_first: true, ..elsewhere() });
             if needs_day_first
                 || by_year().ok().as_ref() != Some(&value)
                 || elsewhere.ok().as_ref() != Some(&value)
@@ -313,6 +316,15 @@ impl Binder<'_> {
             }
         }
         Ok(Expr::constant(value, to))
+    }
+
+    /// The value of a date that an earlier release stored, if it depends on nothing but the order of its fields.
+    fn month_first(&self, literal: &str, to: Type) -> Option<Value> {
+        self.view
+            .as_ref()
+            .filter(|it| it.has_month_first && to.definition().is_none() && !is_named(to))?;
+        let read = |settings| text::parse(literal, to, &settings).ok();
+        read(Settings::default()).filter(|value| read(elsewhere()).as_ref() == Some(value))
     }
 
     fn named_literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
@@ -386,6 +398,12 @@ impl Binder<'_> {
             _ => Ok(expr),
         }
     }
+}
+
+/// Unlike the default settings in all that can change a literal, but for the order of a date's fields.
+fn elsewhere() -> Settings {
+    let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
+    Settings { zone, now, interval_style: IntervalStyle::SqlStandard, ..Settings::default() }
 }
 
 fn is_textual(ty: Type) -> bool {

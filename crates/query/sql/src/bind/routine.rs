@@ -149,8 +149,10 @@ impl Binder<'_> {
             let mut given = Vec::from_iter(given.map(|it| it.0.clone()));
             operands.push(match &parameter.default {
                 Some(default) if given.is_empty() => {
-                    let default = self.stored_expression(default, None, Clause::Default)?;
-                    self.coerce(default, ty, CastContext::Assignment)?
+                    self.stored_expression(default, None, |binder, node| {
+                        let default = binder.expr(node, Clause::Default)?;
+                        binder.coerce(default, ty, CastContext::Assignment)
+                    })?
                 }
                 _ if spread && parameter.mode == ParameterMode::Variadic => {
                     let item = tree::given(ty.element())?;

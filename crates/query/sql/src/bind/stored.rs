@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
-use rookery_syntax::ast::NodeEnum;
+use rookery_syntax::ast::{Node, NodeEnum};
 use rookery_value::{Result, Type, Value};
 
 use super::scope::Scope;
 use super::{Binder, Clause, Mention, Variables, unplaced};
-use crate::catalog::{Catalog, Entry, Form, Oid, Routine, StoredSql, Table, View, ViewSource};
+use crate::catalog::{
+    Catalog, Column, Entry, Form, Oid, Routine, StoredSql, Table, View, ViewSource,
+};
 use crate::ddl::formula::select_in;
 use crate::expr::{Expr, Kind};
 use crate::plan::{Output, TableRow};
@@ -23,6 +25,8 @@ pub(super) struct Origin {
     pub sources: Vec<ViewSource>,
     /// The text is that of the statement itself, and not of something that the statement uses.
     pub sees_variables: bool,
+    /// It may be from a release that read all dates with the month first, and so left them as they were written.
+    pub has_month_first: bool,
 }
 
 /// Where the text of a statement that has variables comes from.
@@ -82,7 +86,13 @@ pub enum Usage {
 impl Origin {
     pub fn of(view: &View, catalog: &Catalog) -> Origin {
         let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
-        Origin { catalog: catalog.as_seen_by(view), search_path, sources, sees_variables: false }
+        Origin {
+            catalog: catalog.as_seen_by(view),
+            search_path,
+            sources,
+            has_month_first: true,
+            sees_variables: false,
+        }
     }
 
     /// For a text that reads none of the tenant's relations.
@@ -91,6 +101,7 @@ impl Origin {
             catalog: Catalog::empty(),
             search_path,
             sources: Vec::new(),
+            has_month_first: false,
             sees_variables: false,
         }
     }
@@ -102,7 +113,7 @@ impl Origin {
             Entry::Schema(schema) => Some(schema.name.clone()),
             _ => None,
         });
-        Origin::without_sources(names.collect())
+        Origin { has_month_first: table.is_some(), ..Origin::without_sources(names.collect()) }
     }
 
     pub fn of_statement(provenance: &Provenance, catalog: &Catalog) -> Option<Arc<Origin>> {
@@ -245,14 +256,28 @@ impl<'a> Binder<'a> {
 
     /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.
     pub fn formula(&mut self, sql: &str, row: &TableRow, clause: Clause) -> Result<Expr> {
-        self.stored_expression(sql, Some(row), clause)
+        self.stored_expression(sql, Some(row), |binder, node| binder.expr(node, clause))
+    }
+
+    /// The same for the default or the generation of a column, as a value for that.
+    pub fn column_formula(
+        &mut self,
+        sql: &str,
+        row: &TableRow,
+        column: &Column,
+        clause: Clause,
+    ) -> Result<Expr> {
+        self.stored_expression(sql, Some(row), |binder, node| {
+            let expr = binder.expr(node, clause)?;
+            binder.assign(expr, column)
+        })
     }
 
     pub(super) fn stored_expression(
         &mut self,
         sql: &str,
         row: Option<&TableRow>,
-        clause: Clause,
+        bind: impl FnOnce(&mut Self, &Node) -> Result<Expr>,
     ) -> Result<Expr> {
         let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
         let target = tree::given(each!(ResTarget in select_in(&statement)?.target_list).next())?;
@@ -261,7 +286,7 @@ impl<'a> Binder<'a> {
         let expr = self.unmentioned(|binder| {
             binder.within(origin, |binder| {
                 row.inspect(|row| binder.show_unchecked(row));
-                binder.expr(node, clause)
+                bind(binder, node)
             })
         });
         Ok(expr.map_err(unplaced)?.at(-1))

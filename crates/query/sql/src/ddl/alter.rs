@@ -226,8 +226,7 @@ impl Editor<'_, '_> {
             let row = binder.add_table(&table, None);
             let expr = match column.generation() {
                 Some(formula) => {
-                    let expr = binder.formula(&formula.sql, &row, Clause::Generated)?;
-                    binder.assign(expr, column)?
+                    binder.column_formula(&formula.sql, &row, column, Clause::Generated)?
                 }
                 None => default_of(&mut binder, &row, position)?,
             };

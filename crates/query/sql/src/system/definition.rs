@@ -15,7 +15,9 @@ use crate::catalog::{
 
 pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: bool) -> String {
     let (names, class) = (context.names(), Class::Own(Relation::Table(table)));
-    let parts = index.parts.iter().map(|part| {
+    let types =
+        Class::Own(Relation::Index(table, index)).attributes(context).into_iter().map(|it| it.ty);
+    let parts = index.parts.iter().zip(types).map(|(part, ty)| {
         let order = match (part.descending, part.nulls_first) {
             (false, false) => "",
             (false, true) => " NULLS FIRST",
@@ -24,7 +26,10 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
         };
         let collation =
             part.collation.as_ref().map(|name| format!(" COLLATE {}", quote_identifier(name)));
-        let class = part.class.as_ref().map(|name| {
+        // An earlier release let a column change its type from under its class.
+        let is_suitable =
+            |name: &&String| super::admit_class(index.method, Some(name), ty, |_| true).is_ok();
+        let class = part.class.as_ref().filter(is_suitable).map(|name| {
             let prefix = match &**name {
                 "gin_trgm_ops" | "gist_trgm_ops" => names.extension_prefix("pg_trgm"),
                 "citext_pattern_ops" => names.extension_prefix("citext"),

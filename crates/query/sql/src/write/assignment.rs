@@ -222,7 +222,7 @@ pub fn default_of(binder: &mut Binder<'_>, row: &TableRow, position: usize) -> R
     let expr = match column.default.as_ref().or_else(of_domain) {
         None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
         Some(ColumnDefault::Expression(formula)) => {
-            binder.formula(&formula.sql, row, Clause::Default)?
+            binder.column_formula(&formula.sql, row, column, Clause::Default)?
         }
         Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
             binder.note_default_sequence(*sequence);

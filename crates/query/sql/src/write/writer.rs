@@ -104,9 +104,9 @@ impl TableWriter {
                 ));
             }
             let Some(formula) = column.generation() else { continue };
-            let expr = binder.formula(&formula.sql, row, Clause::Generated)?;
+            let expr = binder.column_formula(&formula.sql, row, column, Clause::Generated)?;
             let inputs = formula.columns.iter().copied().collect();
-            generated.push((position, Derived { expr: binder.assign(expr, column)?, inputs }));
+            generated.push((position, Derived { expr, inputs }));
         }
         let mut bind_index = |index| IndexWriter::new(binder, row, index);
         let link = |(child, key)| Link::new(catalog, child, key);

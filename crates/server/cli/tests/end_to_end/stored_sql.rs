@@ -1,6 +1,6 @@
 //! Every holder of stored SQL against every change that could give it another meaning, before and after a dump.
 
-use crate::harness::{Cluster, sql, success, try_sql};
+use crate::harness::{Cluster, pinned_backup, sql, success, try_sql};
 use crate::reference::{Postgres, program};
 
 /// An immutable `expression` of type text over `$x`, which is `'Ab'::varchar`, and a `change` to what it names.
@@ -303,4 +303,25 @@ fn a_dump_has_what_stored_sql_needs_in_order_and_by_todays_names() {
     };
     let (scripts, probes): (Vec<_>, Vec<_>) = SCHEMAS.iter().enumerate().map(in_schema).unzip();
     assert_same_meaning(&scripts, &probes);
+}
+
+/// `tests/backups/README.md` says what the backup holds.
+#[test]
+fn what_an_earlier_release_stored_keeps_its_meaning_and_can_be_dumped() {
+    const PROBE: &str = "SET DateStyle = 'ISO, DMY'; TABLE expired;
+        INSERT INTO bill VALUES (3, DEFAULT), (4, '2024-04-01') RETURNING due";
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let url = cluster
+        .run(&format!("db restore old --from {}", pinned_backup(&cluster, "worded").display()));
+    let (archive, copy) = (cluster.dir.path().join("archive"), postgres.create("copy"));
+    success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+    success(
+        program("pg_restore")
+            .env("PGDATESTYLE", "ISO, DMY")
+            .args(["--no-owner", "--dbname", &copy])
+            .arg(&archive),
+    );
+    for url in [url, copy] {
+        assert_eq!(sql(&url, PROBE), "1\n2024-03-04\n2024-04-01");
+    }
 }

@@ -30,25 +30,16 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     let mut catalog = whole.clone();
     whole.entries().filter(goes).for_each(|entry| catalog.remove(entry.oid()));
 
-    spare_attributes(&whole, &mut catalog);
+    spare_what_shapes_rows(&whole, &mut catalog);
 
     let parents = catalog.tables().flat_map(|table| &table.foreign_keys).map(|key| key.parent);
     let wanted: BTreeSet<_> = catalog.entries().flat_map(Entry::supports).chain(parents).collect();
     let missing = wanted.into_iter().filter(|&oid| catalog.entry(oid).is_none());
     let mut users: BTreeSet<_> = missing.flat_map(|oid| users_of_missing(&catalog, oid)).collect();
     for table in whole.tables().filter(|table| !is_passing(table.schema)) {
-        spare_key(table, &whole, &mut catalog, &mut users);
+        spare_key(table, &mut catalog, &mut users);
     }
-    let mut doomed = catalog.with_dependents(&Vec::from_iter(users)).0;
-    // No row is written again here, so a type cannot outlast an attribute.
-    let narrowed = |doomed: &BTreeSet<Object>| {
-        let attributes = doomed.iter().filter(|it| matches!(it, Object::Attribute(..)));
-        attributes.map(|it| Object::Composite(it.entry())).find(|it| !doomed.contains(it))
-    };
-    while let Some(composite) = narrowed(&doomed) {
-        doomed.extend(catalog.with_dependents(&[composite]).0);
-    }
-    let keyless = catalog.erase(&doomed);
+    let keyless = catalog.erase(&catalog.with_dependents(&Vec::from_iter(users)).0);
     assert!(keyless.is_empty(), "the columns of a key stay, with their types");
 
     catalog.forget_orphaned_grants();
@@ -72,7 +63,7 @@ pub fn sequence_rules(rows: &[Pair]) -> Result<Vec<(SequenceId, SequenceRule)>> 
     Ok(Catalog::decode(rows)?.entries().filter_map(rule).collect())
 }
 
-/// A schema that [`spare_key`] left to be dropped.
+/// A schema that [`spare_what_shapes_rows`] left to be dropped.
 pub struct Leftover {
     pub name: String,
     /// For if it cannot be dropped. No schema had this name.
@@ -93,10 +84,9 @@ pub async fn leftover_schemas(kv: &mut dyn Transaction) -> Result<Vec<Leftover>>
     Ok(names.zip(free).map(|(name, permanent_name)| Leftover { name, permanent_name }).collect())
 }
 
-/// Rows are copied under their keys, so a column of such a key cannot go yet. The enums that it needs
-/// stay in their schemas until the restore drops them. One that a backup of format 1 has lost joins
-/// the table instead, without labels. Values carry their own.
-fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut BTreeSet<Object>) {
+/// Rows are copied under their keys, so a column of such a key cannot go. If a backup of format 1 has lost
+/// its enum, one without labels joins the table. Values carry their own.
+fn spare_key(table: &Table, catalog: &mut Catalog, doomed: &mut BTreeSet<Object>) {
     let Some(key) = table.clustered() else { return };
     let mut columns: Vec<_> = key.inputs().chain(key.include.iter().copied()).collect();
     let formulas: Vec<_> = columns.iter().filter_map(|&id| table.column(id).generation()).collect();
@@ -109,41 +99,40 @@ fn spare_key(table: &Table, whole: &Catalog, catalog: &mut Catalog, doomed: &mut
     }
     let types = columns.iter().filter_map(|&id| table.column(id).ty.enumeration().map(Oid));
     for oid in types.chain(formulas.iter().flat_map(|formula| formula.enumerations())) {
-        let kept = match whole.entry(oid) {
-            _ if catalog.entry(oid).is_some() => continue,
-            Some(Entry::Enumeration(own)) => {
-                catalog.put(leftover(own.schema));
-                own.clone()
-            }
-            _ => {
-                let (schema, name) = (table.schema, format!("pg_temp_type_{}", oid.0));
-                Arc::new(Enumeration { oid, schema, name, labels: Vec::new(), comment: None })
-            }
-        };
-        catalog.put(Entry::Enumeration(kept));
-    }
-}
-
-/// Rows are copied with all their fields. So the enums and composite types of attributes stay too, until the restore drops them.
-fn spare_attributes(whole: &Catalog, catalog: &mut Catalog) {
-    let composites = catalog.entries().filter(|it| matches!(it, Entry::Composite(_)));
-    let mut unseen = Vec::from_iter(composites.flat_map(Entry::supports));
-    while let Some(oid) = unseen.pop() {
-        match whole.entry(oid).filter(|_| catalog.entry(oid).is_none()) {
-            Some(Entry::Schema(_)) => catalog.put(leftover(oid)),
-            Some(own @ (Entry::Enumeration(_) | Entry::Composite(_))) => {
-                unseen.extend(own.supports());
-                catalog.put(own.clone());
-            }
-            _ => {}
+        if catalog.entry(oid).is_none() {
+            let (schema, name) = (table.schema, format!("pg_temp_type_{}", oid.0));
+            let lost = Enumeration { oid, schema, name, labels: Vec::new(), comment: None };
+            catalog.put(Entry::Enumeration(Arc::new(lost)));
         }
     }
 }
 
-fn leftover(oid: Oid) -> Entry {
-    Entry::Schema(Arc::new(Schema {
-        oid,
-        name: format!("{LEFTOVER_PREFIX}{}", oid.0),
-        comment: None,
-    }))
+/// Rows are copied as they are. So a temporary object stays, with all that it rests on, if dropping it would take
+/// a lasting table's key or a lasting type's attribute. The restore drops it, and writes those rows again.
+fn spare_what_shapes_rows(whole: &Catalog, lasting: &mut Catalog) {
+    let shapes_rows = |object: &Object| match *object {
+        _ if lasting.entry(object.entry()).is_none() => false,
+        Object::Index(table, index) => {
+            whole.table(table).clustered().is_some_and(|key| key.oid == index)
+        }
+        other => matches!(other, Object::Attribute(..)),
+    };
+    let must_stay = |&object: &Object| whole.with_dependents(&[object]).0.iter().any(shapes_rows);
+    let mut used = BTreeSet::from_iter(lasting.entries().flat_map(Entry::supports));
+    used.retain(|&oid| lasting.entry(oid).is_none());
+    let used = used.into_iter().filter_map(|oid| Object::of_entry(whole.entry(oid)?));
+    let mut unseen = Vec::from_iter(used.filter(must_stay).map(Object::entry));
+    while let Some(oid) = unseen.pop() {
+        match whole.entry(oid).filter(|_| lasting.entry(oid).is_none()) {
+            Some(Entry::Schema(_)) => {
+                let name = format!("{LEFTOVER_PREFIX}{}", oid.0);
+                lasting.put(Entry::Schema(Arc::new(Schema { oid, name, comment: None })));
+            }
+            Some(entry) => {
+                unseen.extend(entry.supports());
+                lasting.put(entry.clone());
+            }
+            None => {}
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Every holder of stored SQL against every change that could give it another meaning, before and after a dump.
 
-use crate::harness::{Cluster, pinned_backup, sql, success, try_sql};
+use crate::harness::{Cluster, connect, pinned_backup, sql, success, try_sql};
 use crate::reference::{Postgres, program};
 
 /// An immutable `expression` of type text over `$x`, which is `'Ab'::varchar`, and a `change` to what it names.
@@ -324,4 +324,24 @@ fn what_an_earlier_release_stored_keeps_its_meaning_and_can_be_dumped() {
     for url in [url, copy] {
         assert_eq!(sql(&url, PROBE), "1\n2024-03-04\n2024-04-01");
     }
+}
+
+#[test]
+fn a_backup_keeps_the_rows_whose_key_or_type_rests_on_a_temporary_object() {
+    let (cluster, vault) = (Cluster::start(), tempfile::tempdir().unwrap());
+    cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
+    let mut session = connect(&cluster.create("shop")).unwrap();
+    let definitions = "CREATE TEMP SEQUENCE s; CREATE DOMAIN id AS int DEFAULT nextval('s');
+        CREATE TABLE drawn (a int, k id PRIMARY KEY); INSERT INTO drawn VALUES (1);
+        CREATE FUNCTION pg_temp.f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+        CREATE TABLE computed (a int, k int GENERATED ALWAYS AS (pg_temp.f(a)) STORED PRIMARY KEY);
+        INSERT INTO computed VALUES (2); CREATE DOMAIN positive AS int CHECK (pg_temp.f(VALUE) > 0);
+        CREATE TYPE pg_temp.kind AS ENUM ('home'); CREATE TYPE address AS (kind pg_temp.kind, street text);
+        CREATE TABLE typed AS SELECT 3::positive, '(home,High)'::address";
+    session.batch_execute(definitions).unwrap();
+    cluster.run("db backup shop");
+    let copy = cluster.run("db restore copy --from shop");
+    let rows =
+        sql(&copy, "INSERT INTO computed VALUES (2); TABLE drawn; TABLE computed; TABLE typed");
+    assert_eq!(rows, "1\n2\n2\n3|(High)");
 }

@@ -6,13 +6,15 @@
 
 use std::sync::Arc;
 
-use rookery_function::quote_identifier;
+use rookery_kv::{Access, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_value::{Error, Result, SqlState};
 
 use super::dependency::Object;
 use super::editor::Editor;
 use crate::Context;
 use crate::catalog::{Entry, Oid, OnCommit, Schema, is_temporary, unaliased};
+use crate::error::KvResult;
+use crate::write::WRITE_STEPS;
 
 impl Editor<'_, '_> {
     /// The session's schema, which is made when it is first needed.
@@ -40,6 +42,14 @@ impl Editor<'_, '_> {
         is_temporary(&self.catalog.schema(schema).name)
     }
 
+    async fn drop_on_commit(&mut self) -> Result<()> {
+        let tables = Vec::from_iter(
+            self.context.temporary_tables(OnCommit::Drop).into_iter().map(Object::Table),
+        );
+        self.erase(&self.catalog.with_dependents(&tables).0)?;
+        self.save().await
+    }
+
     pub fn discard_temporary(&mut self) -> Result<()> {
         let own = unaliased(self.context.search_path(), "pg_temp");
         let is_orphan = |name: &str| {
@@ -62,30 +72,65 @@ fn origin(schema: &str) -> Option<(&str, &str)> {
 }
 
 impl Context<'_> {
-    /// Does what the session's tables asked for with ON COMMIT.
+    /// Does what the session's tables asked for with ON COMMIT. That is no statement of the client's: it needs
+    /// no privilege, heeds no policy and fires no trigger.
     pub(crate) async fn end_temporary(&mut self) -> Result<()> {
-        let catalog = self.catalog().clone();
-        let schema = self.names().schema_named("pg_temp");
-        let (mut drops, mut deletes) = (Vec::new(), Vec::new());
-        for table in catalog.tables().filter(|table| Some(table.schema) == schema) {
-            let name = format!("pg_temp.{}", quote_identifier(&table.name));
-            match table.on_commit {
-                OnCommit::PreserveRows => {}
-                OnCommit::DeleteRows => deletes.push(format!("DELETE FROM {name}")),
-                OnCommit::Drop => drops.push(name),
+        if !self.temporary_tables(OnCommit::Drop).is_empty() {
+            self.begin_tidying().await?;
+            let (mut editor, mut attempt) = (Editor::open(self, "DROP TABLE").await?, 0);
+            while let Err(error) = editor.drop_on_commit().await {
+                editor.start_over(error, attempt).await?;
+                attempt += 1;
             }
         }
-        let drop = (!drops.is_empty()).then(|| format!("DROP TABLE {} CASCADE", drops.join(", ")));
-        // One statement, so that foreign keys among the tables are checked once all are empty.
-        let delete = deletes.pop().map(|last| {
-            let others = deletes.iter().enumerate().map(|(at, it)| format!("d{at} AS ({it})"));
-            let others = Vec::from_iter(others).join(", ");
-            if others.is_empty() { last } else { format!("WITH {others} {last}") }
-        });
-        for text in drop.into_iter().chain(delete) {
-            let prepared = self.prepare(&rookery_syntax::parse(&text)?, &[]).await?;
-            self.execute(&prepared, Vec::new()).await?;
+        let tables = self.temporary_tables(OnCommit::DeleteRows);
+        if !tables.is_empty() {
+            self.begin_tidying().await?;
+            self.rely_on(&tables).await?;
+            for table in self.temporary_tables(OnCommit::DeleteRows) {
+                for store in self.catalog().table(table).stores() {
+                    self.empty(store).await?;
+                }
+            }
         }
         Ok(())
+    }
+
+    fn temporary_tables(&self, on_commit: OnCommit) -> Vec<Oid> {
+        let schema = self.names().schema_named("pg_temp");
+        let own = self
+            .catalog()
+            .tables()
+            .filter(|it| Some(it.schema) == schema && it.on_commit == on_commit);
+        own.map(|table| table.oid).collect()
+    }
+
+    async fn begin_tidying(&mut self) -> Result<()> {
+        self.kv.set_plain_read(false);
+        self.kv.intend_to_write().await.sql()?;
+        self.kv.begin_statement();
+        Ok(())
+    }
+
+    async fn empty(&mut self, index: IndexId) -> Result<()> {
+        let (range, direction) = (KeyRange::ALL, Direction::Forward);
+        let mut scan = Scan {
+            index,
+            range,
+            direction,
+            access: Access::EXCLUSIVE,
+            sees: Sees::Everything,
+            limit: None,
+        };
+        loop {
+            let batch = self.kv.scan(&mut scan).await.sql()?;
+            if batch.is_empty() {
+                return Ok(());
+            }
+            for (key, row) in batch {
+                self.take_turns(WRITE_STEPS).await;
+                self.kv.delete(index, &key, &row).await.sql()?;
+            }
+        }
     }
 }

@@ -205,8 +205,15 @@ impl Editor<'_, '_> {
             acl.0.retain(|it| !roles.contains(&it.grantee) && !roles.contains(&it.grantor))
         };
         for object in Vec::from_iter(self.catalog.securities().map(|it| it.object)) {
+            // As with REVOKE, what others have granted stays, unless the object is the caller's.
+            let (owns, grantors) =
+                (self.catalog.owns(self.role, object), self.catalog.roles().inherited(self.role));
+            let goes = |it: &AclItem| {
+                roles.contains(&it.grantor)
+                    || roles.contains(&it.grantee) && (owns || grantors.contains(&it.grantor))
+            };
             self.change_security(object, |it| {
-                it.acls_mut().for_each(strip);
+                it.acls_mut().for_each(|acl| acl.0.retain(|it| !goes(it)));
                 it.columns.retain(|_, acl| !acl.0.is_empty());
             });
         }

@@ -6,6 +6,8 @@
 //! A dump is made of it too. So what was spelled is bound again, and if that is not the expression
 //! that is stored, the whole is shown as it was written.
 
+mod rare;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -24,7 +26,7 @@ use crate::Context;
 use crate::bind::{Binder, Bound, Clause, ExtensionOperator};
 use crate::catalog::{Catalog, Entry, Form, Formula, Oid, Relation, Routine, Table};
 use crate::ddl::formula;
-use crate::expr::{Expr, Kind};
+use crate::expr::{Expr, Kind, Op};
 use crate::tree::{self, each};
 
 /// Each node is bound afresh with all beneath it, so the work grows with the square of the depth.
@@ -53,18 +55,19 @@ pub(super) fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: 
         _ => of_domain.as_ref(),
     };
     let subject = Subject { context, form: &Form::Expression(table.cloned(), bare) };
-    context.names().with_type_names(&subject.spelled(sql, pretty))
+    context.names().with_type_names(&subject.spelled(sql, Style::of(pretty)))
 }
 
 /// The WHEN of a trigger.
 pub(super) fn condition(context: &Context<'_>, table: &Table, sql: &str, pretty: bool) -> String {
     let subject = Subject { context, form: &Form::Condition(table) };
-    context.names().with_type_names(&subject.spelled(sql, pretty))
+    context.names().with_type_names(&subject.spelled(sql, Style::of(pretty)))
 }
 
 /// A formula of `table` with its types written out, and with enums by their oids still.
 pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, Typmod)) -> String {
-    Subject { context, form: &Form::Expression(Some(table.clone()), bare) }.spelled(sql, false)
+    Subject { context, form: &Form::Expression(Some(table.clone()), bare) }
+        .spelled(sql, Style::Typed)
 }
 
 impl Catalog {
@@ -139,12 +142,12 @@ impl<'a> Subject<'a, '_> {
         Ok((expr, binder.finish()?))
     }
 
-    fn spelled(self, sql: &str, pretty: bool) -> String {
+    fn spelled(self, sql: &str, style: Style) -> String {
         let sql = explicit(self.context.names(), self.form, sql);
-        self.list(&sql, pretty).unwrap_or(sql)
+        self.list(&sql, style).unwrap_or(sql)
     }
 
-    fn list(self, sql: &str, pretty: bool) -> Result<String> {
+    fn list(self, sql: &str, style: Style) -> Result<String> {
         let (statement, mut spelled) = (parse(sql)?, Vec::new());
         for target in each!(ResTarget in targets(&statement)) {
             let node = tree::given(target.val.as_deref())?;
@@ -152,7 +155,7 @@ impl<'a> Subject<'a, '_> {
             let mut speller = Speller {
                 context: self.context,
                 binder: self.stored_binder(),
-                pretty,
+                style,
                 nodes_bound: 0,
             };
             let faithful = speller.whole(node, self.bare()).and_then(|text| self.named(&text)).ok();
@@ -221,8 +224,22 @@ fn targets(statement: &Statement) -> &[Node] {
 struct Speller<'a, 'c> {
     context: &'a Context<'c>,
     binder: Binder<'a>,
-    pretty: bool,
+    style: Style,
     nodes_bound: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Style {
+    Plain,
+    Pretty,
+    /// The rarer forms get their types too. It is not for showing.
+    Typed,
+}
+
+impl Style {
+    fn of(pretty: bool) -> Style {
+        if pretty { Style::Pretty } else { Style::Plain }
+    }
 }
 
 /// Text without any parentheses around the whole, and how tightly it holds together.
@@ -263,7 +280,11 @@ impl Speller<'_, '_> {
 
     /// The phrase in a place where those of less than `least` grip would fall apart.
     fn within(&self, Phrase(text, grip): Phrase, least: Grip) -> String {
-        if grip == Grip::Whole || self.pretty && grip >= least { text } else { format!("({text})") }
+        if grip == Grip::Whole || self.style == Style::Pretty && grip >= least {
+            text
+        } else {
+            format!("({text})")
+        }
     }
 
     /// The node as a value of type `to`.
@@ -278,7 +299,11 @@ impl Speller<'_, '_> {
     fn cast(&self, phrase: Phrase, to: String) -> Phrase {
         let text = self.within(phrase, Grip::Whole);
         Phrase(
-            if self.pretty { format!("{text}::{to}") } else { format!("({text})::{to}") },
+            if self.style == Style::Pretty {
+                format!("{text}::{to}")
+            } else {
+                format!("({text})::{to}")
+            },
             Grip::Whole,
         )
     }
@@ -316,6 +341,18 @@ impl Speller<'_, '_> {
         let expr = self.bound(node)?;
         match tree::given(node.node.as_ref())? {
             NodeEnum::AConst(_) => self.literal(node, expr.ty, Typmod::NONE),
+            NodeEnum::TypeCast(_)
+                if self.style == Style::Typed
+                    && matches!(expr.as_apply(), Some((Op::Domain(_), _))) =>
+            {
+                self.rare(node, Grip::None)
+            }
+            NodeEnum::AExpr(it)
+                if self.style == Style::Typed
+                    && matches!(tree::inner(&it.lexpr), Some(NodeEnum::RowExpr(_))) =>
+            {
+                self.rare(node, Grip::None)
+            }
             NodeEnum::TypeCast(cast) => self.written_cast(cast, &expr),
             NodeEnum::AExpr(operation) => self.operation(node, operation),
             NodeEnum::BoolExpr(logic) => self.logic(logic),
@@ -341,7 +378,7 @@ impl Speller<'_, '_> {
                 };
                 let is_variadic = expr.as_invocation().is_some_and(|it| it.routine.is_variadic());
                 if operands.len() != call.args.len() || is_named || is_variadic {
-                    return as_written(node, Grip::Whole);
+                    return self.rare(node, Grip::Whole);
                 }
                 let arguments =
                     self.arguments(&call.args, operands.iter().map(|operand| operand.ty))?;
@@ -357,10 +394,10 @@ impl Speller<'_, '_> {
                 self.alike("ARRAY[", &array.elements, tree::given(expr.ty.element())?, "]")
             }
             NodeEnum::SqlvalueFunction(_) => {
-                as_written(node, Grip::Whole).map(|p| Phrase(p.0.to_uppercase(), p.1))
+                self.rare(node, Grip::Whole).map(|p| Phrase(p.0.to_uppercase(), p.1))
             }
-            NodeEnum::ColumnRef(_) | NodeEnum::CaseExpr(_) => as_written(node, Grip::Whole),
-            _ => as_written(node, Grip::None),
+            NodeEnum::ColumnRef(_) | NodeEnum::CaseExpr(_) => self.rare(node, Grip::Whole),
+            _ => self.rare(node, Grip::None),
         }
     }
 
@@ -382,10 +419,8 @@ impl Speller<'_, '_> {
                     self.within(zone, Grip::Whole)
                 )
             }
-            (Some("timezone" | "overlaps" | "is_normalized"), ..) => {
-                as_written(node, Grip::None)?.0
-            }
-            _ => return as_written(node, Grip::Whole),
+            (Some("timezone" | "overlaps" | "is_normalized"), ..) => self.rare(node, Grip::None)?.0,
+            _ => return self.rare(node, Grip::Whole),
         };
         Ok(Phrase(format!("({text})"), Grip::Whole))
     }
@@ -448,7 +483,7 @@ impl Speller<'_, '_> {
         let symbol = tree::names(&operation.name).pop().unwrap_or_default();
         let (Some(left), Some(right)) = (operation.lexpr.as_deref(), operation.rexpr.as_deref())
         else {
-            return as_written(node, Grip::None);
+            return self.rare(node, Grip::None);
         };
         let items =
             if let Some(NodeEnum::List(list)) = &right.node { &list.items[..] } else { &[] };
@@ -475,7 +510,7 @@ impl Speller<'_, '_> {
                 let terms = vec![self.binary(left, "<", low)?, self.binary(left, ">", high)?];
                 Ok(self.junction(terms, Grip::Or))
             }
-            _ => as_written(node, Grip::None),
+            _ => self.rare(node, Grip::None),
         }
     }
 

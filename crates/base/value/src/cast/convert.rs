@@ -28,7 +28,7 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
             text::parse(text, to, settings)
         }
         (Value::Bool(truth), Type::Int4) => Ok(Value::Int((*truth).into())),
-        (Value::Bool(truth), Type::Text | Type::Varchar | Type::Bpchar) => {
+        (Value::Bool(truth), Type::Text | Type::Varchar | Type::Bpchar | Type::Citext) => {
             text::parse(if *truth { "true" } else { "false" }, to, settings)
         }
         (Value::Int(int), _) if is_number || matches!(to, Type::Bool | Type::Char) => {

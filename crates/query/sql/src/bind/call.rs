@@ -143,6 +143,17 @@ impl Binder<'_> {
                 locale,
             );
         }
+        if let ("width_bucket", [value, bounds]) = (name, &arguments[..])
+            && value.ty.is_string()
+            && let Some(locale) = self.locale_of(&arguments)?
+        {
+            let key = |name, expr: &Expr| super::collation::localized(name, expr.clone(), locale);
+            return self.function(
+                name,
+                vec![key("_pg_sort_key", value)?, key("_pg_sort_keys", bounds)?],
+                &[],
+            );
+        }
         let ty = function.result;
         self.volatiles += usize::from(function.volatility() == Volatility::Volatile);
         match function.kind() {

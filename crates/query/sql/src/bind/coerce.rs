@@ -11,7 +11,7 @@ use rookery_value::{
 use super::{Binder, Located, fault};
 use crate::catalog::{Column, Oid};
 use crate::expr::{Collation, Expr, Kind, Op, has_settable_text};
-use crate::system::{self, is_named};
+use crate::system::{self, Field, is_named};
 use crate::tree;
 
 impl Binder<'_> {
@@ -131,6 +131,7 @@ impl Binder<'_> {
         if !cast::allowed(expr.ty, ty, CastContext::Explicit) {
             return cannot_cast(expr.ty, ty, cast.location);
         }
+        let expr = self.convert_fields(expr, ty, CastContext::Explicit)?;
         Ok(fit(self.convert_with(expr, ty, typmod)?, typmod, CastContext::Explicit).at(location))
     }
 
@@ -261,7 +262,10 @@ impl Binder<'_> {
                 literal
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
-            _ if to.definition().is_some() => self.cast_names(expr, to),
+            _ if to.definition().is_some() => {
+                let expr = self.convert_fields(expr, to, CastContext::Assignment)?;
+                self.cast_names(expr, to)
+            }
             _ if is_named(from) && is_textual(to) || is_textual(from) && is_named(to) => {
                 self.cast_names(expr, to)
             }
@@ -286,7 +290,16 @@ impl Binder<'_> {
         let day_first = Settings { is_day_first: true, ..Settings::default() };
         let by_year =
             || text::parse(literal, to, &Settings { is_year_first: true, ..Settings::default() });
+        let is_of_dates = to.element().unwrap_or(to).subtype().is_some_and(|it| !it.is_integer());
         let (value, needs_day_first) = match text::parse(literal, to, &Settings::default()) {
+            // Whether the bounds of a range are in order may depend on the session.
+            Err(error)
+                if is_of_dates
+                    && [SqlState::DATA_EXCEPTION, SqlState::DATETIME_FIELD_OVERFLOW]
+                        .contains(&error.state) =>
+            {
+                return Ok(self.unread_literal(literal, to));
+            }
             Err(error) if error.state == SqlState::DATETIME_FIELD_OVERFLOW => {
                 (text::parse(literal, to, &day_first).or(by_year()).or(Err(error))?, true)
             }
@@ -308,14 +321,18 @@ impl Binder<'_> {
                 || by_year().ok().as_ref() != Some(&value)
                 || elsewhere.ok().as_ref() != Some(&value)
             {
-                if let Some(parameter) = self.as_parameter(literal, to, Typmod::NONE) {
-                    return Ok(parameter);
-                }
-                let literal = Expr::constant(Value::text(literal), Type::Unknown);
-                return Ok(Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to));
+                return Ok(self.unread_literal(literal, to));
             }
         }
         Ok(Expr::constant(value, to))
+    }
+
+    /// One that is read under the settings of each run.
+    fn unread_literal(&mut self, literal: &str, to: Type) -> Expr {
+        self.as_parameter(literal, to, Typmod::NONE).unwrap_or_else(|| {
+            let literal = Expr::constant(Value::text(literal), Type::Unknown);
+            Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to)
+        })
     }
 
     /// The value of a date that an earlier release stored, if it depends on nothing but the order of its fields.
@@ -358,7 +375,52 @@ impl Binder<'_> {
         let from = expr.ty;
         self.rely_on_type(to);
         self.rely_on_catalog_if([from, to].into_iter().any(system::depends_on_catalog));
-        Expr::apply(Op::CastNames { from, to }, vec![expr], to)
+        let is_immutable = match (&expr.kind, expr.as_apply(), self.catalog.fields(to)) {
+            (Kind::Constant(Value::Text(_)), ..) => {
+                to.relation().is_some() && self.has_fixed_text(to)
+            }
+            (_, Some((Op::Row { .. }, values)), Some(fields)) => {
+                values.iter().map(|it| it.ty).eq(fields.iter().map(|it| it.ty))
+            }
+            _ => false,
+        };
+        Expr::apply(Op::CastNames { from, to, is_immutable }, vec![expr], to)
+    }
+
+    /// Whether no setting bears on how a literal of this row type is read.
+    fn has_fixed_text(&self, row: Type) -> bool {
+        let fields = self.catalog.fields(row.element().unwrap_or(row)).unwrap_or_default();
+        fields.iter().all(|it| cast::is_immutable(Type::Unknown, it.ty))
+    }
+
+    /// If `row` is written as `ROW(...)`, converts each of its values to that field of the row type `to`.
+    fn convert_fields(&mut self, row: Expr, to: Type, context: CastContext) -> Result<Expr> {
+        let (Some((Op::Row { names: None, .. }, values)), Some(fields)) =
+            (row.as_apply(), self.catalog.fields(to))
+        else {
+            return Ok(row);
+        };
+        let pairs = || values.iter().zip(&fields);
+        if values.len() != fields.len()
+            || !pairs().all(|it| cast::allowed(it.0.ty, it.1.ty, CastContext::Explicit))
+        {
+            return Ok(row);
+        }
+        let convert = |(value, field): (&Expr, &Field)| {
+            let value = match &value.kind {
+                // The row has made text of its literals.
+                Kind::Constant(Value::Text(text))
+                    if !cast::is_immutable(value.ty, field.ty) && field.typmod.is_none() =>
+                {
+                    let literal = self.literal(text, field.ty).at(value.location)?;
+                    self.note_relative(value.location, literal.clone());
+                    literal
+                }
+                _ => self.convert_fields(value.clone(), field.ty, context)?,
+            };
+            Ok(fit(self.convert_with(value, field.ty, field.typmod)?, field.typmod, context))
+        };
+        Ok(Expr::row(pairs().map(convert).collect::<Result<_>>()?).at(row.location))
     }
 
     /// Converts arguments to what a function takes. One that makes text of any value is given names

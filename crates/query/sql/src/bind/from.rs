@@ -202,8 +202,15 @@ impl Binder<'_> {
             self.note_use(b.origin);
             let mut both = self.unify("JOIN/USING", vec![a.expr.clone(), b.expr.clone()])?;
             on.push(self.operator("=", vec![a.expr.clone(), b.expr.clone()], -1)?);
+            let is_alike = (a.expr.ty, a.expr.typmod) == (b.expr.ty, b.expr.typmod);
+            let common = both[0].ty;
+            let needs_no_cast =
+                |side: &Output| side.expr.ty == common && (is_alike || side.expr.typmod.is_none());
             columns.push(match join.jointype() {
                 JoinType::JoinRight => Output { expr: both.remove(1), ..b.clone() },
+                JoinType::JoinInner if !needs_no_cast(a) && needs_no_cast(b) => {
+                    Output { expr: both.remove(1), ..b.clone() }
+                }
                 JoinType::JoinFull => {
                     Output { expr: Expr::among(Op::Coalesce, both), origin: None, ..a.clone() }
                 }

@@ -112,10 +112,12 @@ impl Binder<'_> {
         let Some(NodeEnum::GroupingSet(list @ GroupingSet { content, .. })) = &node.node else {
             let own = self.group_keys(std::slice::from_ref(node), outputs)?;
             let place = |key: Expr| {
-                keys.iter().position(|other| *other == key).unwrap_or_else(|| {
-                    keys.push(key);
-                    keys.len() - 1
-                })
+                keys.iter()
+                    .position(|other| *other == key && other.has_traits_of(&key))
+                    .unwrap_or_else(|| {
+                        keys.push(key);
+                        keys.len() - 1
+                    })
             };
             return Ok(vec![own.into_iter().map(place).collect()]);
         };
@@ -163,7 +165,7 @@ impl Binder<'_> {
     /// Each call of GROUPING, with its value in each set.
     pub(super) fn grouping_values(&mut self, clause: &GroupBy) -> Result<Vec<(Slot, Vec<Expr>)>> {
         let calls = std::mem::take(&mut self.scope_mut().groupings);
-        let place = |argument: &Expr| match clause.keys.iter().position(|key| key == argument) {
+        let place = |argument: &Expr| match argument.place_among(clause.keys.iter()) {
             Some(place) => Ok(place),
             None => fault(
                 SqlState::GROUPING_ERROR,

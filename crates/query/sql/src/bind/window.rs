@@ -323,14 +323,16 @@ impl Binder<'_> {
 
 impl Window {
     fn has_rows_of(&self, other: &Window) -> bool {
-        (&self.partition, &self.order, self.unit, &self.start, &self.end, self.exclusion)
-            == (
-                &other.partition,
-                &other.order,
-                other.unit,
-                &other.start,
-                &other.end,
-                other.exclusion,
-            )
+        let collation = |key: &SortKey| key.expr.collation;
+        self.order.iter().map(collation).eq(other.order.iter().map(collation))
+            && (&self.partition, &self.order, self.unit, &self.start, &self.end, self.exclusion)
+                == (
+                    &other.partition,
+                    &other.order,
+                    other.unit,
+                    &other.start,
+                    &other.end,
+                    other.exclusion,
+                )
     }
 }

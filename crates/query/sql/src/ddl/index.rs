@@ -56,6 +56,17 @@ impl Editor<'_, '_> {
         let parts = each!(IndexElem in create.index_params)
             .map(|element| self.part(&table, method, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
+        for (part, element) in index.parts.iter().zip(each!(IndexElem in create.index_params)) {
+            let node =
+                element.expr.as_deref().cloned().unwrap_or_else(|| tree::column_ref(&element.name));
+            if create.unique
+                && part.class.as_ref().is_some_and(|it| !it.starts_with("citext"))
+                && self.index_expression(&table, &node)?.1 == Type::Citext
+            {
+                return Err(Error::unsupported("a unique index of citext in a class of text")
+                    .with_hint("Cast it to text."));
+            }
+        }
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
         index.adopt(self.context.session.format());

@@ -128,7 +128,8 @@ impl Editor<'_, '_> {
         }
         let oid = relation.oid();
         self.require_owner(oid)?;
-        let former = self.table(oid);
+        let mut former = self.table(oid);
+        Arc::make_mut(&mut former).materialized.iter_mut().for_each(|it| it.is_populated = true);
         self.revive_indexes(oid, |_| true);
         self.renew_storage(oid)?;
         self.materialize(oid, !refresh.skip_data, Some(&former)).await.map(drop)

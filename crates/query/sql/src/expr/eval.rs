@@ -209,7 +209,7 @@ impl Op {
             (Op::Cast { from, to }, [value]) => {
                 cast::cast(value.clone(), *from, *to, context.session().settings())?
             }
-            (Op::CastNames { from, to }, [value]) => context.cast_names(value, *from, *to)?,
+            (Op::CastNames { from, to, .. }, [value]) => context.cast_names(value, *from, *to)?,
             (Op::Fit { ty, typmod, context }, [value]) => {
                 cast::apply_typmod(value.clone(), *ty, *typmod, *context)?
             }

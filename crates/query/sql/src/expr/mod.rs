@@ -284,7 +284,10 @@ impl Expr {
 
     /// Itself, with the second of a pair wherever it computes the first. Subqueries stay as they are.
     pub fn replacing(&self, pairs: &[(Expr, Expr)]) -> Expr {
-        match (pairs.iter().find(|pair| pair.0 == *self), self.as_apply()) {
+        match (
+            self.place_among(pairs.iter().map(|pair| &pair.0)).map(|at| &pairs[at]),
+            self.as_apply(),
+        ) {
             (Some((_, new)), _) => Expr { kind: new.kind.clone(), ..*self },
             (None, Some((op, operands))) => {
                 let operands = operands.iter().map(|operand| operand.replacing(pairs)).collect();
@@ -292,6 +295,17 @@ impl Expr {
             }
             (None, None) => self.clone(),
         }
+    }
+
+    /// Equal expressions may differ in these, by a cast that costs nothing or by COLLATE.
+    pub fn has_traits_of(&self, other: &Expr) -> bool {
+        (self.ty, self.collation) == (other.ty, other.collation)
+    }
+
+    /// That of an equal one, and of one with the same traits if there is any.
+    pub fn place_among<'e>(&self, others: impl Iterator<Item = &'e Expr>) -> Option<usize> {
+        let equal = others.enumerate().filter(|(_, other)| *other == self);
+        equal.min_by_key(|(_, other)| !self.has_traits_of(other)).map(|(place, _)| place)
     }
 
     /// The slots that it reads and does not fill itself.

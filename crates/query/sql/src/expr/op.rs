@@ -25,6 +25,8 @@ pub enum Op {
     CastNames {
         from: Type,
         to: Type,
+        /// It makes a row, and no setting bears on its fields.
+        is_immutable: bool,
     },
     /// Fits a value to a length or a precision.
     Fit {
@@ -184,7 +186,7 @@ impl Op {
             }
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Op::Unchanged(_) | Op::NewRound => Volatility::Volatile,
-            Op::CastNames { .. } | Op::Subquery(_) => Volatility::Stable,
+            Op::CastNames { is_immutable: false, .. } | Op::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
         }
     }

@@ -136,7 +136,7 @@ pub fn admit_class(
     let input = input.ok_or_else(|| Error::unsupported(format!("operator class \"{name}\"")))?;
     match (input_type(ty), input_type(input)) {
         (own, input) if own == input => {}
-        (Type::Text, Type::Bpchar) | (Type::Int4, Type::Oid) => {}
+        (Type::Text, Type::Bpchar) | (Type::Citext, Type::Text) | (Type::Int4, Type::Oid) => {}
         _ => {
             let message = format!("operator class \"{name}\" does not accept data type {ty}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));

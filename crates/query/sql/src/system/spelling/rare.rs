@@ -99,6 +99,7 @@ impl Speller<'_, '_> {
                     .try_for_each(|item| self.type_pair(&mut left.clone(), item))?;
                 self.type_part(Some(left), None)
             }
+            (_, Some(NodeEnum::AConst(null))) if null.isnull => self.type_part(Some(left), None),
             _ => {
                 let types = operand_types("=", self.bound(left)?.ty, self.bound(right)?.ty)?;
                 self.type_part(Some(left), Some(types[0]))?;

@@ -83,6 +83,11 @@ impl Binder<'_> {
         }
     }
 
+    /// False if the statement is only checked, or looked into.
+    pub fn is_for_a_run(&self) -> bool {
+        self.authority.is_enforced
+    }
+
     /// `None` needs the privilege on the whole relation.
     pub fn require_select(&mut self, relation: Oid, column: Option<ColumnId>) {
         self.require_of((self.authority.role, relation), column, SELECT);

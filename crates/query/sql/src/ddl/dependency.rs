@@ -81,8 +81,11 @@ impl Object {
                 let relying =
                     catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
-                if catalog.table(table).clustered().is_some_and(|key| key.oid == oid) {
-                    users.extend(holders(catalog, |stored| needs_key(catalog, stored, table)));
+                let table = catalog.table(table);
+                for index in table.indexes.iter().filter(|it| it.oid == oid) {
+                    users.extend(holders(catalog, |stored| {
+                        needs_key(catalog, stored, table, index)
+                    }));
                 }
                 users.extend(naming(catalog, &[oid]));
             }
@@ -222,14 +225,19 @@ fn users_of_collation(catalog: &Catalog, oid: Oid) -> Vec<Object> {
         .concat()
 }
 
-/// Whether a query groups by a table's primary key, and shows columns which only that key makes unambiguous.
-pub fn needs_key(catalog: &Catalog, stored: &StoredSql<'_>, table: Oid) -> bool {
-    if !stored.sources().iter().any(|source| source.oid == table)
-        || !stored.text.contains("GROUP BY")
-    {
+/// Whether a statement names the constraint of this index in ON CONFLICT. Or whether it groups by that primary
+/// key, and shows columns which only the key makes unambiguous.
+pub fn needs_key(catalog: &Catalog, stored: &StoredSql<'_>, table: &Table, key: &Index) -> bool {
+    if key.constraint.is_none() || stored.sources().iter().all(|source| source.oid != table.oid) {
         return false;
     }
-    let mut keyless = Table::clone(catalog.table(table));
+    if stored.text.contains(&format!(" ON CONSTRAINT {} ", quote_identifier(&key.name))) {
+        return true;
+    }
+    if key.entries != table.rows || !stored.text.contains("GROUP BY") {
+        return false;
+    }
+    let mut keyless = table.clone();
     keyless.indexes.retain(|index| !index.is_primary());
     let mut without = catalog.clone();
     without.put(Entry::Table(Arc::new(keyless)));

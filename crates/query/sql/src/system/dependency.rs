@@ -228,11 +228,11 @@ fn used_by(catalog: &Catalog, stored: &StoredSql<'_>) -> Vec<Address> {
         let columns =
             source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
         used.extend(columns.map(|column| (PG_CLASS, source.oid, column)));
-        if let Some(Relation::Table(table)) = catalog.relation(source.oid)
-            && let Some(key) = table.clustered().and_then(|index| index.constraint.as_ref())
-            && needs_key(catalog, stored, table.oid)
-        {
-            used.push((PG_CONSTRAINT, key.oid, 0));
+        if let Some(Relation::Table(table)) = catalog.relation(source.oid) {
+            let keys = table.indexes.iter().filter(|key| needs_key(catalog, stored, table, key));
+            used.extend(
+                keys.flat_map(|key| &key.constraint).map(|key| (PG_CONSTRAINT, key.oid, 0)),
+            );
         }
     }
     used

@@ -296,7 +296,8 @@ fn inferred<'a>(
             "ON CONFLICT with a WHERE that does not repeat the index's predicate",
         ));
     }
-    if arbiters.is_empty() {
+    // A dump creates a function before the index that its body needs.
+    if arbiters.is_empty() && binder.is_for_a_run() {
         let message =
             "there is no unique or exclusion constraint matching the ON CONFLICT specification";
         return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));

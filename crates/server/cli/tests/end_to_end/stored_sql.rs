@@ -289,9 +289,10 @@ const SCHEMAS: &[(&str, &str)] = &[
             MERGE INTO stock USING shelf ON stock.id = shelf.n WHEN MATCHED THEN UPDATE SET n = shelf.id;
             DELETE FROM stock WHERE id = $1 RETURNING n;
         END;
+        CREATE PROCEDURE seed() BEGIN ATOMIC INSERT INTO stock VALUES (1, 0) ON CONFLICT ON CONSTRAINT stock_pkey DO NOTHING; END;
         ALTER TABLE stock RENAME n TO quantity; ALTER TABLE stock RENAME id TO n; ALTER TABLE stock ADD item int;
         ALTER TABLE stock RENAME TO store; ALTER VIEW shelf RENAME n TO count; ALTER FUNCTION put RENAME TO shelve",
-        "SELECT shelve(1, '(9,2,9)'); TABLE store",
+        "CALL seed(); SELECT shelve(1, '(9,2,9)'); TABLE store",
     ),
 ];
 

@@ -29,20 +29,7 @@ impl Object {
     pub fn dependents(self, catalog: &Catalog) -> Vec<(Object, Bond)> {
         let (mut parts, mut users) = (Vec::new(), Vec::new());
         match self {
-            Object::Schema(oid) => {
-                let within = catalog.entries().filter_map(|entry| entry.relations().next());
-                users.extend(within.filter(|relation| relation.schema() == oid).map(Object::of));
-                let types = catalog.enumerations().filter(|own| own.schema == oid);
-                users.extend(types.map(|own| Object::Enumeration(own.oid)));
-                users.extend(catalog.entries().filter_map(|entry| match entry {
-                    Entry::Collation(own) if own.schema == oid => Some(Object::Collation(own.oid)),
-                    Entry::Domain(own) if own.schema == oid => Some(Object::Domain(own.oid)),
-                    Entry::Routine(own) if own.schema == oid => Some(Object::Routine(own.oid)),
-                    Entry::Extension(own) if own.schema == oid => Some(Object::Extension(own.oid)),
-                    _ => None,
-                }));
-                users.extend(naming(catalog, &[oid]));
-            }
+            Object::Schema(oid) => users = users_of_schema(catalog, oid),
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
                 let indexes = Vec::from_iter(catalog.table(oid).indexes.iter().map(|it| it.oid));
@@ -99,6 +86,23 @@ impl Object {
         let parts = parts.into_iter().map(|part| (part, Bond::Part));
         parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
     }
+}
+
+fn users_of_schema(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let within = catalog.entries().filter_map(|entry| entry.relations().next());
+    let mut users =
+        Vec::from_iter(within.filter(|relation| relation.schema() == oid).map(Object::of));
+    let types = catalog.enumerations().filter(|own| own.schema == oid);
+    users.extend(types.map(|own| Object::Enumeration(own.oid)));
+    users.extend(catalog.entries().filter_map(|entry| match entry {
+        Entry::Collation(own) if own.schema == oid => Some(Object::Collation(own.oid)),
+        Entry::Domain(own) if own.schema == oid => Some(Object::Domain(own.oid)),
+        Entry::Routine(own) if own.schema == oid => Some(Object::Routine(own.oid)),
+        Entry::Extension(own) if own.schema == oid => Some(Object::Extension(own.oid)),
+        _ => None,
+    }));
+    users.extend(naming(catalog, &[oid]));
+    users
 }
 
 /// What belongs to one column of a table, or to any.

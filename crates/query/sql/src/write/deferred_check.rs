@@ -219,7 +219,7 @@ impl Context<'_> {
                         (index.count(self, parts, 2).await? > 1).then(|| error.clone())
                     }
                     _ => index
-                        .is_still_excluded(self, parts)
+                        .is_still_excluded(self, &writer.table, parts)
                         .await?
                         .then(|| index.conflict(self, &writer.table)),
                 };

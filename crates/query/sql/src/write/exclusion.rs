@@ -3,10 +3,13 @@
 //! The index has the parts that are compared by `=` first, and then the range, if there is one. Among entries
 //! in that order, some two conflict only if two neighbours do. So a new entry is compared with the one
 //! before it and the one after, which are read under the write lock that a unique key's place is (W1).
+//!
+//! A deferred entry can hide its neighbours from each other. If it has gone by its own check, they are compared instead.
 
 use rookery_kv::{Access, Direction, KeyRange, Scan, Sees};
 use rookery_value::{Error, Range, Result, SqlState, key};
 
+use super::deferred_check::DeferredCheck;
 use super::{IndexWriter, WRITE_STEPS, on_table};
 use crate::Context;
 use crate::catalog::{Table, row};
@@ -42,28 +45,53 @@ impl IndexWriter {
         entry: &[u8],
     ) -> Result<bool> {
         let Some((equal, range)) = self.claim_of(entry)? else { return Ok(false) };
-        let KeyRange { start, end } = KeyRange::prefixed(&equal);
-        let before = (KeyRange { start, end: Some(entry.to_vec()) }, Direction::Backward);
-        let after = (KeyRange { start: [entry, &[0]].concat(), end }, Direction::Forward);
-        for (keys, direction) in [before, after] {
-            let found = context.kv.scan(&mut self.scan(keys, direction, Some(1))).await.sql()?;
-            if let Some((neighbour, _)) = found.first()
-                && self.claim_of(neighbour)?.is_some_and(|it| it.1.overlaps(range))
-            {
+        for direction in [Direction::Backward, Direction::Forward] {
+            let neighbour = self.neighbour(context, (&equal, entry), direction).await?;
+            if neighbour.is_some_and(|it| it.1.overlaps(range)) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// The same for a deferred check, whose row may have gone since.
+    /// The entry next to `entry` among those with its `equal` parts, if that has a range.
+    async fn neighbour(
+        &self,
+        context: &mut Context<'_>,
+        (equal, entry): (&[u8], &[u8]),
+        direction: Direction,
+    ) -> Result<Option<(Vec<u8>, Range)>> {
+        let KeyRange { start, end } = KeyRange::prefixed(equal);
+        let keys = match direction {
+            Direction::Backward => KeyRange { start, end: Some(entry.to_vec()) },
+            Direction::Forward => KeyRange { start: KeyRange::successor(entry), end },
+        };
+        let found = context.kv.scan(&mut self.scan(keys, direction, Some(1))).await.sql()?;
+        let Some((neighbour, _)) = found.into_iter().next() else { return Ok(None) };
+        Ok(self.claim_of(&neighbour)?.map(|claim| (neighbour, claim.1)))
+    }
+
+    /// [`IndexWriter::is_excluded`] for a deferred check, whose row may have gone since.
     pub(super) async fn is_still_excluded(
         &self,
         context: &mut Context<'_>,
+        table: &Table,
         entry: &[u8],
     ) -> Result<bool> {
         let own = context.kv.get(self.index.entries, entry, Access::EXCLUSIVE, Sees::Everything);
-        Ok(own.await.sql()?.is_some() && self.is_excluded(context, entry).await?)
+        if own.await.sql()?.is_some() {
+            return self.is_excluded(context, entry).await;
+        }
+        // Either neighbour may yet go before its own check, so this one comes after those.
+        if let Some((equal, _)) = self.claim_of(entry)?
+            && let Some((entry, _)) =
+                self.neighbour(context, (&equal, entry), Direction::Forward).await?
+        {
+            context
+                .owe(DeferredCheck::Exclusion { table: table.oid, index: self.index.oid, entry })
+                .await?;
+        }
+        Ok(false)
     }
 
     /// For an index that has just been built.

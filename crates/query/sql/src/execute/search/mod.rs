@@ -16,7 +16,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Sees, Stretch};
 use rookery_value::key::Order;
 use rookery_value::{AbortCause, Error, Result, Value};
@@ -72,8 +72,10 @@ struct Progress {
     /// Digests of their keys.
     skipped: FxHashSet<u64>,
     claimed: FxHashSet<u64>,
-    /// It has asked inserts to wait.
+    /// It has asked inserts to wait, as it does before its client is first answered.
     is_guarded: bool,
+    /// A cursor or a portal has gone on with it since, and it has yet to be validated.
+    has_resumed: bool,
 }
 
 /// One run of the search's scan.
@@ -136,8 +138,8 @@ impl Search {
     /// Notes that the lock step has come to the frame's present row.
     pub fn come_to(&self, frame: &Frame) {
         let keys = self.keys(&frame.save(&self.columns));
-        let furthest = &mut self.progress.lock().furthest;
-        *furthest = furthest.take().max(keys);
+        let mut progress = self.advance();
+        progress.furthest = progress.furthest.take().max(keys);
     }
 
     pub fn note_try(&self, key: &[u8], is_claimed: bool) {
@@ -146,7 +148,13 @@ impl Search {
     }
 
     pub fn run_out(&self) {
-        self.progress.lock().has_run_out = true;
+        self.advance().has_run_out = true;
+    }
+
+    fn advance(&self) -> MutexGuard<'_, Progress> {
+        let mut progress = self.progress.lock();
+        progress.has_resumed = progress.is_guarded;
+        progress
     }
 
     pub async fn look(
@@ -465,6 +473,7 @@ impl Context<'_> {
 
     /// Before the client is answered, in a transaction that goes on.
     pub(crate) async fn tend_searches(&mut self) -> Result<()> {
+        self.validate_resumed_searches().await?;
         let is_new = |search: &&Arc<Search>| !search.progress.lock().is_guarded;
         for search in Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned()) {
             search.guard(self).await?;
@@ -482,7 +491,16 @@ impl Context<'_> {
     pub(crate) async fn validate_searches(&mut self) -> Result<()> {
         if !self.state.searches.stand_alone {
             self.kv.complete_locks().await.sql()?;
-            self.validate_searches_of(|_| true).await?;
+            return self.validate_searches_of(|_| true).await;
+        }
+        self.validate_resumed_searches().await
+    }
+
+    /// What a search gives now must agree with what it gave before, even if it stands alone.
+    async fn validate_resumed_searches(&mut self) -> Result<()> {
+        let has_resumed = |it: &&Arc<Search>| std::mem::take(&mut it.progress.lock().has_resumed);
+        for search in Vec::from_iter(self.state.searches.all.iter().filter(has_resumed).cloned()) {
+            search.validate(self).await?;
         }
         Ok(())
     }

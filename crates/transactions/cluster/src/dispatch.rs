@@ -198,7 +198,10 @@ impl Cluster {
             found
         };
         self.tell(Event::Want { partition });
-        let found = self.env.timeout(ELECTION_WAIT_MAX, found).await;
+        // A follower that was asked in mid-drain would be elected, and a planned stop would become a failover.
+        let is_draining = self.leader(partition).is_some_and(|it| it.is_draining());
+        let patience = ELECTION_WAIT_MAX + crate::RETIRING_DRAIN_MAX * u32::from(is_draining);
+        let found = self.env.timeout(patience, found).await;
         found.ok().and_then(Result::ok).unwrap_or(Found::Elsewhere(None))
     }
 }

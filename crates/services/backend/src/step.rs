@@ -170,7 +170,9 @@ impl Backend {
     }
 
     pub(crate) async fn roll_back(&self, open: Box<Open>) {
+        let ended = open.leader.await_stand_in(open.kv.owner(), rookery_transaction::Until::Ended);
         self.shares.free(&open.budget.clone(), || drop(open)).await;
+        ended.await;
     }
 
     /// [`crate::protocol::Action::Undo`].

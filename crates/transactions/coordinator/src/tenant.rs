@@ -315,7 +315,10 @@ impl TenantTransaction {
     /// Has every partition hear now of a rollback to a savepoint.
     pub async fn send_marks(&mut self) -> kv::Result<()> {
         match &mut self.0 {
-            Kind::Whole(_) => Ok(()),
+            Kind::Whole(whole) => {
+                whole.await_undoing().await;
+                Ok(())
+            }
             Kind::Split(split) => Box::pin(split.branches()).await.map(drop),
         }
     }

@@ -67,6 +67,7 @@ pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;
 pub use transaction::LocalTransaction;
 pub use transfer::forwarded::{Forwarded, Returned};
+pub use transfer::forwarding::Until;
 pub use transfer::handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
 pub use transfer::service_state::{ServiceKind, ServiceState};
 pub use usage::counters::Counters;

@@ -42,7 +42,7 @@ use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
 use crate::reading::ahead::ReadAhead;
 use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
 use crate::transfer::forwarded::{ForwardedAnswer, ForwardedCall, LockManner};
-use crate::transfer::forwarding::is_remote;
+use crate::transfer::forwarding::{Until, is_remote};
 use crate::usage::waits::WaitKind;
 use crate::writing::buffer::{Buffer, Pending};
 use crate::writing::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
@@ -474,7 +474,9 @@ impl LocalTransaction {
     ) -> kv::Result<()> {
         if !self.has_writes() {
             self.confirm().await?;
+            let ended = self.leader.await_stand_in(self.owner, Until::Ended);
             self.end(tally);
+            ended.await;
             return Ok(());
         }
         if !self.leader.is_deposed()
@@ -642,7 +644,7 @@ impl LocalTransaction {
                     return Ok(view);
                 }
                 if !std::mem::replace(&mut is_noted, true) {
-                    self.conditional.note(&shared.locks, self.owner, &claim, true);
+                    self.conditional.note(&claim, true, || shared.locks.holds(self.owner, &claim));
                 }
                 let passing = (claim.passes() && !shared.lenders.is_empty()).then(|| claim.clone());
                 claim = match shared.locks.try_acquire(self.owner, claim) {
@@ -666,6 +668,9 @@ impl LocalTransaction {
                 leader.note_lock_wait(self.owner, leader.env.now() - began);
             }
             unless_moved(waited)?;
+        }
+        if !is_noted {
+            Box::pin(self.note_claim(&claim, true)).await?;
         }
         Box::pin(self.forward_lock(claim, LockManner::Wait)).await?;
         self.peek()
@@ -707,10 +712,7 @@ impl LocalTransaction {
         range: KeyRange,
         access: Access,
     ) -> kv::Result<BTreeSet<GlobalTxnId>> {
-        let Some(shared) = self.leader.lock_unless_moved()? else { return Ok(BTreeSet::new()) };
-        let claim = LockRequest::range(index, range, access);
-        let holders = shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder);
-        Ok(holders.filter(|holder| !shared.prepared.contains_key(holder)).collect())
+        self.leader.holders(self.owner, &LockRequest::range(index, range, access))
     }
 
     /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.
@@ -727,6 +729,7 @@ impl LocalTransaction {
         if !claim.access.writes().is_empty() {
             self.intend_to_write().await?;
         }
+        self.conditional.keep();
         match unless_moved(self.lock_if_free_here(claim.clone()))? {
             Some(is_granted) => Ok(is_granted),
             None => Box::pin(self.forward_lock(claim, LockManner::IfFree)).await,
@@ -735,7 +738,6 @@ impl LocalTransaction {
 
     fn lock_if_free_here(&mut self, claim: LockRequest) -> kv::Result<bool> {
         let (leader, claim) = (self.leader.clone(), claim.advised(&self.advice));
-        self.conditional.keep();
         let mut shared = leader.lock_for(self.owner)?;
         if let Some(lock) = self.update_lock_for(&claim) {
             let SoftLockRequest { owner, patience, .. } =
@@ -752,6 +754,7 @@ impl LocalTransaction {
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.intend_to_write().await?;
+        self.note_claim(&claim, false).await?;
         match unless_moved(self.lock_unless_taken_here(claim.clone()).await)? {
             Some(is_granted) => Ok(is_granted),
             None => Box::pin(self.forward_lock(claim, LockManner::UnlessTaken)).await,
@@ -761,7 +764,6 @@ impl LocalTransaction {
     async fn lock_unless_taken_here(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.lists_writes |= claim.is_search_to_write();
         let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
-        self.conditional.note(&leader.lock()?.locks, owner, &claim, false);
         // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
         // those who only count them could starve them, and has a weaker one to fall back on.
         let goes_first = claim.index >= IndexId::FIRST_USER
@@ -973,13 +975,11 @@ impl LocalTransaction {
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
-        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED)
-            && let Some(mut shared) = self.leader.lock_unless_moved()?
-        {
-            self.lists_writes = shared.locks.list_write(self.owner, write);
+        if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {
+            self.lists_writes = self.list_writes(std::iter::once(write)).await?;
         }
         if index >= IndexId::FIRST_USER && growth.rows > 0 {
-            self.leader.shared().locks.set_standing(self.owner, index, key, Standing::Inserted);
+            self.set_standing(index, key, Standing::Inserted);
             self.let_searches_end(index, (key, key)).await?;
         }
         if index == IndexId::IDEMPOTENCY_KEYS && self.buffer.net_bytes() <= 0 {
@@ -1154,7 +1154,7 @@ impl Transaction for LocalTransaction {
         let row = row?;
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
-            self.leader.shared().locks.set_standing(self.owner, index, key, Standing::Absent);
+            self.set_standing(index, key, Standing::Absent);
             self.lists_writes = true;
         }
         Ok(row)
@@ -1224,7 +1224,7 @@ impl Transaction for LocalTransaction {
     }
 
     async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
-        self.downgrade(index, key)
+        self.give_up_claim(index, key).await
     }
 
     async fn claims(
@@ -1442,7 +1442,6 @@ impl Transaction for LocalTransaction {
         if matches!(self.mode, Mode::Writing) {
             return Ok(None);
         }
-        self.leader.ask_to_give_way(&mut *self.leader.lock()?, self.owner);
         self.export_view().await.map(|()| Some(self.owner.snapshot_id()))
     }
 

@@ -66,8 +66,9 @@ impl State {
         !self.staged.is_empty()
     }
 
-    pub fn has_run(&self, run: RunId) -> bool {
-        self.staged.contains_key(&run)
+    /// Those that outlast a term.
+    pub fn pinned_runs(&self) -> impl Iterator<Item = RunId> {
+        self.staged.iter().filter(|(_, is_pinned)| **is_pinned).map(|(&run, _)| run)
     }
 
     /// What all replicas have alike at one entry, encoded. Where rows lie may differ after a replay

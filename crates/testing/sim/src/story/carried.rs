@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use rookery_checker::Failure;
+use rookery_kv::KeyRange;
 
 use super::handovers::leader;
 use super::inside::once;
@@ -259,5 +260,66 @@ fn a_reader_of_a_snapshot_that_has_only_drawn_its_id_commits_after_a_move() {
                 reader.run_script("COMMIT").await.expect(order);
             }
         }
+    });
+}
+
+/// CARRY-3.
+#[test]
+fn the_staged_rows_of_a_carried_transaction_go_with_the_successor_that_fails() {
+    const LOAD: &str =
+        "BEGIN; INSERT INTO log (note) SELECT repeat('x', 1000) FROM generate_series(1, 10000)";
+    on_tables(0..1, |fleet| async move {
+        let mut writer = connect(&fleet, 3, LOAD).await;
+        move_leaders(&fleet).await;
+        fleet.outside.sleep(SECOND).await;
+        let (successor, leading) = fleet.leader_of(leader(&fleet, 0).await.partition()).unwrap();
+        assert!(leading.state().is_staging());
+        drop(leading);
+        fleet.crash(successor);
+        fleet.start(successor);
+        fleet.outside.sleep(5 * SECOND).await;
+        writer.run_script("COMMIT").await.unwrap_err();
+        connect(&fleet, 3, "UPDATE t SET v = 1").await;
+        assert!(!leader(&fleet, 0).await.state().is_staging());
+    });
+}
+
+#[test]
+fn a_carried_transaction_deletes_the_pieces_of_a_large_value_that_came_after_the_move() {
+    on_tables(0..1, |fleet| async move {
+        let mut writer = connect(&fleet, 3, "BEGIN; UPDATE t SET v = 1").await;
+        move_leaders(&fleet).await;
+        let mut other =
+            connect(&fleet, 3, "BEGIN; INSERT INTO log (note) VALUES (repeat('x', 300000))").await;
+        let commit = async {
+            fleet.outside.sleep(SECOND).await;
+            other.run_script("COMMIT").await.unwrap();
+        };
+        join(writer.run_script("DELETE FROM log; COMMIT"), commit).await.0.unwrap();
+        let (machine, leader) = fleet.leader_of(leader(&fleet, 0).await.partition()).unwrap();
+        let last_piece = fleet.on(machine, |_| async move {
+            let index = *leader.state().sizes.keys().rfind(|it| it.is_overflow()).unwrap();
+            leader.begin(None).unwrap().last_key(index, KeyRange::ALL).await
+        });
+        assert_eq!(last_piece.await, Some(Ok(Vec::new())));
+    });
+}
+
+#[test]
+fn a_request_that_waits_for_a_stopping_nodes_drain_has_no_other_leader_elected() {
+    on_tables(0..1, |fleet| async move {
+        let (stopping, _) = fleet.leader_of(leader(&fleet, 0).await.partition()).unwrap();
+        let gateway = (stopping + 1) % 4;
+        let mut holder = connect(&fleet, gateway, "SELECT pg_advisory_lock(1)").await;
+        let mut rival = connect(&fleet, gateway, "SELECT FROM t").await;
+        let takes_the_lock = async {
+            fleet.outside.sleep(SECOND / 10).await;
+            holds(&mut rival, "pg_try_advisory_xact_lock(1)").await
+        };
+        assert!(!join(fleet.stack.retire(&fleet, stopping), takes_the_lock).await.1);
+        fleet.crash(stopping);
+        fleet.start(stopping);
+        fleet.outside.sleep(5 * SECOND).await;
+        assert!(holds(&mut holder, "pg_advisory_unlock(1)").await);
     });
 }

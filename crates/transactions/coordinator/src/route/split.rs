@@ -167,7 +167,8 @@ impl SplitTransaction {
         }
         let is_home = self.router.anchor == self.router.layout.home();
         self.drew_here |= is_home;
-        let drawn = match self.cache.filter(|it| it.0 == id) {
+        // A leader that has handed over is not told to forget its values.
+        let drawn = match self.cache.filter(|it| it.0 == id && !self.site.leader.is_deposed()) {
             _ if is_home => self.site.leader.sequence_draw(id, *rule, 0).await?,
             Some((_, count)) => self.coordinator.draw_cached(&self.site, (id, rule), count).await?,
             None => self.spares.draw((&self.coordinator, &self.site), id, rule).await?,
@@ -214,6 +215,7 @@ impl SplitTransaction {
         }
         match self.site.leader.await_schema().await {
             Err(kv::Error::LeaderMoved) => {
+                Box::pin(self.site.recount(&self.coordinator)).await;
                 Box::pin(async { self.cell.branches.lock().await.here()?.catch_up().await }).await
             }
             awaited => awaited,
@@ -266,6 +268,7 @@ impl SplitTransaction {
                 Unsent::Undo => {
                     let holders = branches.members_that(|_, it| it.touched && !it.queue.is_empty());
                     Box::pin(branches.broadcast(&holders, Op::Flush)).await?;
+                    branches.here()?.await_undoing().await;
                 }
                 Unsent::Discard(index) => {
                     for partition in branches.layout.partitions() {

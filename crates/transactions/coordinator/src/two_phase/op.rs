@@ -1,5 +1,6 @@
 //! What an anchor can ask of its transaction's part at one partition.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rookery_kv::{
@@ -7,7 +8,7 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp};
+use rookery_transaction::{GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -388,7 +389,10 @@ impl Op {
                 at.claim_idempotency_key(&key).await.map(Answer::Growth)
             }
             Op::DiskNeed { commits } => Ok(Answer::DiskNeed(at.disk_need(commits))),
-            Op::Flush => Ok(Answer::Done),
+            Op::Flush => {
+                at.await_undoing().await;
+                Ok(Answer::Done)
+            }
             Op::Reconfirm => at.reconfirm().await.map(done),
             Op::Certify => at.certify().await.map(done),
             Op::AdvanceClock(to) => at.advance_clock(to).await.map(done),
@@ -459,8 +463,7 @@ async fn try_lock_range(
             && at.try_lock_range(index, &range, access).await?)
 }
 
-/// A client is told that its transaction has ended before all of its parts are. So before a lock
-/// is refused, its holders' anchors are asked whether they still want it. False if one does.
+/// Says whether a lock that was refused is worth asking for again.
 async fn end_holders(
     at: &mut LocalTransaction,
     index: IndexId,
@@ -468,15 +471,34 @@ async fn end_holders(
     access: Access,
     coordinator: &Coordinator,
 ) -> kv::Result<bool> {
-    let here = at.leader().partition();
-    for holder in at.holders(index, range, access)? {
-        let request = Request::IsOpen(holder);
-        if holder.anchor == here || coordinator.ask(holder.anchor, &request).await != Ok(false) {
-            return Ok(false);
-        }
-        coordinator.sites_of(here).iter().for_each(|site| site.end_guest(holder));
+    match at.holders(index, range, access) {
+        // The successor sees to it when it is asked.
+        Err(kv::Error::LeaderMoved) => Ok(true),
+        holders => Ok(coordinator.end_if_over(at.leader(), holders?).await),
     }
-    Ok(true)
+}
+
+impl Coordinator {
+    /// A client is told that its transaction has ended before all of its parts are. So before a lock
+    /// is refused, its holders' anchors are asked whether they still want it. False if one does.
+    pub(crate) async fn end_if_over(
+        &self,
+        leader: &Leader,
+        holders: BTreeSet<GlobalTxnId>,
+    ) -> bool {
+        let here = leader.partition();
+        for holder in holders {
+            let request = Request::IsOpen(holder);
+            if holder.anchor == here || self.ask(holder.anchor, &request).await != Ok(false) {
+                return false;
+            }
+            self.sites_of(here).iter().for_each(|site| site.end_guest(holder));
+            if leader.has_stand_in(holder) {
+                leader.wound(holder);
+            }
+        }
+        true
+    }
 }
 
 async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {

@@ -416,7 +416,11 @@ impl Coordinator {
                 .ok_or(kv::Error::LeaderLost)?,
             _ => site.leader.clone(),
         };
-        let returned = leader.answer_forwarded(request, &caller.link).await;
+        let mut returned = leader.answer_forwarded(request, &caller.link).await;
+        let refusers = request.refusers(&returned, &leader);
+        if !refusers.is_empty() && self.end_if_over(&leader, refusers).await {
+            returned = leader.answer_forwarded(request, &caller.link).await;
+        }
         // FRESH-1, KEYS-2. The ceilings that its own op raises are those of a leader that has gone.
         if let Some((index, key, access)) = request.locked_key() {
             site.ceilings.note(&lookup(index, key, access, kv::Sees::Everything), false);

@@ -43,7 +43,7 @@ pub(crate) struct CoordinatorState {
     pub bonds: Mutex<BTreeSet<(GlobalTxnId, GlobalTxnId)>>,
     /// Those of sessions that are still at former leaders, each with when it was last reported.
     pub carried_edges: Mutex<BTreeMap<(GlobalTxnId, GlobalTxnId), Moment>>,
-    /// The sizes of the tenant's other partitions, as last heard.
+    /// The sizes of the tenant's other partitions, as last heard. After a handover, also what this one has grown since.
     census: Mutex<BTreeMap<PartitionId, Sizes>>,
     /// Their sum, without copies.
     others_bytes: AtomicI64,
@@ -287,15 +287,27 @@ impl Coordinator {
 
     pub(crate) async fn take_census(self: Arc<Self>, site: Arc<CoordinatorState>) {
         _ = site.leader.await_rows().await;
-        let mut others = site.leader.layout().partitions();
-        others.retain(|partition| *partition != site.leader.partition());
-        let sizes = join_all(others.iter().map(|&it| self.ask::<Sizes>(it, &Request::Sizes))).await;
+        let (here, mut others) = (site.leader.partition(), site.leader.layout().partitions());
+        others.retain(|partition| *partition != here || site.leader.has_moved());
+        let count = async |partition| {
+            let mut sizes = self.ask::<Sizes>(partition, &Request::Sizes).await?;
+            let known = (partition == here).then(|| site.leader.state().index_sizes());
+            for (index, known) in known.into_iter().flatten() {
+                let size = sizes.entry(index).or_default();
+                (size.rows, size.bytes) = (size.rows - known.rows, size.bytes - known.bytes);
+            }
+            kv::Result::Ok(sizes)
+        };
+        let sizes = join_all(others.iter().copied().map(&count)).await;
         let (layout, mut census) = (site.leader.layout(), site.census.lock());
         census.retain(|partition, _| others.contains(partition));
         census.extend(
             others.into_iter().zip(sizes).filter_map(|(it, sizes)| Some((it, sizes.ok()?))),
         );
-        let own = census.values().flatten().filter(|(index, _)| !layout.is_copied(**index));
+        let own = census.iter().flat_map(|(&partition, sizes)| {
+            let layout = &layout;
+            sizes.iter().filter(move |(index, _)| partition == here || !layout.is_copied(**index))
+        });
         site.others_bytes.store(own.map(|(_, size)| size.bytes).sum(), Ordering::Relaxed);
     }
 }

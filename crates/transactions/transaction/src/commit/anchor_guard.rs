@@ -15,6 +15,7 @@
 //! FENCE-1. A transaction that has given way cannot write once the layout has changed. So a fence waits for a
 //!          *young* one that may yet write, even if that has given way, and neither aborts it nor has it give way.
 //!          Under a long delay some would always be waiting (THROTTLE-2), so none is young then.
+//! FENCE-2. A writer that a fence aborts keeps its advisory locks until it ends, since its client still acts under them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -361,7 +362,12 @@ impl LocalTransaction {
                 let is_doomed = force && waited >= patience && shared.locks.is_writer(running);
                 if is_doomed && shared.barriers.anchored.contains_key(&running) {
                     shared.barriers.leave(running);
-                    leader.wound_locked(shared, running, kv::Error::StaleLayout);
+                    leader.wound_sparing(
+                        shared,
+                        running,
+                        kv::Error::StaleLayout,
+                        Some(IndexId::ADVISORY_LOCKS),
+                    );
                 }
             }
             let drained = shared.barriers.anchored.keys().all(|&it| it == owner) && !has_young;

@@ -255,7 +255,7 @@ impl Leader {
         let (rows, carried) = (reader.all(PREPARED).await?, Leader::read_carried(&reader).await?);
         // After a handover their coordinators are still at work, and an inquiry could abort them.
         let handed_over_at =
-            carried.as_ref().filter(|it| it.0.is_for(self)).map(|_| self.env.now());
+            carried.as_ref().filter(|it| it.list.is_for(self)).map(|_| self.env.now());
         let mut prepared_runs = Vec::new();
         let mut shared = self.lock()?;
         if let Some(layout) = layout {
@@ -285,7 +285,7 @@ impl Leader {
                 },
             );
         }
-        carried.into_iter().for_each(|list| self.take_up(&mut shared, list, &prepared_runs));
+        self.take_up(&mut shared, carried, &prepared_runs);
         self.atomics.post(&shared);
         Ok(())
     }

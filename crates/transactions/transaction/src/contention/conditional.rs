@@ -8,7 +8,8 @@
 use rookery_kv::{self as kv, IndexId};
 
 use crate::LocalTransaction;
-use crate::locks::{GlobalTxnId, LockRequest, LockTable};
+use crate::locks::{CarriedLock, LockRequest};
+use crate::transfer::forwarded::ForwardedCall;
 
 /// The last conditional claim of a statement, if it is new and has served nothing else.
 #[derive(Default)]
@@ -20,20 +21,14 @@ pub(crate) struct Conditional {
 
 impl Conditional {
     /// Call it before asking for any lock.
-    pub fn note(
-        &mut self,
-        locks: &LockTable,
-        owner: GlobalTxnId,
-        wanted: &LockRequest,
-        is_read: bool,
-    ) {
+    pub fn note(&mut self, wanted: &LockRequest, is_read: bool, is_held: impl FnOnce() -> bool) {
         if !wanted.access.is_conditional() {
             self.claim.take_if(|it| it.is_at(wanted));
             return;
         }
         let is_same = |it: LockRequest| it.access == wanted.access && it.is_at(wanted);
         let is_new = self.claim.take().is_some_and(is_same) && !self.is_read;
-        if is_new || !locks.holds(owner, wanted) {
+        if is_new || !is_held() {
             *self = Conditional { claim: Some(wanted.clone()), is_read };
         }
     }
@@ -44,13 +39,31 @@ impl Conditional {
 }
 
 impl LocalTransaction {
-    pub(crate) fn downgrade(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
-        if let Some(claim) = self.conditional.claim.take_if(|it| it.is_key(index, key)) {
-            self.last_claim = None;
-            let Some(mut shared) = self.leader.lock_unless_moved()? else { return Ok(()) };
-            shared.locks.downgrade(self.owner(), &claim);
-            self.leader.announce(&mut shared);
-        }
+    /// [`Conditional::note`], wherever its locks are.
+    pub(crate) async fn note_claim(
+        &mut self,
+        wanted: &LockRequest,
+        is_read: bool,
+    ) -> kv::Result<()> {
+        let is_held = wanted.access.is_conditional() && self.holds(wanted).await?;
+        self.conditional.note(wanted, is_read, || is_held);
         Ok(())
+    }
+
+    pub(crate) async fn give_up_claim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
+        match self.conditional.claim.take_if(|it| it.is_key(index, key)) {
+            Some(claim) => self.downgrade(&claim).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn downgrade(&mut self, claim: &LockRequest) -> kv::Result<()> {
+        self.last_claim = None;
+        if let Some(mut shared) = self.leader.lock_unless_moved()? {
+            shared.locks.downgrade(self.owner(), claim);
+            self.leader.announce(&mut shared);
+            return Ok(());
+        }
+        self.forward_if_known(ForwardedCall::Downgrade(CarriedLock::new(claim))).await.map(drop)
     }
 }

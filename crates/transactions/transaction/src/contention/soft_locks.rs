@@ -244,14 +244,14 @@ impl SoftLocks {
             patience: it.patience,
             held_for: now - it.since,
             idle_for: now - it.heard_at,
-            locks: self.table.export(owner),
+            locks: self.table.export(owner).into_carried(false).0,
         };
         self.holders.iter().filter(|it| is_carried(*it.0)).map(carry).collect()
     }
 
     pub fn import(&mut self, carried: Vec<CarriedSoftLocks>, now: Moment) {
         for CarriedSoftLocks { owner, patience, held_for, idle_for, locks } in carried {
-            self.table.import(owner, locks);
+            self.table.import(owner, locks, None);
             let [since, heard_at] = [held_for, idle_for].map(|it| Moment(now.0.saturating_sub(it)));
             self.holders.insert(owner, Holder { since, heard_at, patience });
         }

@@ -1,6 +1,6 @@
 //! The transactions that are open at a leader: how each begins, is aborted from outside, and ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, TransactionId};
@@ -9,6 +9,7 @@ use rookery_multiraft::RunId;
 use rookery_runtime::Moment;
 
 use super::{Leader, Shared};
+use crate::locks::LockRequest;
 use crate::transfer::succession::OpenPart;
 use crate::{GlobalTxnId, LocalTransaction};
 
@@ -130,6 +131,17 @@ impl Leader {
         Ok(LocalTransaction::new(self.clone(), owner, shared, account))
     }
 
+    /// The transactions whose locks keep `claim` from `owner`, but for those that have prepared.
+    pub(crate) fn holders(
+        &self,
+        owner: GlobalTxnId,
+        claim: &LockRequest,
+    ) -> kv::Result<BTreeSet<GlobalTxnId>> {
+        let shared = self.lock()?;
+        let holders = shared.locks.holders(owner, claim).map(|(holder, _)| holder);
+        Ok(holders.filter(|holder| !shared.prepared.contains_key(holder)).collect())
+    }
+
     /// Aborts this partition's part of a transaction, unless it has prepared.
     pub fn wound(&self, owner: GlobalTxnId) {
         let mut shared = self.shared();
@@ -140,11 +152,22 @@ impl Leader {
     }
 
     pub(crate) fn wound_locked(&self, shared: &mut Shared, owner: GlobalTxnId, error: kv::Error) {
+        self.wound_sparing(shared, owner, error, None);
+    }
+
+    /// It keeps its locks in the `spared` index until it ends.
+    pub(crate) fn wound_sparing(
+        &self,
+        shared: &mut Shared,
+        owner: GlobalTxnId,
+        error: kv::Error,
+        spared: Option<kv::IndexId>,
+    ) {
         if shared.transactions.open.contains_key(&owner) && !shared.prepared.contains_key(&owner) {
             shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(Err(error.clone())));
             shared.transactions.wounded.insert(owner, error);
             shared.update_locks.release(owner, self.env.now());
-            shared.locks.release(owner);
+            shared.locks.release_all_but(owner, spared);
             self.announce(shared);
         }
     }

@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
 use rustc_hash::{FxBuildHasher, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::{GlobalTxnId, LockRequest, LockTable, Serial, Span, Standing};
 
@@ -15,15 +16,19 @@ use super::{GlobalTxnId, LockRequest, LockTable, Serial, Span, Standing};
 const KEYS_MAX: usize = 1 << 19;
 const RANGES_MAX: usize = 1 << 14;
 const RANGE_BYTES_MAX: usize = 256;
+/// So many take as much of a log entry as one lock.
+const DIGESTS_PER_LOCK: usize = 4;
 
 /// The claims of a transaction that has a span.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Claimed {
     /// Digests of index and key.
     keys: FxHashSet<u64>,
     ranges: Vec<(IndexId, KeyRange)>,
     /// None was made after this lock was granted.
     latest: Serial,
+    /// The further spans that handovers have made of its claims.
+    merged: Vec<(IndexId, KeyRange, Serial)>,
 }
 
 /// Whether a row that is locked like this may have to be skipped.
@@ -43,6 +48,7 @@ impl Claimed {
             Span::Key(key) if self.keys.len() < KEYS_MAX => {
                 self.keys.insert(FxBuildHasher.hash_one((claim.index, &key[..])));
             }
+            Span::Range(_) if self.merged.iter().any(|it| it.2 == claim.serial) => {}
             Span::Range(range)
                 if self.ranges.len() < RANGES_MAX && bytes(range) <= RANGE_BYTES_MAX =>
             {
@@ -50,6 +56,23 @@ impl Claimed {
             }
             _ => {}
         }
+    }
+
+    pub fn note_merged(&mut self, span: &LockRequest, claims: &[LockRequest]) {
+        claims.iter().for_each(|it| self.note(it, it.serial));
+        if may_be_skipped(span.access) {
+            self.latest = self.latest.max(span.serial);
+            self.merged.push((span.index, span.to_range(), span.serial));
+        }
+    }
+
+    pub fn forget(&mut self) {
+        (self.keys, self.ranges) = Default::default();
+    }
+
+    /// In locks.
+    pub fn weight(&self) -> usize {
+        self.keys.len() / DIGESTS_PER_LOCK + self.ranges.len()
     }
 
     fn has(&self, index: IndexId, key: &[u8]) -> bool {
@@ -72,7 +95,9 @@ impl LockTable {
     /// It cannot tell which of its claims a rollback undoes, so if that may be any it forgets them all.
     pub(super) fn forget_claims_since(&mut self, owner: GlobalTxnId, savepoint: Serial) {
         if let Some(claimed) = self.claimed.get_mut(&owner).filter(|it| it.latest > savepoint) {
-            *claimed = Claimed::default();
+            claimed.forget();
+            claimed.merged.retain(|it| it.2 <= savepoint);
+            claimed.latest = claimed.merged.iter().map(|it| it.2).max().unwrap_or_default();
         }
     }
 
@@ -94,12 +119,13 @@ impl LockTable {
         for (&owner, claimed) in self.claimed.iter().filter(|it| counts(*it.0)) {
             let holdings = &self.holdings[&owner];
             spans += holdings.claims[..holdings.spanned.len()].iter().filter(is_in_the_way).count();
+            spans += claimed.merged.iter().filter(|it| it.0 == index && it.1.contains(key)).count();
             is_claimed |= claimed.has(index, key);
         }
         let held = locks.overlapping(&row).filter(|&(holder, access)| {
             may_be_skipped(access) && counts(holder) && !self.stale.is_released(holder)
         });
-        spans > 0 && !is_claimed && held.count() == spans
+        spans > 0 && !is_claimed && held.count() <= spans
     }
 }
 

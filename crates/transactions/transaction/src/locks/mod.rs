@@ -28,7 +28,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) use carrying::{CarriedLock, CarriedLocks};
+pub(crate) use carrying::{CarriedLock, CarriedLocks, LockHistory};
 use claimed::{Claimed, may_be_skipped};
 use holders::Holders;
 pub use listing::ListedLock;
@@ -163,7 +163,7 @@ struct IndexLocks {
     ranges: Ranges,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Holdings {
     claims: Vec<LockRequest>,
     weights: SmallVec<[(Class, usize); 8]>,
@@ -511,6 +511,16 @@ impl LockTable {
 
     pub fn release(&mut self, owner: GlobalTxnId) {
         self.remove_all(owner);
+        self.cancel_wait(owner);
+    }
+
+    pub fn release_all_but(&mut self, owner: GlobalTxnId, index: Option<IndexId>) {
+        let held = self.holdings.get(&owner).into_iter().flat_map(|it| &it.claims);
+        let kept = Vec::from_iter(held.filter(|it| Some(it.index) == index).cloned());
+        self.remove_all(owner);
+        if !kept.is_empty() {
+            self.restore(owner, kept.into_iter());
+        }
         self.cancel_wait(owner);
     }
 

@@ -13,6 +13,7 @@
 //! UNDO-5. Of too many to remember one by one, those of each savepoint are remembered as one span.
 
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, Savepoint};
+use serde::{Deserialize, Serialize};
 
 use super::stale::REMOVED_AT_ONCE_MAX;
 use super::{
@@ -24,10 +25,11 @@ use super::{
 const REPLACED_WEIGHT_MAX: usize = WEIGHT_MAX;
 
 /// UNDO-4. It was held at the savepoints from its own serial up to `until`.
+#[derive(Clone)]
 pub(super) struct Replaced {
-    claim: LockRequest,
-    until: Serial,
-    is_span: bool,
+    pub claim: LockRequest,
+    pub until: Serial,
+    pub is_span: bool,
 }
 
 impl Holdings {
@@ -70,7 +72,7 @@ impl Holdings {
 }
 
 /// Counts the locks that a table has granted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Serial(u64);
 
 impl Serial {
@@ -331,7 +333,7 @@ mod tests {
     /// Whatever spans come and go, no write that stands loses its lock, and no read.
     #[test]
     fn no_sequence_of_rollbacks_frees_a_write_that_stands_or_a_read() {
-        for seed in 1..=60_u64 {
+        for (seed, moves) in (1..=60_u64).flat_map(|seed| [(seed, false), (seed, true)]) {
             let mut state = seed;
             let mut below = |limit: usize| {
                 state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -340,6 +342,9 @@ mod tests {
             let mut locks = LockTable::default();
             let (mut standing, mut read, mut savepoints) = (Vec::new(), Vec::new(), Vec::new());
             for _ in 0..40 {
+                if moves {
+                    locks.hand_over();
+                }
                 let index = if below(3) == 0 { ROWS.overflow() } else { ROWS };
                 match below(8) {
                     0 | 1 => {

@@ -37,8 +37,8 @@ enum Command {
     Undo(char),
 }
 
-#[derive(Default)]
-struct Runner(LockTable);
+/// With whether the table is handed over after every line.
+struct Runner(LockTable, bool);
 
 fn owner(name: char) -> GlobalTxnId {
     GlobalTxnId { id: name.into(), anchor: PartitionId(1) }
@@ -142,6 +142,9 @@ impl goldenscript::Runner for Runner {
             };
             writeln!(told, "{} {verdict}", id as u8 as char)?;
         }
+        if self.1 {
+            self.0.hand_over();
+        }
         Ok(told)
     }
 }
@@ -159,6 +162,10 @@ fn stories_read_as_written() {
         "overtaking",
         "savepoints",
     ] {
-        goldenscript::run(&mut Runner::default(), format!("stories/{name}")).unwrap();
+        // That one counts the keys that are yet to be swept, which no handover carries.
+        for moves in [name != "stale", false] {
+            let mut runner = Runner(LockTable::default(), moves);
+            goldenscript::run(&mut runner, format!("stories/{name}")).unwrap();
+        }
     }
 }

@@ -12,6 +12,8 @@ use rookery_multiraft::View;
 use crate::commit::anchor_guard::LAYOUT;
 use crate::commit::outcome::decode;
 use crate::reading::read::Reader;
+use crate::transfer::forwarded::ForwardedCall;
+use crate::transfer::forwarding::is_remote;
 use crate::{GlobalTxnId, LocalTransaction};
 
 /// By the id of each snapshot. There is one at most for each transaction that is open.
@@ -24,16 +26,23 @@ impl GlobalTxnId {
 }
 
 impl LocalTransaction {
-    /// It must have given way, or be read-only.
+    /// For one that has only read. A part of a larger transaction must have given way.
     pub async fn export_view(&mut self) -> kv::Result<()> {
+        if let Some(mut shared) = self.leader.lock_unless_moved()? {
+            self.leader.ask_to_give_way(&mut shared, self.owner());
+        }
         let view = self.peek()?;
+        if is_remote(&view) {
+            let exported = self.forward_if_known(ForwardedCall::ExportView).await?;
+            return exported.map(drop).ok_or(kv::Error::LeaderMoved);
+        }
         if !self.reads_one_view() {
             return Err(kv::Error::LeaderLost);
         }
         let row = Reader::committed(&self.leader, &view).get(LAYOUT, &[]).await?;
         let layout = row.map(|row| decode::<Arc<Layout>>(&row)).transpose()?;
         let layout = layout.map(|it| it.version).unwrap_or_default();
-        let shared = &mut *self.leader.lock()?;
+        let shared = &mut *self.leader.lock_for(self.owner())?;
         let open = Vec::from_iter(shared.readers.viewers.iter().map(|it| it.snapshot_id()));
         shared.readers.exported.retain(|id, _| open.contains(id));
         shared.readers.exported.insert(self.owner().snapshot_id(), (layout, Arc::downgrade(&view)));

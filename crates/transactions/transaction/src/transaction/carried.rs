@@ -6,14 +6,14 @@ use futures::future::OptionFuture;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format};
 
 use crate::commit::outcome::{LANES, TRANSACTIONS};
-use crate::locks::LockRequest;
+use crate::locks::{CarriedLock, LockRequest, Standing};
 use crate::transfer::forwarded::{
     ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
 };
-use crate::transfer::forwarding::is_remote;
+use crate::transfer::forwarding::{Until, is_remote};
 use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
 
 /// Unique ids are fetched this many at a time, and again when half are used.
@@ -25,18 +25,28 @@ impl LocalTransaction {
     }
 
     /// Like [`LocalTransaction::peek`], but a stand-in is asked for its present view.
-    pub(crate) async fn look(&mut self) -> kv::Result<Arc<View>> {
+    pub(crate) fn look(&mut self) -> impl Future<Output = kv::Result<Arc<View>>> {
+        self.choose_view(Call::Look)
+    }
+
+    async fn choose_view(&mut self, call: Call) -> kv::Result<Arc<View>> {
         let view = self.peek()?;
         if !is_remote(&view) {
             return Ok(view);
         }
-        self.forward(Call::Look).await?;
+        self.forward(call).await?;
         self.peek()
     }
 
-    /// Call it before each statement if its leader is deposed, since that hears of no change of the catalog.
+    /// Call it before each statement if its leader is deposed, since that hears of no change of the catalog or of sizes.
     pub async fn catch_up(&mut self) -> kv::Result<()> {
-        self.look().await.map(drop)
+        let call = if self.leader.format() >= Format::EIGHT { Call::CatchUp } else { Call::Look };
+        self.choose_view(call).await.map(drop)
+    }
+
+    /// FORWARD-4, after a rollback to a savepoint.
+    pub fn await_undoing(&self) -> impl Future<Output = Option<()>> + use<> {
+        self.leader.await_stand_in(self.owner, Until::CaughtUp)
     }
 
     /// CARRY-4, for the anchor of a transaction that draws its id at another partition.
@@ -102,17 +112,52 @@ impl LocalTransaction {
         lock: LockRequest,
         manner: LockManner,
     ) -> kv::Result<bool> {
-        // The stand-in keeps all that it is granted, and may have waited.
-        self.conditional.keep();
+        // The stand-in may have waited.
         self.has_waited = true;
         let (advice, timeout) = (Box::new(self.advice), self.lock_timeout);
-        let call =
-            Call::Lock { lock: crate::locks::CarriedLock::new(&lock), manner, advice, timeout };
+        let call = Call::Lock { lock: CarriedLock::new(&lock), manner, advice, timeout };
         let is_granted = self.forward(call).await?.is_true();
         if is_granted && !lock.access.writes().is_empty() {
             self.last_claim = Some(lock);
         }
         Ok(is_granted)
+    }
+
+    /// For a call that needs format 8. Until then, `None`.
+    pub(crate) async fn forward_if_known(&mut self, call: Call) -> kv::Result<Option<Answer>> {
+        let is_known = self.leader.format() >= Format::EIGHT;
+        OptionFuture::from(is_known.then(|| self.forward(call))).await.transpose()
+    }
+
+    /// In doubt, it does.
+    pub(crate) async fn holds(&mut self, lock: &LockRequest) -> kv::Result<bool> {
+        if let Some(shared) = self.leader.lock_unless_moved()? {
+            return Ok(shared.locks.holds(self.owner, lock));
+        }
+        let answer = self.forward_if_known(Call::Holds(CarriedLock::new(lock))).await?;
+        Ok(answer.is_none_or(|it| it.is_true()))
+    }
+
+    /// See [`crate::locks::LockTable::list_write`].
+    pub(crate) async fn list_writes(
+        &mut self,
+        mut writes: impl Iterator<Item = LockRequest>,
+    ) -> kv::Result<bool> {
+        if let Some(mut shared) = self.leader.lock_unless_moved()? {
+            return Ok(writes.all(|write| shared.locks.list_write(self.owner, write)));
+        }
+        let writes = writes.map(|it| CarriedLock::new(&it)).collect();
+        Ok(Box::pin(self.forward_if_known(Call::ListWrites(writes)))
+            .await?
+            .is_some_and(|it| it.is_true()))
+    }
+
+    pub(super) fn set_standing(&self, index: kv::IndexId, key: &[u8], standing: Standing) {
+        let mut shared = self.leader.shared();
+        shared.locks.set_standing(self.owner, index, key, standing);
+        if shared.deposed && self.leader.format() >= Format::EIGHT {
+            shared.post(self.owner, Call::SetStanding(index, key.to_vec().into(), standing));
+        }
     }
 
     /// With `writers`, it only prepares.

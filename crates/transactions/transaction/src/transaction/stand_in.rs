@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 
 use super::Mode;
 use crate::leader::{Hold, Shared};
-use crate::locks::Role;
+use crate::locks::{CarriedLock, LockHistory, Role};
 use crate::reading::read::Reader;
 use crate::transfer::forwarded::{
     Forwarded, ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
@@ -89,6 +89,7 @@ impl Leader {
         self: &Arc<Self>,
         shared: &mut Shared,
         carried: CarriedTransaction,
+        history: Option<LockHistory>,
     ) {
         let CarriedTransaction { owner, terms, authority, id, is_inside_gate, locks, runs } =
             carried;
@@ -102,7 +103,7 @@ impl Leader {
         shared.transactions.runs.extend(runs.iter().map(|&run| (run, owner)));
         is_inside_gate.inspect(|&is_inside| shared.barriers.anchor(owner, is_inside));
         self.admit(shared, transaction, terms, authority, runs);
-        shared.locks.import(owner, locks);
+        shared.locks.import(owner, locks, history);
         tracing::debug!(?owner, "a transaction is carried");
     }
 
@@ -198,9 +199,11 @@ impl Leader {
         };
         let mut news = self.news();
         let state = stand_in.view.as_ref().filter(|_| call.chooses_view()).map(|it| &it.state);
-        news.state = state.filter(|it| it.schema != request.schema).cloned();
+        news.state = state
+            .filter(|it| it.schema != request.schema || matches!(**call, Call::CatchUp))
+            .cloned();
         news.is_nudged = stand_in.is_nudged.swap(false, Relaxed);
-        if matches!(**call, Call::Look | Call::Open(_)) {
+        if matches!(**call, Call::Look | Call::CatchUp | Call::Open(_)) {
             news.revocations = self.withdrawn.any();
         }
         self.stand_ins.0.lock().insert(owner, Slot::Idle(stand_in, self.env.now()));
@@ -269,13 +272,14 @@ impl StandIn {
             .ok_or(kv::Error::StaleLayout)
     }
 
+    #[allow(clippy::too_many_lines, reason = "one arm for each call")]
     async fn obey(&mut self, request: &Forwarded) -> kv::Result<Answer> {
         let (at, done) = (&mut self.transaction, |()| Answer::Done);
         let answer = match &*request.call {
             call if call.reads() => return self.read(request).await,
-            Call::Look => {
+            Call::Look | Call::CatchUp => {
                 at.await_rows().await?;
-                at.catch_up().await.map(done)
+                at.look().await.map(|_| Answer::Done)
             }
             Call::Lock { lock, manner, advice, timeout } => {
                 at.lock_timeout = *timeout;
@@ -295,6 +299,12 @@ impl StandIn {
                 }
                 Ok(Answer::Flag(is_granted))
             }
+            Call::Holds(lock) => at.holds(&lock.to_request()).await.map(Answer::Flag),
+            Call::Downgrade(lock) => at.downgrade(&lock.to_request()).await.map(done),
+            Call::ListWrites(writes) => {
+                at.list_writes(writes.iter().map(CarriedLock::to_request)).await.map(Answer::Flag)
+            }
+            Call::ExportView => at.export_view().await.map(done),
             Call::LockAscending(index, keys, range) => {
                 at.lock_ascending(*index, &borrowed(keys), range).await.map(Answer::Flag)
             }
@@ -326,7 +336,7 @@ impl StandIn {
             // If its caller went around it, a savepoint that had not arrived would undo too much.
             Call::Savepoint(savepoint) => {
                 at.mark_locks(*savepoint);
-                at.catch_up().await.map(done)
+                at.look().await.map(|_| Answer::Done)
             }
             call => {
                 self.note(call);
@@ -356,6 +366,7 @@ impl StandIn {
                     at.mode = Mode::Reading;
                 }
             }
+            Call::SetStanding(index, key, standing) => at.set_standing(*index, key, *standing),
             Call::Idle => at.leader.note_idle(at.owner),
             Call::Unstage(runs) => {
                 at.unstage(runs.iter().copied().filter(|run| self.runs.remove(run)).collect());

@@ -1,5 +1,6 @@
 //! What a transaction that was carried asks of its stand-in, from format 6 on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +14,9 @@ use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::locks::CarriedLock;
+use crate::locks::{CarriedLock, Standing};
 use crate::transfer::succession::StandInTerms;
-use crate::{CommitRecord, GlobalTxnId, Revocations, SnapshotStep};
+use crate::{CommitRecord, GlobalTxnId, Leader, Revocations, SnapshotStep};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Forwarded {
@@ -74,6 +75,14 @@ pub(crate) enum ForwardedCall {
     AdvanceClock(Timestamp),
     Reconfirm,
     Commit(Box<ForwardedCommit>),
+    /// From format 8, as are the rest.
+    Holds(CarriedLock),
+    Downgrade(CarriedLock),
+    ListWrites(Vec<CarriedLock>),
+    SetStanding(IndexId, ByteBuf, Standing),
+    ExportView,
+    /// A `Look` that brings the state in any case, for its sizes.
+    CatchUp,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -132,7 +141,7 @@ pub(crate) struct SuccessorNews {
     pub term: u64,
     pub clock: Timestamp,
     pub schema: SchemaVersion,
-    /// Of the view that was chosen, if its catalog is not the caller's.
+    /// Of the view that was chosen, if that was asked for, or its catalog is not the caller's.
     pub state: Option<Arc<State>>,
     pub revocations: Option<Revocations>,
     pub is_nudged: bool,
@@ -148,6 +157,17 @@ impl Forwarded {
     pub fn locked_range(&self) -> Option<(IndexId, Access)> {
         if let ForwardedCall::Lock { lock, .. } = &*self.call { lock.range() } else { None }
     }
+
+    /// Those whose locks stand in its way at `leader`, if it would not wait for a lock and `returned` is a refusal.
+    pub fn refusers(&self, returned: &Returned, leader: &Leader) -> BTreeSet<GlobalTxnId> {
+        match (&*self.call, &returned.0) {
+            (
+                ForwardedCall::Lock { lock, manner: LockManner::UnlessTaken, .. },
+                ReturnedKind::Answered(Ok(ForwardedAnswer::Flag(false)), _),
+            ) => leader.holders(self.owner, &lock.to_request()).unwrap_or_default(),
+            _ => BTreeSet::new(),
+        }
+    }
 }
 
 impl ForwardedCall {
@@ -156,7 +176,14 @@ impl ForwardedCall {
     }
 
     pub fn chooses_view(&self) -> bool {
-        matches!(self, Self::Look | Self::Lock { .. } | Self::LockAscending(..) | Self::Stage(..))
+        matches!(
+            self,
+            Self::Look
+                | Self::CatchUp
+                | Self::Lock { .. }
+                | Self::LockAscending(..)
+                | Self::Stage(..)
+        )
     }
 
     pub fn reads(&self) -> bool {

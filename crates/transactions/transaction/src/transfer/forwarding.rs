@@ -3,11 +3,13 @@
 //! FORWARD-1. Its calls go one at a time and in order, also those that nobody waits for.
 //! FORWARD-2. If one may have been lost, all later ones fail, so the two never disagree on what was done.
 //! FORWARD-3. A stand-in is opened late only for one that holds no lock, and never by a commit (COMMIT-2).
+//! FORWARD-4. A client hears that its locks are freed only once the stand-in has freed them, or is slow to answer.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Position, State, View};
@@ -26,6 +28,8 @@ use crate::{GlobalTxnId, Leader};
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// An interruption may overtake its call, so it is repeated.
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(10);
+/// FORWARD-4.
+const FREEING_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) type Reply = oneshot::Receiver<kv::Result<Answer>>;
 
@@ -42,6 +46,16 @@ enum Queued {
     Call(Call, Option<oneshot::Sender<kv::Result<Answer>>>),
     /// Leaves the stand-in to whoever is given its address.
     Detach(oneshot::Sender<StandInAddress>),
+    /// The sender is dropped then.
+    Await(Until, oneshot::Sender<()>),
+}
+
+/// How far a stand-in is waited for.
+#[derive(Clone, Copy)]
+pub enum Until {
+    /// It has had all the calls so far.
+    CaughtUp,
+    Ended,
 }
 
 /// The task behind a [`Forwarder`].
@@ -150,6 +164,20 @@ impl Leader {
         async { reply?.await.unwrap_or(Err(kv::Error::LeaderLost)) }
     }
 
+    /// FORWARD-4. `None` unless `owner` was carried. Call it before that is dropped.
+    pub fn await_stand_in(
+        &self,
+        owner: GlobalTxnId,
+        until: Until,
+    ) -> OptionFuture<BoxFuture<'static, ()>> {
+        let wait = || {
+            let (env, (sender, reached)) = (self.env.clone(), oneshot::channel());
+            _ = self.shared().forwarder(owner)?.queue.send(Queued::Await(until, sender));
+            Some(async move { _ = env.timeout(FREEING_MAX, reached).await }.boxed())
+        };
+        self.is_deposed().then(wait).flatten().into()
+    }
+
     /// For a stand-in that was carried on. Returns where its own stand-in is, unless that is lost.
     pub(crate) async fn detach(&self, owner: GlobalTxnId) -> Option<StandInAddress> {
         let (sender, address) = oneshot::channel();
@@ -161,6 +189,7 @@ impl Leader {
 impl Relay {
     async fn run(mut self, mut calls: mpsc::UnboundedReceiver<Queued>) {
         self.is_lost = self.leader.handed_over().await.is_err();
+        let mut awaiting_end = Vec::new();
         loop {
             let next = match self.is_in_charge && !self.is_lost {
                 true => self.leader.env.timeout(RENEWAL_INTERVAL, calls.recv()).await,
@@ -168,6 +197,8 @@ impl Relay {
             };
             match next.unwrap_or(Some(Queued::Call(Call::Renew, None))) {
                 None => break,
+                Some(Queued::Await(Until::CaughtUp, _)) => {}
+                Some(Queued::Await(Until::Ended, sender)) => awaiting_end.push(sender),
                 Some(Queued::Detach(_)) if self.is_lost || !self.has_stand_in => break,
                 Some(Queued::Detach(asker)) => {
                     _ = asker.send(self.address);

@@ -15,6 +15,8 @@ use crate::Leader;
 pub enum ServiceKind {
     Notifications = 1,
     Predictions = 2,
+    /// From format 8.
+    LockHistories = 3,
 }
 
 pub trait ServiceState: Send + Sync {
@@ -30,6 +32,15 @@ enum Entry {
     Live(Weak<dyn ServiceState>),
 }
 
+impl Entry {
+    fn into_bytes(self) -> Option<Vec<u8>> {
+        match self {
+            Entry::Inherited(bytes) => Some(bytes),
+            Entry::Live(state) => state.upgrade().and_then(|it| it.export()),
+        }
+    }
+}
+
 impl ServiceStates {
     pub fn from_row(row: &[u8]) -> ServiceStates {
         let cells = cells::iter(row).skip(1);
@@ -38,15 +49,19 @@ impl ServiceStates {
         ServiceStates(cells.filter_map(inherit).collect())
     }
 
+    pub fn put(&mut self, kind: ServiceKind, bytes: Vec<u8>) {
+        self.0.insert(ColumnId(kind as u16), Entry::Inherited(bytes));
+    }
+
+    pub fn take(&mut self, kind: ServiceKind) -> Option<Vec<u8>> {
+        self.0.remove(&ColumnId(kind as u16))?.into_bytes()
+    }
+
     /// The cells that follow the list's own.
     pub fn into_cells(self) -> Vec<u8> {
         let mut row = Vec::new();
         for (kind, entry) in self.0 {
-            let bytes = match entry {
-                Entry::Inherited(bytes) => Some(bytes),
-                Entry::Live(state) => state.upgrade().and_then(|it| it.export()),
-            };
-            bytes.inspect(|bytes| cells::push(&mut row, (kind, Some(bytes))));
+            entry.into_bytes().inspect(|bytes| cells::push(&mut row, (kind, Some(bytes))));
         }
         row
     }

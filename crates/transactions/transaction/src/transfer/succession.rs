@@ -9,7 +9,7 @@
 //!          is complete, and follows every commit of the term.
 //! CARRY-2. A leader takes the list up before it serves, and only if no other can have served since it was
 //!          logged. Otherwise its transactions are lost, as in a failover.
-//! CARRY-3. The list pins their staged runs, which a new term would drop. Whoever does not take it up drops them.
+//! CARRY-3. The list pins their staged runs, which a new term would drop. Each leader drops those that it does not take up.
 //! CARRY-4. A reader of one view keeps that, and is not listed unless it has drawn an id. It gets a stand-in if
 //!          it writes, and then checks its reads as ever.
 
@@ -27,11 +27,11 @@ use serde::{Deserialize, Serialize};
 use crate::commit::outcome::decode;
 use crate::contention::soft_locks::CarriedSoftLocks;
 use crate::leader::{OnApply, Shared};
-use crate::locks::CarriedLocks;
+use crate::locks::{CarriedLocks, LockHistory};
 use crate::reading::read::Reader;
 use crate::tenancy::TENANT;
 use crate::transfer::forwarding::Forwarder;
-use crate::transfer::service_state::ServiceStates;
+use crate::transfer::service_state::{ServiceKind, ServiceStates};
 use crate::{GlobalTxnId, Leader, PresentLeaders, YieldRequest};
 
 const KEY: &[u8] = b"carried";
@@ -39,6 +39,8 @@ const KEY: &[u8] = b"carried";
 /// Beyond the second even then, they are left out.
 const UNMERGED_LOCKS_MAX: usize = 1 << 17;
 const LOCKS_MAX: usize = 1 << 19;
+/// Their histories may take as much of the entry as so many locks.
+const HISTORIES_MAX: usize = 1 << 18;
 /// One with so many locks that is not expected to write is a report, which does better to keep a view.
 const REPORT_LOCKS_MIN: usize = 256;
 /// Followers that are silent for this long have failed.
@@ -98,6 +100,13 @@ pub(crate) struct CarriedTransaction {
     pub runs: Vec<RunId>,
 }
 
+/// What a leader finds of its predecessor's last entry.
+pub(crate) struct Inheritance {
+    pub list: CarriedList,
+    histories: BTreeMap<GlobalTxnId, LockHistory>,
+    services: ServiceStates,
+}
+
 impl OpenPart {
     pub fn terms(&self) -> Option<StandInTerms> {
         let is_enlisted = self.nudge.is_some();
@@ -118,11 +127,11 @@ impl CarriedList {
 
 impl Shared {
     fn carried(
-        &mut self,
+        &self,
         owner: GlobalTxnId,
         part: &OpenPart,
         term: u64,
-        merges: bool,
+        locks: CarriedLocks,
     ) -> Option<CarriedTransaction> {
         let id = self.transactions.running.iter().find(|it| *it.1 == owner).map(|it| *it.0);
         let is_viewer = self.readers.viewers.contains(&owner);
@@ -136,7 +145,7 @@ impl Shared {
             authority: if is_viewer { term } else { part.authority.unwrap_or(term) },
             id,
             is_inside_gate: self.barriers.place_of(owner),
-            locks: if merges { self.locks.export_merged(owner) } else { self.locks.export(owner) },
+            locks,
             runs: self
                 .transactions
                 .runs
@@ -202,15 +211,24 @@ impl Leader {
         parts.sort_by_key(|(owner, _)| shared.locks.count(*owner));
         let (mut transactions, mut forwarders, mut locks) = (Vec::new(), BTreeMap::new(), 0);
         let view = crate::transfer::forwarding::remote_view(&shared.state, self.partition());
+        let (mut histories, mut history_room) = (BTreeMap::new(), HISTORIES_MAX);
         for (owner, part) in parts {
             let merges = locks + shared.locks.count(owner) > UNMERGED_LOCKS_MAX;
-            let carried = shared.carried(owner, &part, self.term(), merges);
+            let mut exported =
+                if merges { shared.locks.export_merged(owner) } else { shared.locks.export(owner) };
+            exported.fit_history(&mut history_room);
+            let (held, history) = exported.into_carried(self.format() >= Format::EIGHT);
+            let carried = shared.carried(owner, &part, self.term(), held);
             locks += carried.as_ref().map_or(0, |it| it.locks.count());
             if locks <= LOCKS_MAX {
                 forwarders
                     .insert(owner, Forwarder::start(self, owner, part, carried.is_some(), &view));
+                histories.extend(carried.as_ref().map(|it| it.owner).zip(history));
                 transactions.extend(carried);
             }
+        }
+        if !histories.is_empty() {
+            shared.services.put(ServiceKind::LockHistories, format::encode(&histories));
         }
         self.flush_forgotten(shared);
         let services = match self.format() >= Format::SEVEN {
@@ -260,36 +278,41 @@ impl Leader {
         }
     }
 
-    pub(crate) async fn read_carried(
-        reader: &Reader<'_>,
-    ) -> kv::Result<Option<(CarriedList, ServiceStates)>> {
-        reader
-            .get(TENANT, KEY)
-            .await?
-            .map(|row| Ok((decode(&row)?, ServiceStates::from_row(&row))))
-            .transpose()
+    pub(crate) async fn read_carried(reader: &Reader<'_>) -> kv::Result<Option<Inheritance>> {
+        let Some(row) = reader.get(TENANT, KEY).await? else { return Ok(None) };
+        let mut services = ServiceStates::from_row(&row);
+        let histories =
+            services.take(ServiceKind::LockHistories).map(|it| decode(&cells::single(&it)));
+        let histories = histories.transpose()?.unwrap_or_default();
+        Ok(Some(Inheritance { list: decode(&row)?, histories, services }))
     }
 
     /// CARRY-2 and CARRY-3. Call it once the prepared transactions are known, with their runs.
     pub(crate) fn take_up(
         &self,
         shared: &mut Shared,
-        (list, services): (CarriedList, ServiceStates),
+        inheritance: Option<Inheritance>,
         prepared_runs: &[RunId],
     ) {
         let Some(leader) = self.this.upgrade() else { return };
-        let mut drops = Vec::new();
-        if list.is_for(self) {
+        let has_list = inheritance.is_some();
+        if let Some(Inheritance { list, mut histories, services }) =
+            inheritance.filter(|it| it.list.is_for(self))
+        {
             shared.services = services;
-            list.transactions.into_iter().for_each(|it| leader.admit_carried(shared, it));
+            for carried in list.transactions {
+                let history = histories.remove(&carried.owner);
+                leader.admit_carried(shared, carried, history);
+            }
             shared.update_locks.import(list.update_locks, self.env.now());
             shared.serial_lock.import(list.serial_locks, self.env.now());
-        } else {
-            drops.extend(
-                list.runs().filter(|it| shared.state.has_run(*it) && !prepared_runs.contains(it)),
-            );
         }
-        self.log_list(shared, Change::Delete, Commit { drops, ..Commit::default() });
+        let is_owned =
+            |run: &RunId| prepared_runs.contains(run) || shared.transactions.runs.contains_key(run);
+        let drops = Vec::from_iter(shared.state.pinned_runs().filter(|run| !is_owned(run)));
+        if has_list || !drops.is_empty() {
+            self.log_list(shared, Change::Delete, Commit { drops, ..Commit::default() });
+        }
     }
 
     /// For a node that is about to stop. Their stand-ins then free their locks at once.

@@ -231,18 +231,14 @@ impl LocalTransaction {
     ) -> kv::Result<bool> {
         self.intend_to_write().await?;
         self.repay_before(&LockRequest::range(index, range.clone(), Access::EXCLUSIVE)).await?;
-        let owner = self.owner();
         if self.buffer.layers.iter().any(|layer| layer.buffers_any(index, keys, range))
             || !self.lock_ascending(index, keys, range).await?
         {
             return Ok(false);
         }
-        if self.lists_writes
-            && let Some(mut shared) = self.leader.lock_unless_moved()?
-        {
-            let locks = &mut shared.locks;
-            self.lists_writes =
-                keys.iter().all(|key| locks.list_write(owner, LockRequest::insert(index, key)));
+        if self.lists_writes {
+            let writes = Vec::from_iter(keys.iter().map(|key| LockRequest::insert(index, key)));
+            self.lists_writes = self.list_writes(writes.into_iter()).await?;
         }
         if !near.is_empty() {
             self.staging.await_index(index).await?;

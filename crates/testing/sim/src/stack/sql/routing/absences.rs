@@ -9,26 +9,20 @@ const BEGIN: &str = "BEGIN; INSERT INTO log SELECT generate_series(1, 40)";
 const LOG: &str = "CREATE TABLE log (n int)";
 const BANKS: i64 = 8;
 
-/// Each leaves the keys from `$lo` to `$hi` in `t`, in as many statements as it has parts.
+/// Each leaves `$key` in `t`, in two steps. More keys would pay for a new key map, which would know them anyway.
 const WAYS_TO_INSERT: [[&str; 2]; 7] = [
-    ["SELECT", "INSERT INTO t SELECT n, n FROM $keys n"],
-    ["DELETE FROM t WHERE id BETWEEN $lo AND $hi", "INSERT INTO t SELECT n, n FROM $keys n"],
+    ["SELECT", "INSERT INTO t VALUES ($key, $key)"],
+    ["DELETE FROM t WHERE id >= $key", "INSERT INTO t VALUES ($key, $key)"],
+    ["DELETE FROM t WHERE bank < 0", "INSERT INTO t VALUES ($key, $key) ON CONFLICT DO NOTHING"],
+    ["LOCK t IN EXCLUSIVE MODE", "INSERT INTO t VALUES ($key, $key)"],
+    ["DELETE FROM t WHERE id >= $key", "UPDATE t SET id = $key WHERE id = (SELECT min(id) FROM t)"],
     [
-        "DELETE FROM t WHERE bank < 0",
-        "INSERT INTO t SELECT n, n FROM $keys n ON CONFLICT DO NOTHING",
-    ],
-    ["LOCK t IN EXCLUSIVE MODE", "INSERT INTO t SELECT n, n FROM $keys n"],
-    [
-        "INSERT INTO t SELECT -n, n FROM $keys n; DELETE FROM t WHERE id BETWEEN $lo AND $hi",
-        "UPDATE t SET id = -id WHERE id < 0",
+        "DELETE FROM t WHERE id >= $key; INSERT INTO t VALUES ($key, 0)",
+        "UPDATE t SET bank = id WHERE id = $key",
     ],
     [
-        "DELETE FROM t WHERE id >= $lo; INSERT INTO t SELECT n, 0 FROM $keys n",
-        "UPDATE t SET bank = id WHERE id >= $lo",
-    ],
-    [
-        "SAVEPOINT s; INSERT INTO t SELECT n, 0 FROM $keys n",
-        "ROLLBACK TO s; INSERT INTO t SELECT n, n FROM $keys n",
+        "SAVEPOINT s; DELETE FROM t WHERE id >= $key",
+        "ROLLBACK TO s; INSERT INTO t VALUES ($key, $key)",
     ],
 ];
 
@@ -57,37 +51,35 @@ async fn earn_proofs(it: &Story, client: &Client, are_chosen: bool) {
 async fn unique_keys(it: Story, are_chosen: bool) {
     let other = it.float(&format!("CREATE TABLE t (id serial PRIMARY KEY, bank int); {LOG}")).await;
     let carried = it.connect().await;
-    for (way, moves) in WAYS_TO_INSERT.iter().flat_map(|way| [0, 1, 2].map(|moves| (way, moves))) {
+    let cases = WAYS_TO_INSERT.iter().flat_map(|way| [0, 1, 2].map(|moves| (way, moves)));
+    let rivals = [("", Err("23505".into())), ("ON CONFLICT DO NOTHING", Ok(Vec::new()))];
+    for ((way, moves), (clause, refusal)) in
+        cases.flat_map(|it| rivals.each_ref().map(|rival| (it, rival)))
+    {
+        if moves > 0 {
+            // A former leader that has a key map tells the registrars of its keys.
+            it.move_leaders().await;
+        }
         run(&carried, BEGIN).await;
         if moves > 0 {
             it.move_leaders().await;
         }
         earn_proofs(&it, &other, are_chosen).await;
-        let lo = number(&other, "SELECT nextval('t_id_seq') + 1").await;
-        // More would pay for a key map, which ends the ceilings.
-        let hi = if are_chosen { lo + BANKS - 1 } else { lo };
-        for part in way {
-            let part = part.replace("$keys", "generate_series($lo, $hi)");
-            run(&carried, &part.replace("$lo", &lo.to_string()).replace("$hi", &hi.to_string()))
-                .await;
+        let key = number(&other, "SELECT nextval('t_id_seq') + 1").await.to_string();
+        for step in way {
+            run(&carried, &step.replace("$key", &key)).await;
             if moves > 1 {
                 it.move_leaders().await;
             }
         }
         run(&carried, "COMMIT").await;
-        for key in lo..=hi {
-            let key_text = if are_chosen { key.to_string() } else { "DEFAULT".into() };
-            let (clause, refusal) = match key % 2 {
-                0 => ("", Err("23505".into())),
-                _ => ("ON CONFLICT DO NOTHING", Ok(Vec::new())),
-            };
-            // It is anchored before it inserts, and so registers its key only once.
-            let again = format!(
-                "DELETE FROM items WHERE id = -{key}; INSERT INTO t VALUES ({key_text}, {key} + 1) {clause} RETURNING id"
-            );
-            assert_eq!(ask(&other, &again).await, refusal, "{again} after {way:?}, {moves} moves");
-        }
-        run(&other, &format!("SELECT setval('t_id_seq', {hi})")).await;
+        // It is anchored before it inserts, and so registers its key only once.
+        let again = format!(
+            "DELETE FROM items WHERE id = -{key}; INSERT INTO t VALUES ({}, {key} + 1) {clause} RETURNING id",
+            if are_chosen { &key } else { "DEFAULT" }
+        );
+        assert_eq!(&ask(&other, &again).await, refusal, "{again} after {way:?}, {moves} moves");
+        run(&other, &format!("SELECT setval('t_id_seq', {key})")).await;
         assert_eq!(number(&other, "SELECT count(*) - count(DISTINCT id + 0) FROM t").await, 0);
     }
 }
@@ -107,7 +99,7 @@ struct Unannounced {
     schema: &'static str,
     /// It looks for such a key in vain, as an insert does. Enough of those pay for a key map.
     miss: &'static str,
-    /// With its answer.
+    /// With its answer. A rollback has it forget where its keys are.
     hit: (&'static str, Result<&'static str, &'static str>),
 }
 
@@ -116,20 +108,20 @@ const EXCLUSION: Unannounced = Unannounced {
         EXCLUDE USING gist (room WITH =, during WITH &&) DEFERRABLE INITIALLY DEFERRED)",
     miss: "INSERT INTO t VALUES ($n, $n, $n, '[1,2)'); UPDATE t SET during = '[1,5)' WHERE id = $n",
     hit: (
-        "INSERT INTO t VALUES (-$n, $n, $n, '[2,3)'); SAVEPOINT s; ROLLBACK TO s; SET CONSTRAINTS ALL IMMEDIATE",
+        "INSERT INTO t VALUES (-$n, $n, $n, '[2,3)'); SAVEPOINT s; INSERT INTO log VALUES (0); ROLLBACK TO s; SET CONSTRAINTS ALL IMMEDIATE",
         Err("23P01"),
     ),
 };
 
 const CASCADE: Unannounced = Unannounced {
     schema: "CREATE TABLE cart (id int PRIMARY KEY);
-        CREATE TABLE t (bank int, cart int REFERENCES cart ON DELETE CASCADE, code int UNIQUE); CREATE INDEX ON t (cart);
+        CREATE TABLE t (bank int, cart int REFERENCES cart ON DELETE CASCADE, code int UNIQUE);
         CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN DELETE FROM t WHERE code = -old.code; RETURN old; END';
         CREATE TRIGGER tidy BEFORE DELETE ON t FOR EACH ROW WHEN (old.code > 0) EXECUTE FUNCTION tidy()",
     miss: "INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n, $n), ($n, $n, -$n); DELETE FROM cart WHERE id = $n",
     hit: (
-        "INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n); SAVEPOINT s; ROLLBACK TO s;
+        "INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n); SAVEPOINT s; INSERT INTO log VALUES (0); ROLLBACK TO s;
         DELETE FROM cart WHERE id = $n; SELECT count(*) FROM t",
         Ok("0"),
     ),
@@ -137,7 +129,7 @@ const CASCADE: Unannounced = Unannounced {
 
 const UPSERT: Unannounced = Unannounced {
     hit: (
-        "INSERT INTO t VALUES ($n, NULL, 0); SAVEPOINT s; ROLLBACK TO s;
+        "INSERT INTO t VALUES ($n, NULL, 0); SAVEPOINT s; INSERT INTO log VALUES (0); ROLLBACK TO s;
         INSERT INTO t VALUES (0, NULL, 0) ON CONFLICT (code) DO UPDATE SET code = 7 RETURNING code",
         Ok("7"),
     ),

@@ -3,6 +3,7 @@
 mod absences;
 mod beginnings;
 mod carried_locks;
+mod carried_scripts;
 mod keys;
 mod made_rows;
 mod queues;
@@ -131,7 +132,10 @@ impl Story {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, tell: fn(Story) -> F) {
+fn play<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    tell: impl FnOnce(Story) -> F + Send + 'static,
+) {
     let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

@@ -85,3 +85,25 @@ async fn readers(it: Story) {
 fn a_reader_that_is_about_to_end_takes_no_snapshot() {
     play(0, readers);
 }
+
+/// FENCE-2.
+async fn aborted_keyholders(it: Story) {
+    let (holder, rival) = (it.connect().await, it.connect().await);
+    ask(&rival, "CREATE TABLE job (id int PRIMARY KEY)").await.unwrap();
+    let is_free =
+        async || ask(&rival, "SELECT pg_try_advisory_xact_lock(1)").await.unwrap() == ["t"];
+    for (id, partitions) in [3, 4, 3, 1, 4, 1, 4, 1].into_iter().enumerate() {
+        let job = format!("BEGIN; INSERT INTO job VALUES ({id}); SELECT pg_advisory_xact_lock(1)");
+        ask(&holder, &job).await.unwrap();
+        it.split_into(partitions, super::Cut::Hash).await;
+        it.wait(10_000).await;
+        assert!(!is_free().await, "{id}");
+        assert_eq!(ask(&holder, "COMMIT").await, Err("40001".into()));
+        assert!(is_free().await);
+    }
+}
+
+#[test]
+fn a_writer_that_a_split_aborts_keeps_its_advisory_lock_until_it_is_told() {
+    play(0, aborted_keyholders);
+}

@@ -7,9 +7,10 @@ succeeded at other partitions. One that read under `LOCK TABLE` and rolled back 
 
 **Cause.** It asked its stand-in for no lock within a range that it held. But asking is also how the successor's key map and ceiling hear of a key, how a table's lock is marked as used, and how a view is chosen.
 
-**Fix.** The stand-in is asked for every lock (STAND-IN-3). In a rolling upgrade the former leader may still leave some out. So a forwarded range ends the proofs for its index,
+**Fix.** The stand-in is asked for the lock of every read and insert (STAND-IN-3). In a rolling upgrade the former leader may still leave some out. So a forwarded range ends the proofs for its index,
 and until format 8 is in force a forwarded table lock counts as used.
 
 **Test.** `routing::absences` and `routing::carried_locks` in the simulator.
 
-**Cost.** A carried statement pays a round trip for each row that it writes within a range. Not measured.
+**Cost.** A carried statement pays a round trip for each row that it inserts or looks up within a range. At first updates and deletes did too,
+and an independent test of the fix measured 16 to 24 s in place of 0.8 s for 200,000 rows.

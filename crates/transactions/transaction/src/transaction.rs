@@ -972,7 +972,11 @@ impl LocalTransaction {
         let covers =
             |last: &LockRequest| last.is_key(index, key) && last.access.covers(claim.access);
         let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
-        if !self.last_claim.take().is_some_and(|last| covers(&last)) {
+        // STAND-IN-3.
+        let is_scanned = growth.rows <= 0
+            && self.leader.is_deposed()
+            && self.last_claim.as_ref().is_some_and(|it| it.spans(&claim));
+        if !is_scanned && !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
         if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {

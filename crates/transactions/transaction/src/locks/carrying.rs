@@ -184,6 +184,12 @@ impl CarriedLock {
 }
 
 impl LockRequest {
+    /// Whether it is a range whose holder has the key that `other` locks.
+    pub fn spans(&self, other: &LockRequest) -> bool {
+        let (Span::Range(range), Span::Key(key)) = (&self.span, &other.span) else { return false };
+        self.index == other.index && self.access.covers(other.access) && range.contains(key)
+    }
+
     fn start(&self) -> &[u8] {
         match &self.span {
             Span::Key(key) => key,

@@ -107,3 +107,20 @@ async fn aborted_keyholders(it: Story) {
 fn a_writer_that_a_split_aborts_keeps_its_advisory_lock_until_it_is_told() {
     play(0, aborted_keyholders);
 }
+
+async fn carried_bulk_writes(it: Story) {
+    let client = it.connect().await;
+    let script = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 10000), 0";
+    ask(&client, script).await.unwrap();
+    ask(&client, "BEGIN; SELECT pg_current_xact_id()").await.unwrap();
+    it.move_leaders().await;
+    let before = it.requests(&["other"]);
+    ask(&client, "UPDATE t SET v = 1; DELETE FROM t; COMMIT").await.unwrap();
+    let requests = it.requests(&["other"]) - before;
+    assert!(requests < 2000, "{requests} requests");
+}
+
+#[test]
+fn a_carried_transaction_makes_no_request_for_each_row_that_it_changes_where_it_has_scanned() {
+    play(0, carried_bulk_writes);
+}

@@ -55,7 +55,7 @@ pub use expression::require_collatable;
 pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
 pub use scope::{Clause, is_star};
-pub use stored::{Provenance, Survey, Usage};
+pub use stored::{Provenance, Referred, Survey, Usage};
 pub use target::Target;
 pub use variable::{Variable, Variables};
 

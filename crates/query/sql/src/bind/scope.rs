@@ -347,8 +347,11 @@ impl Binder<'_> {
         if let Some(row) = self.row_variable(&tree::names(&reference.fields)) {
             return self.fields_of(&row, "*");
         }
-        self.mention_star(reference);
-        self.star(&tree::names(&reference.fields))
+        let columns = self.star(&tree::names(&reference.fields))?;
+        if !self.note_star(reference.location, &columns) {
+            self.mention_star(reference);
+        }
+        Ok(columns)
     }
 
     fn star(&mut self, qualifier: &[&str]) -> Result<Vec<Output>> {

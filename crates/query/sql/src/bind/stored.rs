@@ -74,13 +74,23 @@ pub enum Usage {
         oid: Oid,
         has_alias: bool,
     },
-    /// A reference to a column of that, after what could qualify it.
-    TargetColumn(String, (Oid, ColumnId)),
+    /// A reference to a column, in a statement that has such a target.
+    Column(Referred),
+    /// A `*` that stands for the target's columns, and perhaps for others.
+    Star(Vec<Referred>),
     /// A reference to a variable by its name, or to a field of one.
     Variable {
         name: String,
         field: Option<String>,
     },
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Referred {
+    /// A column that a join has made has none.
+    pub qualifier: Option<String>,
+    pub name: String,
+    pub of_target: Option<(Oid, ColumnId)>,
 }
 
 impl Origin {
@@ -238,14 +248,30 @@ impl<'a> Binder<'a> {
         if self.mentions.is_none() {
             return;
         }
-        let is_same = |it: &Output| it.expr == column.expr && it.name == column.name;
         let mut items = self.scopes.iter().flat_map(|scope| &scope.items);
-        let target = items.find(|item| item.is_target && item.columns.iter().any(is_same));
-        let of_target = target
-            .zip(column.origin)
-            .map(|(item, origin)| Usage::TargetColumn(item.name.clone(), origin));
-        let of_function = self.field_behind(column).map(|(row, name)| Usage::Field(row, name));
-        self.usages.extend(of_target.or(of_function).map(|usage| (location, usage)));
+        let usage = match self.field_behind(column) {
+            Some((row, name)) => Usage::Field(row, name),
+            None if items.any(|item| item.is_target) => Usage::Column(self.referred(column)),
+            None => return,
+        };
+        self.usages.push((location, usage));
+    }
+
+    /// Notes a `*` if it has a target's columns, and says whether it has.
+    pub(super) fn note_star(&mut self, location: i32, columns: &[Output]) -> bool {
+        let asked = columns.iter().filter(|_| self.mentions.is_some());
+        let all = Vec::from_iter(asked.map(|column| self.referred(column)));
+        let has_target = all.iter().any(|it| it.of_target.is_some());
+        self.usages.extend(has_target.then_some((location, Usage::Star(all))));
+        has_target
+    }
+
+    fn referred(&self, column: &Output) -> Referred {
+        let is_same = |it: &Output| it.expr == column.expr && it.name == column.name;
+        let mut items = self.scopes.iter().rev().flat_map(|scope| scope.visible());
+        let item = items.find(|item| !item.name.is_empty() && item.columns.iter().any(is_same));
+        let of_target = column.origin.filter(|_| item.is_some_and(|it| it.is_target));
+        Referred { qualifier: item.map(|it| it.name.clone()), name: column.name.clone(), of_target }
     }
 
     /// The row type and the field that a column is, if it is that of a function in FROM.

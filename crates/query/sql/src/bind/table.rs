@@ -52,7 +52,13 @@ impl<'a> Binder<'a> {
     /// Gives a table slots, and puts it in the present scope.
     pub fn add_table(&mut self, table: &Arc<Table>, alias: Option<&str>) -> TableRow {
         let row = self.table_row(table);
-        self.show_table(&TableRow { table: self.as_seen(table), ..row }, alias);
+        let seen = TableRow { table: self.as_seen(table), ..row };
+        self.show_table(&seen, alias);
+        if !Arc::ptr_eq(&seen.table, table) {
+            let now = table_item(self.catalog, &row).columns;
+            let item = self.scope_mut().items.pop().map(|item| declared(item, now));
+            self.scope_mut().items.extend(item);
+        }
         self.scope_mut().items.last_mut().into_iter().for_each(|item| item.is_target = true);
         row
     }

@@ -179,6 +179,8 @@ impl<'a, 'c> Editor<'a, 'c> {
     /// Saves, and gets ready for more of the same statement.
     pub async fn save_and_go_on(&mut self, table: Oid) -> Result<()> {
         self.save().await?;
+        // Its later parts may call functions, which must see the rows that the earlier ones have written.
+        self.context.kv.begin_statement();
         self.reserve_ids(BLOCK_IDS / 2 + self.catalog.table(table).indexes.len() as u32).await
     }
 

@@ -135,7 +135,7 @@ impl<'a> Edits<'a> {
                 let previous = std::mem::replace(&mut previous, word);
                 !AFTER_OUTPUTS.iter().any(|it| it.0 == word && it.1 != previous)
             });
-            if let Some((last, _)) = within.last() {
+            if let Some((last, _)) = within.last().filter(|it| it.1 != "*") {
                 self.insert(last.end, format!(" AS {}", quote_identifier(name)));
             }
         }

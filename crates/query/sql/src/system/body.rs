@@ -11,7 +11,7 @@ use rookery_value::{Error, Result};
 use super::view::{columns_of, restated_statement};
 use super::{Class, Names};
 use crate::Context;
-use crate::bind::{Survey, Usage};
+use crate::bind::{Referred, Survey, Usage};
 use crate::catalog::{Routine, View, ViewSource};
 use crate::ddl::formula::{self, dotted_name_at};
 use crate::ddl::respell::{Edits, is_name};
@@ -76,10 +76,23 @@ fn rename(
                 }
                 continue;
             }
-            Usage::TargetColumn(qualifier, (oid, id)) if is_outdated => {
-                let columns = columns_of(tree::given(names.catalog.relation(*oid))?);
-                let name = tree::given(columns.iter().find(|it| it.0 == *id))?.1;
-                format!("{}.{}", quote_identifier(qualifier), quote_identifier(name))
+            Usage::Column(column)
+                if is_outdated
+                    && (column.of_target.is_some() || !view.sql[place.clone()].contains('.')) =>
+            {
+                reference(names, column)?
+            }
+            Usage::Star(columns) if is_outdated => {
+                let named = columns.iter().map(|it| {
+                    Ok(format!("{} AS {}", reference(names, it)?, quote_identifier(&it.name)))
+                });
+                let bare = columns.iter().map(|it| reference(names, it));
+                let is_output = survey
+                    .located()
+                    .any(|it| it.0 == start && matches!(it.1, Usage::Output { .. }));
+                let all: Result<Vec<_>> = if is_output { named.collect() } else { bare.collect() };
+                edits.replace(start..place.end + "*".len(), all?.join(", "));
+                continue;
             }
             // A column may have come to have its name.
             Usage::Variable { name, field } if is_outdated => {
@@ -95,6 +108,18 @@ fn rename(
     }
     edits.name_outputs(survey, |name, _| replaced.contains(name));
     Ok(())
+}
+
+fn reference(names: Names<'_, '_>, column: &Referred) -> Result<String> {
+    let name = match column.of_target {
+        Some((oid, id)) => {
+            let columns = columns_of(tree::given(names.catalog.relation(oid))?);
+            tree::given(columns.iter().find(|it| it.0 == id))?.1
+        }
+        None => &column.name,
+    };
+    let parts = column.qualifier.as_deref().into_iter().chain([name]);
+    Ok(Vec::from_iter(parts.map(quote_identifier)).join("."))
 }
 
 fn has_changed(names: Names<'_, '_>, source: &ViewSource) -> bool {

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 
+use rookery_function::quote_identifier;
 use rookery_value::Type;
 
 use super::{Names, split_name};
 use crate::bind::{Survey, Usage};
-use crate::catalog::{Form, Routine};
+use crate::catalog::{Entry, Form, Oid, Routine};
 use crate::ddl::formula::dotted_name_at;
 use crate::ddl::respell::Edits;
 use crate::expr::Kind;
@@ -45,6 +46,7 @@ pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> Stri
     });
     spelled.expect("no literal is computed");
     unqualify_operators(names, &mut edits);
+    qualify_collations(names, &text, &mut edits);
     edits.apply().split_off(form.prefix().len())
 }
 
@@ -70,6 +72,28 @@ fn unqualify_operators(names: Names<'_, '_>, edits: &mut Edits<'_>) {
             && names.operator(&[schema, symbol]).is_err()
         {
             edits.replace(start.start..dot.end, "");
+        }
+    }
+}
+
+/// Here a collation is found by its name alone. PostgreSQL needs its schema, unless that is on the search path.
+fn qualify_collations(names: Names<'_, '_>, text: &str, edits: &mut Edits<'_>) {
+    for tokens in edits.tokens().windows(2).filter(|it| it[0].1 == "COLLATE") {
+        let place = dotted_name_at(text, tokens[1].0.start);
+        let name = split_name(&text[place.clone()]).unwrap_or_default().pop().unwrap_or_default();
+        let schema = names.catalog.entries().find_map(|entry| match entry {
+            Entry::Collation(own) if own.oid >= Oid::FIRST_USER && own.name == name => {
+                names.schema_name(own.schema)
+            }
+            _ => None,
+        });
+        if let Some(schema) =
+            schema.filter(|&schema| names.search_path.iter().all(|it| it != schema))
+        {
+            edits.replace(
+                place,
+                format!("{}.{}", quote_identifier(schema), quote_identifier(&name)),
+            );
         }
     }
 }

@@ -227,6 +227,21 @@ fn each_holder_keeps_its_meaning_through_each_change() {
 /// Each is a schema's definitions, and a probe.
 const SCHEMAS: &[(&str, &str)] = &[
     (
+        "CREATE TABLE t (id int, a int); INSERT INTO t VALUES (1, 2); CREATE TABLE other AS SELECT 1 AS k, 7 AS note;
+        CREATE TABLE log (id int, a int, k int, note int, whole jsonb);
+        CREATE PROCEDURE retire() BEGIN ATOMIC
+            WITH changed AS (UPDATE t SET a = note FROM other WHERE k = id RETURNING *) INSERT INTO log TABLE changed;
+            WITH gone AS (DELETE FROM t RETURNING t.*, to_jsonb(t) AS j) INSERT INTO log (a, whole) SELECT a, j FROM gone;
+        END;
+        ALTER TABLE t ADD note int DEFAULT 5; ALTER TABLE t RENAME a TO b",
+        "CALL retire(); TABLE log ORDER BY 1",
+    ),
+    (
+        "CREATE COLLATION de (provider = icu, locale = 'de'); CREATE TABLE t (a text CHECK (a COLLATE de < 'b'));
+        INSERT INTO t VALUES ('ä'); CREATE VIEW v AS SELECT a COLLATE de < 'b' AS is_early FROM t",
+        "TABLE v",
+    ),
+    (
         "CREATE SEQUENCE z; CREATE DOMAIN id AS bigint DEFAULT nextval('z'); CREATE TABLE a (id id, v text);
         INSERT INTO a (v) VALUES ('a'); CREATE FUNCTION label(id bigint DEFAULT nextval('z')) RETURNS bigint LANGUAGE sql AS 'SELECT id';
         CREATE TABLE y (); CREATE DOMAIN other AS oid CHECK (VALUE <> 'y'::regclass); CREATE TABLE b AS SELECT 1::other",

@@ -17,10 +17,15 @@ impl Worker<'_, '_, '_> {
         }
         let leader = self.open.leader.clone();
         // A cursor keeps the privileges that it was opened with.
-        if matches!(work, Work::Execute(..) | Work::Open(..))
-            && !leader.is_deposed()
-            && self.sql().0.may_have_lost_privileges(leader.schema_version())
-        {
+        if !matches!(work, Work::Execute(..) | Work::Open(..)) || leader.is_deposed() {
+            return Ok(());
+        }
+        // In a split tenant, a change is acknowledged while it is only prepared here.
+        match leader.await_schema().await {
+            Err(rookery_kv::Error::LeaderMoved) => return Ok(()),
+            awaited => awaited.map_err(kv_error)?,
+        }
+        if self.sql().0.may_have_lost_privileges(leader.schema_version()) {
             let mut present = leader.begin(None).map_err(kv_error)?;
             self.sql().0.confirm_privileges(&mut present).await?;
         }

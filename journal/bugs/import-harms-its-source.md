@@ -8,7 +8,7 @@ cancelled. `--cancel` queued all clients behind a long reader. Forced row securi
 **Cause.** Generated columns were not published. Only one import noted an identity that both needed. The last step had no `lock_timeout`. Row security
 was enabled before the copy.
 
-**Fix.** From 18 on they are published. Imports share their notes of identities, and none is taken away while a publication needs it. Each table is
+**Fix.** From 18 on they are published. Imports share their notes of identities, and none is taken away while another import needs it. Each table is
 altered by itself, with a short wait that is repeated. Row security comes last, a role that it binds is a listed fault, and every failure says what it
 has left.
 

@@ -186,6 +186,8 @@ impl<'a, 'b> Follower<'a, 'b> {
         self.source.refuse_writes()?; // IMPORT-4
         let (schema, end) = (Schema::dump(server)?, self.flush()?);
         self.progress.check_schema(&schema)?;
+        let faults = self.source.faults()?;
+        ensure!(faults.is_empty(), "this would not be imported: {}", faults.join("; "));
         self.advance_to(end)?;
         let checksums = compare(&mut self.source.client, self.target, self.tables)?; // IMPORT-5
         self.target.batch_execute(&format!("BEGIN; {}", self.source.sequences()?.concat()))?;

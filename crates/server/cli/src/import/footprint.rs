@@ -55,7 +55,8 @@ impl Source<'_> {
     /// In one transaction, which outlasts a crash whatever the source's settings. It is tried until it gets its locks.
     fn commit(&mut self, statements: &str) -> Result<()> {
         let script = format!(
-            "SET LOCAL synchronous_commit = on; SET LOCAL lock_timeout = '{WAIT_MAX}'; {statements}"
+            "SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off';
+             SET LOCAL lock_timeout = '{WAIT_MAX}'; {statements}"
         );
         let mut has_waited = false;
         loop {
@@ -157,14 +158,14 @@ impl Source<'_> {
         Ok(())
     }
 
-    /// But for those that another publication needs.
+    /// But for those that another import needs.
     fn restore_identities(&mut self) -> Result<()> {
         let query = format!(
             "SELECT {NAME}, EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
                  WHERE prrelid = c.oid AND pubname = $2)
              FROM {RELATIONS} WHERE $1 IN (c.oid::text, {NAME}) AND relreplident = 'f' AND NOT EXISTS (
                  SELECT FROM pg_publication_tables JOIN pg_publication USING (pubname)
-                 WHERE (schemaname, tablename) = (nspname, relname) AND pubname <> $2 AND (pubupdate OR pubdelete))"
+                 WHERE (schemaname, tablename) = (nspname, relname) AND pubname <> $2 AND pubname ~ '^rookery_import_')"
         );
         for (table, former) in self.note()?.unwrap_or_default().identities {
             let Some(row) = self.client.query_opt(&query, &[&table, &self.slot])? else { continue };
@@ -193,14 +194,7 @@ impl Source<'_> {
             it.was_read_only |= is_read_only && !it.refuses_writes;
             it.refuses_writes = true;
         })?;
-        let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
-            AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND coalesce(backend_type = 'client backend', true)
-            AND (backend_start <= $1::text::timestamptz OR backend_start IS NULL)";
-        let now = self.texts("SELECT clock_timestamp()::text")?.concat();
-        let advice = "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend";
-        while self.client.execute(end, &[&now]).context(advice)? > 0 {
-            sleep(EXIT_POLL);
-        }
+        self.end_sessions()?;
         let prepared =
             self.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")?;
         ensure!(
@@ -220,7 +214,21 @@ impl Source<'_> {
         let reset = self.alter_database("RESET default_transaction_read_only")?;
         self.change(if note.was_read_only { "" } else { &reset }, |it| {
             (it.refuses_writes, it.was_read_only) = (false, false);
-        })
+        })?;
+        self.end_sessions()
+    }
+
+    /// Those that are open now, since a session keeps the defaults that it began with.
+    fn end_sessions(&mut self) -> Result<()> {
+        let list = "SELECT array(SELECT pid FROM pg_stat_activity WHERE datname = current_database()
+            AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND coalesce(backend_type = 'client backend', true))";
+        let pids: Vec<i32> = self.client.query_one(list, &[])?.get(0);
+        let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ANY ($1)";
+        let advice = "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend";
+        while self.client.execute(end, &[&pids]).context(advice)? > 0 {
+            sleep(EXIT_POLL);
+        }
+        Ok(())
     }
 
     fn alter_database(&mut self, action: &str) -> Result<String> {

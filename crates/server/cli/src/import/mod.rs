@@ -154,11 +154,9 @@ impl Import {
             None => self.prepare(api, &created, (source, &mut target), &schema)?,
         };
         let checksums = if let Phase::Switched(checksums) = progress.phase {
-            // A standby that has taken the source's place may not have heard.
-            if !source.refuses_writes()? {
-                source.refuse_writes()?;
-                check_unchanged(source, &checksums)?;
-            }
+            // It may have been reopened since, or a standby that had not heard may have taken its place.
+            source.refuse_writes()?;
+            check_unchanged(source, &checksums)?;
             checksums
         } else {
             source.allow_writes()?;

@@ -112,6 +112,7 @@ fn no_client_is_sent_to_a_table_that_was_rewritten_meanwhile() {
     for (change, reason) in [
         (&*format!("DROP TABLE t; {KEYLESS}"), "schema has changed"),
         ("ALTER TABLE t ALTER n TYPE int USING n * 100", "not as the source has them"),
+        ("SELECT lo_create(0)", "large objects"),
     ] {
         follow_once(&cluster, &import);
         sql(&old, change);
@@ -149,7 +150,7 @@ fn switch_and_fail(cluster: &Cluster, postgres: &Postgres, import: &str) -> Stri
     sql(
         &url,
         "CREATE FUNCTION pg_catalog.fail() RETURNS event_trigger LANGUAGE plpgsql AS $$
-             BEGIN ASSERT current_query() !~ '^SET.*is_finished.:true'; END $$;
+             BEGIN ASSERT current_query() !~ '^SELECT set_config.*is_finished.:true'; END $$;
          CREATE EVENT TRIGGER fail ON ddl_command_end EXECUTE FUNCTION fail();
          ALTER EXTENSION plpgsql ADD EVENT TRIGGER fail",
     );
@@ -192,5 +193,16 @@ fn a_write_at_the_source_after_the_switch_is_reported_by_every_finish() {
         assert!(failure(&cluster, &format!("{import} --finish")).contains("public.t differ"));
     }
     write("DELETE FROM t WHERE n = 3").unwrap();
+    write("ALTER DATABASE old RESET default_transaction_read_only").unwrap();
     assert_eq!(cluster.run(&format!("{import} --finish")), new);
+    assert!(is_read_only(&old));
+}
+
+#[test]
+fn an_identity_is_taken_away_beside_a_publication_of_the_sources_own() {
+    let (cluster, _postgres, old, import) =
+        start(&format!("{KEYLESS}; CREATE PUBLICATION own FOR TABLE t"));
+    follow_once(&cluster, &import);
+    cluster.run(&format!("{import} --cancel"));
+    assert_eq!(sql(&old, IDENTITY), "d");
 }

@@ -238,3 +238,14 @@ fn fits(value: &Value, ty: Type) -> bool {
         binary::parse(&bytes, ty).is_ok_and(|read| read == *value)
     }
 }
+
+#[test]
+fn a_search_of_an_array_can_be_cancelled() {
+    let array = Value::array(Type::Int4, vec![Value::Int(1); 3]);
+    let types = [Type::Int4.array().unwrap(), Type::Int4];
+    let search = resolve_function("array_position", &types).unwrap();
+    let (arguments, mut session) = ([array, Value::Int(2)], Session::default());
+    let budget = Budget::open(&NodeMemory::new(u64::MAX >> 8).tenant(1));
+    budget.cancel();
+    assert!(budget.charge(|| interruptible(|| search.evaluate(&arguments, &mut session))).is_err());
+}

@@ -116,7 +116,7 @@ pub(crate) struct Installation {
 /// How much of a snapshot has been written, and the file that has the last of it.
 #[derive(Default)]
 pub(crate) struct Intake {
-    bytes: usize,
+    pub bytes: usize,
     file: SortedFile,
 }
 

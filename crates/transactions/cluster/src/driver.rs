@@ -238,15 +238,11 @@ impl Service for Inbox {
 
     fn receive(&self, from: NodeId, message: Bytes) {
         match format::decode::<Envelope>(&message) {
-            Ok(mut envelope) => {
-                // Its leaders did not count with a node that was away, and now catch it up.
-                if let Some(room) = self.0.room().filter(|room| room.is_short()) {
-                    for partition in envelope.shed_bulk(room.is_exhausted) {
-                        self.0.tell(Event::NoRoomForSnapshot { partition });
-                    }
-                }
-                self.0.tell(Event::Received { from, envelope });
-            }
+            // Its leaders did not count with a node that was away, and now catch it up.
+            Ok(envelope) => self.0.tell(match self.0.room().filter(|room| room.is_short()) {
+                Some(room) => Event::ReceivedShortOfRoom { from, envelope: envelope.into(), room },
+                None => Event::Received { from, envelope },
+            }),
             Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),
         }
     }

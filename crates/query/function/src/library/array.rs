@@ -155,7 +155,7 @@ fn register_searching(r: &mut Registry) {
     r.function(
         format!("array_remove({ARRAY}, anycompatible) -> {ARRAY}"),
         pure!(|a: Option<&Array>, old: &Value| {
-            let kept = items(a).filter(|&item| item != old);
+            let kept = items(a).filter(|&item| !is_same(item, old));
             a.map(|array| build(comparable(array)?, a, kept)).transpose()?
         }),
     )
@@ -163,7 +163,7 @@ fn register_searching(r: &mut Registry) {
     r.function(
         format!("array_replace({ARRAY}, anycompatible, anycompatible) -> {ARRAY}"),
         pure!(|a: Option<&Array>, old: &Value, new: &Value| {
-            let replaced = items(a).map(|item| if item == old { new } else { item });
+            let replaced = items(a).map(|item| if is_same(item, old) { new } else { item });
             a.map(|array| build(comparable(array)?, a, replaced)).transpose()?
         }),
     )
@@ -237,10 +237,16 @@ fn found(wanted: &Array, within: &Array) -> Result<impl Iterator<Item = bool>> {
     Ok(wanted.items.iter().map(move |item| within.contains(item)))
 }
 
+/// One value is compared with every item, and each time may be read whole.
+fn is_same(item: &Value, wanted: &Value) -> bool {
+    rookery_budget::checkpoint();
+    item == wanted
+}
+
 fn positions(array: &Array, wanted: &Value) -> Result<impl Iterator<Item = i64>> {
     comparable(array)?;
     let numbered = (i64::from(array.lower_bound)..).zip(&array.items);
-    Ok(numbered.filter(move |(_, item)| *item == wanted).map(|(position, _)| position))
+    Ok(numbered.filter(move |(_, item)| is_same(item, wanted)).map(|(position, _)| position))
 }
 
 fn join(array: &Array, separator: &str, null: Option<&str>, settings: &Settings) -> Result<Value> {

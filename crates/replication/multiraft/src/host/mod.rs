@@ -104,9 +104,11 @@ pub enum Event {
         partition: PartitionId,
         transferees: Vec<NodeId>,
     },
-    /// A chunk of the partition's snapshot was lost, because the disk is short of room.
-    NoRoomForSnapshot {
-        partition: PartitionId,
+    /// In place of `Received`, while the disk is short of room.
+    ReceivedShortOfRoom {
+        from: NodeId,
+        envelope: Box<Envelope>,
+        room: rookery_storage::Room,
     },
     /// Ends this node's term as the partition's leader, and every transaction of that term.
     StepDown {
@@ -406,7 +408,10 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
-            Event::NoRoomForSnapshot { partition } => self.make_room_for_snapshot(partition),
+            Event::ReceivedShortOfRoom { from, mut envelope, room } => {
+                self.shed_bulk(&mut envelope, room);
+                self.receive(from, *envelope);
+            }
             Event::StepDown { partition } => self.with(partition, Replica::step_down),
             Event::Members { partition, members } => {
                 self.deliver(partition, Input::Members(*members))

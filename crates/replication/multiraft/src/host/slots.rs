@@ -285,9 +285,23 @@ impl Host {
         }
     }
 
+    pub(super) fn shed_bulk(
+        &mut self,
+        envelope: &mut crate::Envelope,
+        room: rookery_storage::Room,
+    ) {
+        let can_wait = |partition| match self.slots.get(&partition) {
+            Some(Slot::Loaded(replica)) => replica.can_wait_for(room, &self.out),
+            _ => false,
+        };
+        for partition in envelope.shed_bulk(room.is_exhausted, can_wait) {
+            self.make_room_for_snapshot(partition);
+        }
+    }
+
     /// Erases a replica whose rows are in the way of their successors. Its leader then invites it again,
     /// and it recalls what it had promised (R6).
-    pub(super) fn make_room_for_snapshot(&mut self, partition: PartitionId) {
+    fn make_room_for_snapshot(&mut self, partition: PartitionId) {
         if let Some(Slot::Loaded(replica)) = self.slots.get(&partition)
             && replica.is_in_the_way(&self.out)
             && !self.is_being_set_aside(partition)

@@ -36,12 +36,17 @@ impl Envelope {
     /// Loses what a disk that is short of room should not take. It is sent again, as any lost message is.
     /// Returns the partitions whose snapshots that holds up.
     ///
-    /// Until the disk is exhausted, it takes the entries that a commit may wait for, and a snapshot's first
-    /// chunk, which erases what an earlier one has left.
-    pub fn shed_bulk(&mut self, is_exhausted: bool) -> Vec<PartitionId> {
+    /// Until the disk is exhausted, it takes all of a partition that cannot wait, the entries that a commit
+    /// may wait for, and a snapshot's first chunk, which erases what an earlier one has left.
+    pub fn shed_bulk(
+        &mut self,
+        is_exhausted: bool,
+        can_wait: impl Fn(PartitionId) -> bool,
+    ) -> Vec<PartitionId> {
         let mut held_up = Vec::new();
         self.messages.retain(|message| match message {
             Message::Replica(partition, _) if partition.is_directory() => true,
+            Message::Replica(partition, _) if !is_exhausted && !can_wait(*partition) => true,
             Message::Replica(partition, ReplicaMessage::Chunk(chunk)) => {
                 let fits = !is_exhausted || chunk.size_bytes() < BULK_BYTES_MIN;
                 let is_kept = chunk.start.is_empty() && fits;

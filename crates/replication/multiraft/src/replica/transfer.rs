@@ -18,6 +18,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 use rookery_kv::KeyRange;
 use rookery_runtime::{Moment, NodeId};
+use rookery_storage::Room;
 use serde_bytes::ByteBuf;
 
 use super::Replica;
@@ -174,6 +175,14 @@ impl Replica {
                 intake: Intake::default(),
             }));
         }
+    }
+
+    /// Whether it should stop catching up while the disk is short: it is large enough to be what fills
+    /// that, and no majority needs it.
+    pub fn can_wait_for(&self, room: Room, out: &ReplicaContext) -> bool {
+        let taken_bytes = self.incoming.as_ref().map_or(0, |it| it.intake.bytes as u64);
+        self.stored_bytes() + taken_bytes >= room.reserve_bytes / 2
+            && self.members().all().all(|node| node == out.me || out.is_alive(node))
     }
 
     /// Whether its rows may go before the snapshot that it takes is whole. A majority has committed that

@@ -2,13 +2,9 @@
 //!
 //! RocksDB drops such rows only when it compacts for some other reason. On a quiet node that is never,
 //! and the files of a dropped tenant or a replica that has moved would stay.
-//!
-//! Once a compaction has run out of room, RocksDB refuses all whose input is larger than the free space,
-//! however dead it is, until it is opened again. So a failure here stops the node.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -59,11 +55,10 @@ impl Reclaimer {
     }
 
     /// Compacts one range, and returns whether there are more.
-    pub fn work(&self, db: &DB, alarm: &SyncSender<Error>) -> bool {
+    pub fn work(&self, db: &DB) -> bool {
         let keys = self.0.lock()[0].clone();
         if let Err(error) = compact(db, Some(&keys), BottommostLevelCompaction::Skip) {
-            // If it met damage, that is what every flush now says.
-            _ = alarm.try_send(db.flush().map_or_else(Error::from, |()| error));
+            tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }
         let mut ranges = self.0.lock();
         ranges.pop_front();

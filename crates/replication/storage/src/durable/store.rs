@@ -409,7 +409,7 @@ impl DurableStore {
             std::thread::spawn(move || {
                 std::thread::sleep(reclaim::DELAY);
                 let sound = || shared.upgrade().filter(|it| it.known_damage.get().is_none()); // S4
-                while sound().is_some_and(|it| it.reclaimer.work(&it.db, &it.damage)) {
+                while sound().is_some_and(|it| it.reclaimer.work(&it.db)) {
                     std::thread::sleep(reclaim::DELAY);
                 }
             });

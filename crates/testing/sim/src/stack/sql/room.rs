@@ -358,19 +358,35 @@ fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
 
 #[test]
 fn a_replica_stops_catching_up_while_its_neighbours_can_still_write() {
-    play(async |scene| {
-        scene.create(1, 1000 * MB, 1).await;
-        let mut neighbour = scene.create(2, 1000 * MB, 1).await;
-        let node = scene.fleet.node(1).unwrap();
-        node.process.set_paused(true);
-        scene.write_without_the_second_node(&add(300)).await;
-        scene.set_room(1, -RESERVE_BYTES * 5 / 8).await;
-        let before = node.store.written_bytes();
-        node.process.set_paused(false);
-        scene.fleet.outside.sleep(5 * REST).await;
-        assert!(node.store.written_bytes() - before < MB);
-        neighbour.run_script(&add(1)).await.unwrap();
-    });
+    for is_large in [true, false] {
+        play(async move |scene| {
+            scene.create(1, 1000 * MB, 1).await.run_script(&add(300)).await.unwrap();
+            let mut neighbour = scene.create(2, 1000 * MB, 1).await;
+            let node = scene.fleet.node(1).unwrap();
+            scene.fleet.outside.sleep(5 * REST).await;
+            node.process.set_paused(true);
+            scene.write_without_the_second_node(&add(300)).await;
+            node.store.set_room(short_of(if is_large { 2 * MB } else { 16 * MB }));
+            let before = node.store.written_bytes();
+            node.process.set_paused(false);
+            if is_large {
+                scene.fleet.outside.sleep(5 * REST).await;
+                assert!(node.store.written_bytes() - before < MB);
+                neighbour.run_script(&add(1)).await.unwrap();
+                // A majority needs it now.
+                scene.fleet.node(2).unwrap().process.set_paused(true);
+            }
+            let has_caught_up =
+                async || (node.store.written_bytes() - before > 2 * MB).then_some(());
+            scene.fleet.insist("catch up", has_caught_up).await;
+            scene.fleet.node(2).unwrap().process.set_paused(false);
+        });
+    }
+}
+
+/// Over half of the reserve is used, but small partitions may still write.
+fn short_of(reserve_bytes: u64) -> Room {
+    Room { spare_bytes: -(reserve_bytes as i64) * 5 / 8, reserve_bytes, is_exhausted: false }
 }
 
 #[test]
@@ -399,7 +415,7 @@ fn a_replica_with_no_room_for_two_copies_gives_up_the_old_one() {
             scene.write_without_the_second_node(&churn).await;
         }
         scene.fleet.outside.sleep(20 * REST).await;
-        scene.set_room(1, -RESERVE_BYTES * 5 / 8).await;
+        node.store.set_room(short_of(2 * MB));
         node.process.set_paused(false);
         session.count("t").await;
         scene.fleet.insist("erase the old copy", async || holds_rows(false).await).await;

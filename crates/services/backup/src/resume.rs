@@ -25,7 +25,7 @@ use crate::{Address, Backups, Error, Manifest, Replay, Result};
 pub(crate) const PROGRESS: &str = "progress";
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// In a backup's folder, and laid out like an archive.
-const OWN_LOG: &str = "log";
+pub(crate) const OWN_LOG: &str = "log";
 
 /// The rows that a backup is to read next.
 #[derive(Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use crate::series::{ADOPTED_SUFFIX, Name, is_covered, latest_first};
 use crate::tombstone::Tombstone;
 use crate::{Address, Backups, Entry, Manifest, Result, Series};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention {
     /// So many sound backups stay however old they are. At least one.
     pub count: u32,
@@ -78,7 +78,7 @@ impl Backups {
         Ok(())
     }
 
-    /// Those before the last state that has an old backup. They had ended when that was taken.
+    /// Those whose backups all precede another state's that is old. They had ended when that was taken.
     async fn expired_states(
         &self,
         series: &Series,
@@ -90,15 +90,19 @@ impl Backups {
         }
         let young_after = self.now().await - retention.age;
         let names = self.names(&series.folder(), None).await?;
-        let backed_up =
-            BTreeSet::from_iter(names.iter().filter_map(|it| Some(Name::parse(it)?.tenant)));
-        let mut old = names;
-        old.retain(|name| Name::parse(name).is_some_and(|it| it.unix_time() < young_after));
-        let tenants = earlier.iter().chain([&series.tenant]).filter(|it| backed_up.contains(it));
-        let mut states = Vec::from_iter(tenants.map(|&tenant| Series { tenant, ..series.clone() }));
-        let last = states.iter().rposition(|state| old.iter().any(|name| state.has(name)));
-        states.truncate(last.unwrap_or(0));
-        Ok(states)
+        let state = |tenant| Series { tenant, ..series.clone() };
+        let (mut last_times, mut last_old) = (BTreeMap::<TenantId, UnixMicros>::new(), None);
+        for (text, name) in names.iter().filter_map(|it| Some((it, Name::parse(it)?))) {
+            let (tenant, time) = (name.tenant, name.unix_time());
+            if (tenant == series.tenant || earlier.contains(&tenant)) && state(tenant).has(text) {
+                let last = last_times.entry(tenant).or_insert(time);
+                *last = time.max(*last);
+                last_old = last_old.max(Some(time).filter(|it| *it < young_after));
+            }
+        }
+        let has_expired =
+            |it: &TenantId| last_times.get(it).is_some_and(|&last| Some(last) < last_old);
+        Ok(earlier.iter().copied().filter(has_expired).map(state).collect())
     }
 
     /// For a tenant that is gone. Its backups stay. It returns false, and removes nothing, while one is held (K6).

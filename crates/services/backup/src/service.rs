@@ -22,6 +22,7 @@ use crate::{
     Site, Source, set_aside,
 };
 
+/// Of backups, and of restores, which must not wait behind backups that wait for their place.
 /// Each holds a few chunks in memory. They all share the node's pace, so more would be no faster.
 const TASKS_MAX: usize = 4;
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -67,7 +68,8 @@ pub(crate) enum Question {
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
 pub(crate) struct Turns {
     busy: Mutex<BTreeSet<PartitionId>>,
-    slots: Semaphore,
+    backup_slots: Semaphore,
+    restore_slots: Semaphore,
     /// Held for as long as a chunk is in memory that is far larger than they should be.
     pub oversized: tokio::sync::Mutex<()>,
 }
@@ -84,7 +86,8 @@ impl Backups {
         policy: Box<dyn ArchivePolicy>,
     ) -> Arc<Backups> {
         let (busy, oversized) = Default::default();
-        let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
+        let [backup_slots, restore_slots] = [TASKS_MAX; 2].map(Semaphore::new);
+        let turns = Turns { busy, backup_slots, restore_slots, oversized };
         let backups = Arc::new(Backups {
             cluster: cluster.clone(),
             coordinator,
@@ -138,7 +141,10 @@ impl Backups {
         while !self.turns.busy.lock().insert(leader.partition()) {
             self.cluster.env().sleep(TURN_POLL).await;
         }
-        let _slot = self.turns.slots.acquire().await;
+        let _slot = match task {
+            Task::Take(_) => self.turns.backup_slots.acquire().await,
+            _ => self.turns.restore_slots.acquire().await,
+        };
         let work = async {
             match task {
                 _ if caller.link.is_broken() => Vec::new(),

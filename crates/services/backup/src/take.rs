@@ -192,21 +192,24 @@ impl Backups {
             return Err(manifest::damaged(&folder, "its layout makes no sense"));
         }
         let (file, sealed) = (folder.join(manifest::NAME), manifest.seal());
-        self.patiently(|| self.backup_store.put(&file, sealed.clone())).await?; // K1
+        self.put_patiently(&file, sealed).await?; // K1
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
         Ok(Outcome::Taken)
     }
 
-    /// For a place that has just taken a file, and so is set up as it should be.
-    pub(crate) async fn patiently<F: Future<Output = Result<()>>>(
-        &self,
-        write: impl Fn() -> F,
-    ) -> Result<()> {
-        let env = self.cluster.env();
+    /// For a place that has just taken a file, and so is set up as it should be. An operator who names another
+    /// place, or a shorter retention to make room, is not kept waiting.
+    async fn put_patiently(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        let (env, policy) = (self.cluster.env(), &self.archiver.policy);
+        let terms =
+            policy.terms().filter(|(root, _)| file.to_string().starts_with(&format!("{root}/")));
         let (deadline, mut pause) = (env.now() + OUTAGE_MAX, RETRY_PAUSES.start);
         loop {
-            match write().await {
+            match self.backup_store.put(file, bytes.clone()).await {
+                Err(error) if policy.terms() != terms => {
+                    return Err(Error::Interrupted(error.to_string()));
+                }
                 Err(error) if env.now() < deadline => tracing::info!(%error, "a backup waits"),
                 outcome => return outcome,
             }
@@ -235,7 +238,7 @@ impl Backups {
             let store = async {
                 let (chunk, bytes) =
                     self.cluster.env().offload(move || Chunk::pack(part, pages)).await;
-                self.patiently(|| self.backup_store.put(&file, bytes.clone())).await.map(|()| chunk)
+                self.put_patiently(&file, bytes).await.map(|()| chunk)
             };
             let chunk;
             (chunk, next) = try_join(store, reader.next_chunk()).await?;

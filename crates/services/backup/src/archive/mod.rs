@@ -43,7 +43,7 @@ pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
 pub(crate) use upload::Archiver;
 
-use crate::{Address, Placed, Writer};
+use crate::{Address, Placed, Retention, Writer};
 
 /// So many requests of one task are at the backup store at once.
 pub(crate) const REQUESTS_AT_ONCE: usize = 16;
@@ -57,6 +57,9 @@ const INCOMING: &str = "incoming";
 pub trait ArchivePolicy: Send + Sync + 'static {
     /// Whether logs are to be archived, as far as this node has heard.
     fn is_on(&self) -> bool;
+
+    /// Where backups go, and how long they stay.
+    fn terms(&self) -> Option<(Address, Retention)>;
 
     /// Returns once this node has heard the latest, or cannot.
     async fn refresh(&self);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::index::Index;
 use super::reach::{LOSS_MAX, Shortfall};
 use super::resolved::{Cut, LogStart, behind};
+use super::upload::ROUND;
 use crate::series::Name;
 use crate::{Address, Backups, Entry, Error, Manifest, Placed, Result};
 
@@ -142,11 +143,18 @@ struct Base<'a> {
     archive: Address,
     /// The first moment that it serves.
     earliest: UnixMicros,
+    named_at: UnixMicros,
 }
 
 impl Base<'_> {
     fn all_of(backups: &[Entry]) -> Vec<Base<'_>> {
         let mut bases = Vec::from_iter(backups.iter().filter_map(Base::of));
+        // A state that was brought back has backups on both sides of its successor's. Their names give that order.
+        for log in bases.chunk_by_mut(|one, other| one.is_of_same_log(other)) {
+            (1..log.len())
+                .for_each(|it| log[it].named_at = log[it].named_at.min(log[it - 1].named_at));
+        }
+        bases.sort_by_key(|it| std::cmp::Reverse(it.named_at));
         // While a rewind fills its tenant, and until that takes over, the database is still the former one.
         // Likewise, a new branch may be on disks that lack the last commits of the one before.
         for successor in bases.chunk_by_mut(|one, other| one.is_of_same_log(other)).rev().skip(1) {
@@ -159,7 +167,14 @@ impl Base<'_> {
     fn of(entry: &Entry) -> Option<Base<'_>> {
         let manifest = entry.manifest.as_ref().ok().filter(|_| !entry.is_renamed)?;
         let (archive, start) = (archive_of(entry)?, manifest.log_start.as_ref()?);
-        Some(Base { entry, manifest, start, archive, earliest: start.earliest() })
+        Some(Base {
+            entry,
+            manifest,
+            start,
+            archive,
+            earliest: start.earliest(),
+            named_at: Name::parse(&entry.name)?.unix_time(),
+        })
     }
 
     fn is_of_same_log(&self, other: &Base) -> bool {
@@ -261,7 +276,13 @@ impl Backups {
         };
         let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
         let mut outcome = attempt(&mut index);
-        if outcome.is_err() && !bound.is_empty() {
+        // Nobody has been asked for the last entries of the partitions that were just left.
+        let is_recent =
+            |at: Timestamp| present.iter().flatten().any(|it| it.timestamp < at + 2 * ROUND);
+        let has_just_moved =
+            index.all_sections().flat_map(|it| &it.handovers).any(|it| is_recent(it.timestamp));
+        if outcome.is_err() && (has_just_moved || !bound.is_empty()) {
+            self.cluster.env().sleep(2 * ROUND * u32::from(has_just_moved)).await;
             let is_wanted = |partition, entries| base.start.needs(partition, &entries);
             index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
             outcome = attempt(&mut index);

@@ -22,8 +22,9 @@ use super::index::Index;
 use super::plan::{Epoch, Replay};
 use super::reader::{Commits, damaged};
 use crate::restore::COMMIT_BYTES;
+use crate::resume::OWN_LOG;
 use crate::service::Task;
-use crate::{Backups, Error, Manifest, Placed, Result, Source};
+use crate::{Address, Backups, Error, Manifest, Placed, Result, Source};
 
 /// Of the keys that one partition keeps in memory, as deleted from floating indexes under one layout.
 const DELETED_BYTES_MAX: usize = 1 << 30;
@@ -59,18 +60,33 @@ struct Loader<'a> {
 }
 
 impl Backups {
-    pub(super) async fn outline(&self, manifest: Manifest, replay: &Replay) -> Result<Outline> {
+    /// It reads `archive`, which is the replay's own unless that has yet to be filled.
+    pub(super) async fn outline(
+        &self,
+        manifest: Manifest,
+        replay: &Replay,
+        archive: &Address,
+    ) -> Result<Outline> {
         let tenant = TenantId(manifest.layout.home().0);
         let start =
             manifest.log_start.as_ref().ok_or_else(|| damaged("its backup has lost a file"))?;
-        let index = self
-            .read_index(&replay.archive, tenant, |it, entries| start.needs(it, &entries))
-            .await?;
-        let Some(epochs) = index.epochs(&manifest.layout, start, &replay.cut) else {
-            self.check_place(&replay.archive).await?;
+        let index =
+            self.read_index(archive, tenant, |it, entries| start.needs(it, &entries)).await?;
+        let (mut start, mut cut) = (start.clone(), replay.cut.clone());
+        // A backup's own cut may lie beyond a handover, but its snapshots do not. So its log ends there.
+        if replay.archive.name() == OWN_LOG {
+            (start.timestamp, cut.timestamp) = (Timestamp::ZERO, Timestamp::ZERO);
+        }
+        let Some(epochs) = index.epochs(&manifest.layout, &start, &cut) else {
+            self.check_place(archive).await?;
             return Err(damaged("some of its files have gone"));
         };
         let mut layout = epochs[epochs.len() - 1].layout.clone();
+        assert_eq!(
+            layout.scheme.partitions.len(),
+            replay.partitions,
+            "some rows would have no partition"
+        );
         layout.scheme.placements.retain(|_, it| epochs.len() == 1 || !it.floats());
         Ok(Outline { manifest, index, epochs, layout })
     }
@@ -82,7 +98,7 @@ impl Backups {
         replay: &Replay,
         partitions: &[Placed],
     ) -> Result<()> {
-        let Outline { layout, .. } = self.outline(manifest, replay).await?;
+        let Outline { layout, .. } = self.outline(manifest, replay, &replay.archive).await?;
         let task = |part| Task::Replay(source.clone(), replay.clone(), part);
         self.load_all(layout, (0..replay.partitions).map(task).collect(), partitions).await
     }
@@ -95,7 +111,7 @@ impl Backups {
         replay: &Replay,
         part: usize,
     ) -> Result<()> {
-        let outline = &self.outline(self.reopen(source).await?, replay).await?;
+        let outline = &self.outline(self.reopen(source).await?, replay, &replay.archive).await?;
         let mut loader = Loader {
             backups: self,
             leader,

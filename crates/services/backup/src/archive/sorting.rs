@@ -121,7 +121,8 @@ impl Backups {
         replay: &Replay,
         to: &Address,
     ) -> Result<()> {
-        let outline = self.outline(backup.clone(), replay).await?;
+        let own = Replay { archive: to.clone(), ..replay.clone() };
+        let outline = self.outline(backup.clone(), &own, &replay.archive).await?;
         let (mut drafts, mut file) = (Drafts::new(), None);
         for (partition, entries) in Vec::from_iter(outline.epochs.iter().flat_map(|it| &it.entries))
         {

@@ -33,7 +33,7 @@ use crate::manifest::checksum;
 use crate::{Address, Backups, Placed, Result};
 
 /// A lost cluster lacks up to one round of a whole tenant's commits, and three of a split one's.
-const ROUND: Duration = Duration::from_secs(2);
+pub(super) const ROUND: Duration = Duration::from_secs(2);
 /// While somebody waits for one.
 const ROUND_MIN: Duration = Duration::from_millis(100);
 /// A follower leaves its entries to the leader's node for this long.

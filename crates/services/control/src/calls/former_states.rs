@@ -1,7 +1,7 @@
 //! The states that a database had before its rewinds, which are kept as dropped databases with its URL.
 //!
 //! Passwords and a suspension belong to the URL, and only the state that had it last knows them. It hands them
-//! down when another is brought back, or before it is purged.
+//! down, with its moments, when another is brought back, or before it is purged.
 
 use rookery_runtime::CellId;
 use rookery_transaction::Revocations;
@@ -65,7 +65,11 @@ impl Control {
         let is_suspended = withdrawer.ask_root(from).await?.suspension.is_in_force;
         self.change_fleet_wide::<()>(&Request::Suspend { tenant: heir.id, is_suspended }).await?;
         let (wanted, held) = (passwords(from), passwords(heir));
-        if wanted == held {
+        let known = Vec::from_iter(heir.inherited(Inheritance::History).chain([heir.id]));
+        let states =
+            from.inherited(Inheritance::History).chain([from.id]).filter(|it| !known.contains(it));
+        let notes = Vec::from_iter(states.map(|it| heir.verifier.noting(Inheritance::History, it)));
+        if wanted == held && notes.is_empty() {
             return Ok(());
         }
         let ended = held.iter().filter(|it| !wanted.contains(it));
@@ -74,7 +78,8 @@ impl Control {
         let (name, id) = (|| heir.name.to_string(), heir.id);
         let retire = || Request::RetirePasswords { name: name(), id, verifiers: held.clone() };
         let add = |verifier| Request::AddPassword { name: name(), id, verifier };
-        let mut steps = Vec::from_iter([retire()].into_iter().chain(wanted.into_iter().map(add)));
+        let mut steps =
+            Vec::from_iter([retire()].into_iter().chain(notes.into_iter().chain(wanted).map(add)));
         // Its latest password can be retired only once it has another.
         steps.insert(2, retire());
         for step in steps {

@@ -152,6 +152,7 @@ impl DirectoryLeader {
         match reach {
             Reach::Whole(origin) => self.note_whole(check, origin).await?,
             Reach::Baseless => {
+                standing.lock().strikes += 1;
                 self.back_up_now(record, archive.policy.period.map_or(Need::Fresh, Need::Within))
                     .await
             }

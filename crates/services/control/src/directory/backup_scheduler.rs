@@ -237,11 +237,14 @@ impl DirectoryLeader {
             archive.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
         let order = archive.order(record, need);
         let backups = &self.directory.backups;
-        let outcome = backups.back_up(&order, &placed(record)).await?;
+        let outcome = backups.back_up(&order, &placed(record)).await;
+        let archive = Archive::of(&self.agent().mirror.read()).unwrap_or(archive);
         let earlier = Vec::from_iter(record.inherited(Inheritance::History));
+        // Also if the backup has failed, which may be for want of room.
+        let pruned = backups.prune(&order.series, &earlier, archive.policy.retention()).await;
+        let outcome = outcome?;
         // A bucket may well forbid removing, and the backup is no worse for that.
-        let Err(error) = backups.prune(&order.series, &earlier, archive.policy.retention()).await
-        else {
+        let Err(error) = pruned else {
             return Ok((outcome, None));
         };
         tracing::warn!(tenant = %record.id, %error, "older backups stay for now");

@@ -27,6 +27,7 @@ use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use super::{DirectoryLeader, Request, reply};
 use crate::api::{Database, Totals};
 use crate::calls::{QuotaCheck, summary};
+use crate::credentials::Inheritance;
 use crate::node::node_sync::PATIENCE;
 use crate::record::{BackupJob, TenantRecord, dropped_name};
 use crate::{Error, Result, Scope};
@@ -230,6 +231,11 @@ impl DirectoryLeader {
         self.claim(&mut rows, name).await?;
         let former = std::mem::replace(&mut record.name, name.into());
         rows.remove_retention(id).await?;
+        // Among the backups, only a new one shows that this state is the database again.
+        if record.inherited(Inheritance::History).next().is_some() && record.backup_job.is_none() {
+            record.backup_job =
+                Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: true }));
+        }
         self.monitoring().book(&mut rows, &record).await?;
         self.publish_renamed(rows, former, record.clone()).await.map(|()| record)
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use rookery_backup::{Address, ArchivePolicy, Placed};
+use rookery_backup::{Address, ArchivePolicy, Placed, Retention};
 use rookery_layout::PartitionId;
 
 use crate::directory::{self, Archive, ArchiveRequest, Request};
@@ -31,6 +31,16 @@ impl Archiving {
 impl ArchivePolicy for Archiving {
     fn is_on(&self) -> bool {
         self.agent.mirror.read().fleet_settings.archives_logs()
+    }
+
+    fn terms(&self) -> Option<(Address, Retention)> {
+        self.agent
+            .mirror
+            .read()
+            .fleet_settings
+            .backups
+            .as_ref()
+            .map(|it| (it.root.clone(), it.retention()))
     }
 
     async fn refresh(&self) {

@@ -46,6 +46,8 @@ pub struct Files {
     pub folder_to_withhold: Mutex<Option<String>>,
     pub withholds_listing: AtomicBool,
     pub forbids_removals: AtomicBool,
+    /// It has no room for rows.
+    pub full_place: Mutex<Option<&'static str>>,
     /// The folders that have been listed.
     pub listed: Mutex<BTreeSet<String>>,
     /// The files that have been read whole.
@@ -105,6 +107,10 @@ impl SimulatedVault {
 #[async_trait]
 impl BackupStore for SimulatedVault {
     async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
+        let is_full = self.1.full_place.lock().is_some_and(|it| file.to_string().starts_with(it));
+        if is_full && file.name().ends_with(".rows") {
+            return Err(Error::BackupStore("the vault is full".into()));
+        }
         if let millis @ 1.. =
             (bytes.len() as u64 * u64::from(self.1.millis_per_mib.load(Relaxed))) >> 20
         {

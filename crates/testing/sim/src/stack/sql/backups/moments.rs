@@ -141,7 +141,7 @@ impl Bank {
             .await;
     }
 
-    async fn drop_bank(&self) {
+    pub(super) async fn drop_bank(&self) {
         self.call("drop", |it| async move { it.drop_database(&Operator, &name(0)).await }).await;
     }
 

@@ -437,3 +437,87 @@ fn a_restored_cluster_has_the_earlier_moments_and_a_second_restore_undoes_nothin
     };
     play(1, second_life, |_, _| {});
 }
+
+#[test]
+fn a_backup_that_goes_on_after_a_failover_while_a_move_ends_restores_all_its_rows() {
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open(4).await;
+        bank.archive().await;
+        let files = &bank.stack.listing.files;
+        bank.set_speed(Speed { writes_ms: &[2000], ..Speed::default() });
+        let first = join(bank.await_chunks(4), bank.order_backup(true)).await.0;
+        bank.crash(vec![bank.home_leader().unwrap().0]);
+        let before = bank.files();
+        let has_begun =
+            || bank.files().iter().any(|it| it.ends_with(".name") && !before.contains(it));
+        bank.until("take another snapshot", has_begun).await;
+        *files.folder_to_withhold.lock() = Some(first);
+        bank.set_speed(Speed::default());
+        bank.pay().await;
+        bank.cut_into(partitions).await;
+        bank.pay().await;
+        bank.wait(5).await;
+        assert!(files.withholds_listing.swap(false, Relaxed));
+        assert_eq!(bank.await_backup().await, None);
+        assert!(bank.files().iter().any(|it| it.contains("/log/")), "it started over");
+        bank.copy(1, 0).await;
+    };
+    for partitions in [2, 6] {
+        play(0, |bank| story(bank, partitions), |_, _| {});
+    }
+}
+
+#[test]
+fn a_backup_that_waits_for_a_full_place_gives_way_to_one_at_the_next() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        *bank.stack.listing.files.full_place.lock() = Some("/vault/");
+        bank.order_backup(true).await;
+        bank.wait(5).await;
+        let order = || BackupSchedule { to: Some("/next".into()), ..Default::default() };
+        bank.call("change places", |it| async move { it.schedule_backups(order()).await }).await;
+        bank.wait(MENDING_SECONDS).await;
+        assert!(bank.listed().await.pop().is_some_and(|it| it.address.starts_with("/next/")));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_moment_is_restored_just_after_a_merge() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(4).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.cut_into(1).await;
+        assert_eq!(bank.entries(bank.restore_at("latest").await.unwrap()).await, 1);
+    };
+    (0..3).for_each(|seed| play(seed, story, |_, _| {}));
+}
+
+#[test]
+fn a_restore_reads_no_unsorted_file_that_it_does_not_need_and_follows_one_that_is_sorted_away() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.wait(90).await;
+        let (mut needless, files) = (bank.files(), &bank.stack.listing.files);
+        needless.retain(|it| it.contains("/incoming/"));
+        bank.back_up_anew().await;
+        bank.pay().await;
+        files.withholds_rows.store(true, Relaxed);
+        let sort = async {
+            bank.wait(10).await;
+            assert!(
+                !needless.is_empty()
+                    && needless.iter().all(|it| !files.fetched.lock().contains(it))
+            );
+            bank.wait(35).await;
+            assert!(bank.files().iter().all(|it| !needless.contains(it)), "they have been sorted");
+            files.withholds_rows.store(false, Relaxed);
+        };
+        assert_eq!(bank.entries(join(bank.restore_at("latest"), sort).await.0.unwrap()).await, 2);
+    };
+    play(0, story, |_, _| {});
+}

@@ -167,3 +167,24 @@ fn no_later_backup_of_a_rewound_database_serves_a_moment_before_the_takeover() {
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn each_moment_has_the_state_that_was_serving_though_a_former_one_was_brought_back() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.rewind("latest").await;
+        let login = bank.stack.listing.credentials(0);
+        assert!(bank.commits_at(0, &login).await);
+        let between = bank.quiet_moment().await;
+        bank.purge_bank().await;
+        bank.call("undrop", |it| async move { it.undrop_database(&Operator, &name(0)).await })
+            .await;
+        assert!(bank.commits_at(0, &login).await && bank.commits_at(0, &login).await);
+        bank.wait(5).await;
+        assert_eq!(bank.entries(bank.restore_at(&between).await.unwrap()).await, 1);
+        bank.drop_bank().await;
+        assert_eq!(bank.entries(bank.restore_at("latest").await.unwrap()).await, 2);
+    };
+    play(0, story, |_, _| {});
+}

@@ -89,7 +89,8 @@ pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
     let Ok([Candidate { overload, positions, patterns }]) = <[_; 1]>::try_from(candidates) else {
         return Err(notation.ambiguous(name, given));
     };
-    let element = element_type(&patterns, given).unwrap_or(Type::Unknown);
+    let element = element_type(&patterns, given).filter(|it| *it != Type::Unknown);
+    let element = element.or(overload.as_ref().default_element).unwrap_or(Type::Unknown);
     let arguments = patterns.iter().zip(given).map(|(&p, &given)| instantiate(p, given, element));
     let arguments = arguments.collect::<Result<_>>()?;
     let result = instantiate(overload.as_ref().result, Type::Unknown, element)?;

@@ -17,6 +17,8 @@ pub struct Signature {
     pub(crate) variadic: bool,
     pub(crate) result: Pattern,
     pub(crate) columns: Vec<(&'static str, Type)>,
+    /// The type of a polymorphic parameter's default, for a call whose arguments do not tell.
+    pub default_element: Option<Type>,
 }
 
 #[derive(Debug)]
@@ -53,7 +55,14 @@ impl Signature {
         let parameters = Parameter::parse_list(list.trim_end_matches("..."));
         let Some(columns) = result.strip_prefix('(') else {
             let result = Pattern::named(result).expect(line);
-            return Signature { name, parameters, variadic, result, columns: Vec::new() };
+            return Signature {
+                name,
+                parameters,
+                variadic,
+                result,
+                columns: Vec::new(),
+                default_element: None,
+            };
         };
         let column = |text: &'static str| {
             let (name, ty) = text.split_once(' ').expect(line);
@@ -61,7 +70,7 @@ impl Signature {
         };
         let columns: Vec<_> = columns.trim_end_matches(')').split(", ").map(column).collect();
         let result = Pattern::Exactly(if let [only] = columns[..] { only.1 } else { Type::Record });
-        Signature { name, parameters, variadic, result, columns }
+        Signature { name, parameters, variadic, result, columns, default_element: None }
     }
 
     /// That of a tenant's own function. Each parameter comes with its name, and whether it has a default.
@@ -81,6 +90,7 @@ impl Signature {
             variadic,
             result,
             columns: Vec::new(),
+            default_element: None,
         }
     }
 

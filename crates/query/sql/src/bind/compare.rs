@@ -98,6 +98,11 @@ impl Binder<'_> {
         operands
             .iter()
             .try_for_each(|operand| self.refuse_ctid_literal(operand, operands.iter()))?;
+        if let ("#=", [row, fields]) = (symbol, &operands[..])
+            && row.ty.is_row()
+        {
+            return self.with_hstore_fields(row.clone(), fields.clone()).at(location);
+        }
         let ignores_case = types[0] == Type::Citext && matches!(symbol, "~~" | "!~~" | "~" | "!~");
         let symbol = if ignores_case { &format!("{symbol}*") } else { symbol };
         let mut call = resolve_operator(symbol, &types).at(location)?;

@@ -1,5 +1,5 @@
 //! JSON objects as rows: `json_to_record`, `json_populate_record`, and their forms for jsonb and for
-//! sets. The first stands only in FROM, where the text says what its columns are.
+//! sets. The first stands only in FROM, where the text says what its columns are. An hstore's `#=` is of the same kind.
 
 use rookery_function::{Call, resolve_function};
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, RangeFunction};
@@ -82,6 +82,27 @@ impl Binder<'_> {
         })
     }
 
+    /// `row #= hstore`.
+    pub(super) fn with_hstore_fields(&mut self, row: Expr, fields: Expr) -> Result<Expr> {
+        let (columns, fields) =
+            (self.columns_of_model(&row)?, self.demand(fields, Type::Hstore, "#=")?);
+        self.computed_once(row, |binder, row| {
+            binder
+                .computed_once(fields, |binder, fields| binder.populated_row(row, &columns, fields))
+        })
+    }
+
+    fn columns_of_model(&mut self, model: &Expr) -> Result<Vec<Field>> {
+        let field = |it: Output| Field {
+            name: it.name.into(),
+            ty: it.expr.ty,
+            typmod: it.expr.typmod,
+            collation: it.expr.collation.carried(),
+            domain: None,
+        };
+        Ok(self.fields_of(model, "*")?.into_iter().map(field).collect())
+    }
+
     /// The row that has the values which the document lacks, its columns, and the document.
     fn record_arguments(
         &mut self,
@@ -102,14 +123,7 @@ impl Binder<'_> {
         } else if model.ty == Type::Record && !declared.is_empty() {
             return Err(Error::unsupported("a column definition list beside an anonymous row"));
         } else {
-            let field = |it: Output| Field {
-                name: it.name.into(),
-                ty: it.expr.ty,
-                typmod: it.expr.typmod,
-                collation: it.expr.collation.carried(),
-                domain: None,
-            };
-            self.fields_of(&model, "*")?.into_iter().map(field).collect()
+            self.columns_of_model(&model)?
         };
         let (document, ty) = (
             self.bind(document)?,
@@ -153,10 +167,17 @@ impl Binder<'_> {
             let key = Expr::constant(column.name.clone().into(), Type::Text);
             let mut value = self.nested(1, 1, |binder| binder.json_column(object, &key, column))?;
             if !matches!(model.kind, Kind::Constant(Value::Null)) {
-                let given = self.operator("->", vec![object.clone(), key], -1)?;
+                let operands = vec![object.clone(), key];
+                let is_absent = match object.ty {
+                    Type::Hstore => self.operator("?", operands, -1)?.negated_if(true),
+                    _ => Expr::apply(
+                        Op::IsNull,
+                        vec![self.operator("->", operands, -1)?],
+                        Type::Bool,
+                    ),
+                };
                 let former = Expr::apply(Op::Field(position), vec![model.clone()], column.ty);
-                let operands =
-                    vec![Expr::apply(Op::IsNull, vec![given], Type::Bool), former, value];
+                let operands = vec![is_absent, former, value];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
             }
             if let Some(domain) = self.domain_of_field(model.ty, position) {
@@ -172,6 +193,14 @@ impl Binder<'_> {
     fn json_column(&mut self, object: &Expr, key: &Expr, column: &Field) -> Result<Expr> {
         let (&Field { ty, typmod, .. }, mut arguments) =
             (column, vec![object.clone(), key.clone()]);
+        if object.ty == Type::Hstore {
+            let text = self.operator("->", arguments, -1)?;
+            return Ok(fit(
+                self.coerce(text, ty, CastContext::Explicit)?,
+                typmod,
+                CastContext::Assignment,
+            ));
+        }
         if let Some(fields) = self.catalog.fields(ty) {
             let inner = self.operator("->", arguments.clone(), -1)?;
             let inner = inner.unless_null(self.operator("->>", arguments, -1)?);

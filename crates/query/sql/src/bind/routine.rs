@@ -53,9 +53,16 @@ impl Binder<'_> {
         is_procedure: bool,
     ) -> Result<Option<Expr>> {
         let path = tree::names(&node.funcname);
-        let overloads = self.overloads(&path, !node.func_variadic);
+        let mut overloads = self.overloads(&path, !node.func_variadic);
         if overloads.is_empty() || node.over.is_some() || node.agg_within_group {
             return Ok(None);
+        }
+        for overload in &mut overloads {
+            if let Overload::Own(routine, signature) = overload
+                && node.args.len() < routine.arguments().count()
+            {
+                signature.default_element = self.default_element(routine)?;
+            }
         }
         let (arguments, names) = self.arguments(&node.args)?;
         let types = Vec::from_iter(arguments.iter().map(|it| self.learnt(it.clone()).ty));
@@ -89,6 +96,17 @@ impl Binder<'_> {
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;
         self.invocation(routine, &choice, arguments, !node.func_variadic).map(Some)
+    }
+
+    fn default_element(&mut self, routine: &Routine) -> Result<Option<Type>> {
+        let mut polymorphic = routine.arguments().filter(|it| it.ty.is_polymorphic());
+        let Some((default, declared)) =
+            polymorphic.find_map(|it| Some((it.default.as_ref()?, it.ty)))
+        else {
+            return Ok(None);
+        };
+        let ty = self.stored_expression(default, None, Clause::Default)?.ty;
+        Ok(if declared.item().is_some() { ty.element() } else { Some(ty) })
     }
 
     /// All that a name stands for, unless they are all built in. An earlier one hides a later one like it.

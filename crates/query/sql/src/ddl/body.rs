@@ -135,6 +135,7 @@ impl Editor<'_, '_> {
         program: &Program,
     ) -> (Vec<Option<Type>>, Result<()>) {
         let mut types = Vec::from_iter(routine.parameters.iter().map(|it| it.ty.concrete()));
+        types.extend(routine::has_result_variable(routine).then_some(None));
         if routine.result == DeclaredType::TRIGGER {
             types.extend(TRIGGER_VARIABLES.map(|it| Some(it.1)));
         }

@@ -228,6 +228,15 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         self.admit_types(before, changed)?;
+        let is_temporary = |entry: &Entry| {
+            let schemas = entry.names().into_iter().filter_map(|it| self.catalog.entry(it.0));
+            schemas
+                .chain([entry])
+                .any(|it| matches!(it, Entry::Schema(it) if crate::catalog::is_temporary(&it.name)))
+        };
+        if changed.iter().filter_map(|&oid| self.catalog.entry(oid)).any(is_temporary) {
+            self.context.refuse_if_restricted("create or change a temporary object")?;
+        }
         self.admit_reshaped(before, changed)?;
         // NEST-5, in `crate::routine`.
         let used = changed.iter().find(|&&oid| self.context.state.snapshots.any_uses(oid));

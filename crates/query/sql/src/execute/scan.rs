@@ -139,6 +139,11 @@ impl Scanning {
         if let Some(access) = self.plan.cursor_access.filter(|_| is_ahead_of_fetches) {
             Arc::make_mut(&mut self.plan).access = access;
         }
+        // As in PostgreSQL, a condition on outer rows alone may be there to keep a key from being computed.
+        if !all_hold(&self.plan.guards, context, frame).await? {
+            self.stretches = Some(Stretches::new());
+            return Ok(false);
+        }
         if !self.plan.path.terms.is_empty() {
             let like = self.kv_scan(KeyRange::EMPTY);
             self.postings =

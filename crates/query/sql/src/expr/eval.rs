@@ -10,7 +10,7 @@ use crate::execute::Frame;
 use crate::routine::Invocation;
 
 const COMPOUND_BYTES_MAX: usize = 256 << 20;
-const MICROS_PER_DAY: i64 = 86_400_000_000;
+pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// The values that an expression reads.
 #[derive(Clone, Copy)]

@@ -25,7 +25,7 @@ use rookery_value::{FieldNames, Type, Typmod, Value};
 
 pub use collation::Collation;
 pub use effect::{Act, Effect, LookUp};
-pub use eval::{bounded, holds_null};
+pub use eval::{MICROS_PER_DAY, bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
 pub use portable::{NoSession, Portable, by_name, has_settable_text};
 

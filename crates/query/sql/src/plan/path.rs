@@ -3,11 +3,11 @@
 //! The guesses here know nothing of the data. They decide where one path is plainly best.
 
 use rookery_kv::Direction;
-use rookery_value::{Type, Value, key};
+use rookery_value::{Date, Timestamp, Type, Value, key};
 
 use super::{IndexShape, Pattern, SortKey, TableSource};
 use crate::catalog::{Index, IndexPart};
-use crate::expr::{Comparison, Expr, Kind, Op, SlotSet};
+use crate::expr::{Comparison, Expr, Kind, MICROS_PER_DAY, Op, SlotSet};
 use crate::terms::{self, TermClass};
 
 /// The share of an index that one more equal part leaves, and that one or two edges leave.
@@ -354,6 +354,9 @@ fn by_ctid(source: &TableSource, conditions: &[Expr], order: &[SortKey]) -> Opti
     })
 }
 
+/// From 2000, the days that no time zone takes out of the range of timestamps.
+const ORDINARY_DAYS: std::ops::Range<i64> = -2_451_000..106_751_000;
+
 /// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
 /// index. These are wider bounds on the column itself, within which the real test is then made.
 fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
@@ -369,6 +372,26 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
     let bound = |&(test, days): &(Comparison, i32)| {
         let near = Expr::apply(Op::Cast { from: to, to: from }, vec![value.clone()], from);
         let beyond = Expr::apply(Op::Shift { days }, vec![near], from);
+        // Near the ends of time the cast could fail. Then there is no bound.
+        let lies = |test, day: i64| {
+            let end = Expr::constant(Timestamp(day * MICROS_PER_DAY).into(), to);
+            Expr::apply(Op::Compare(test), vec![value.clone(), end], Type::Bool)
+        };
+        let is_extreme = Expr::junction(
+            Op::Or,
+            vec![
+                lies(Comparison::Less, ORDINARY_DAYS.start),
+                lies(Comparison::Greater, ORDINARY_DAYS.end),
+            ],
+        );
+        let unbounded = match (from, days < 0) {
+            (Type::Date, true) => Date::NEG_INFINITY.into(),
+            (Type::Date, false) => Date::INFINITY.into(),
+            (_, true) => Timestamp::NEG_INFINITY.into(),
+            (_, false) => Timestamp::INFINITY.into(),
+        };
+        let beyond =
+            Expr::apply(Op::Case, vec![is_extreme, Expr::constant(unbounded, from), beyond], from);
         Expr::apply(Op::Compare(test), vec![column.clone(), beyond], Type::Bool)
     };
     let bounds = [(Comparison::GreaterOrEqual, -1), (Comparison::LessOrEqual, 1)];

@@ -31,8 +31,8 @@ use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    AtIdleWriter, Claim, Consumer, Contention, Covered, Locks, Over, Plan, Planner, Relation,
-    RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableSource,
+    AtIdleWriter, Claim, Consumer, Contention, Covered, Locks, Over, Path, Plan, Planner, Relation,
+    RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableRow, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
@@ -127,6 +127,7 @@ impl Planner<'_> {
         let decoded = if covered.is_some() { ColumnSet::NONE } else { row.column_set(&used) };
         let mut scan = Scan {
             row: row.clone(),
+            guards: guards(row, &candidate.path, &filter),
             path: candidate.path,
             entry_access: Access::read(POINTER),
             access: Access::read(decoded),
@@ -216,6 +217,13 @@ impl Scan {
     pub fn claims_rows(&self) -> bool {
         !self.reads_entries() && self.access.reads().overlaps(ColumnSet::KEY_MARK)
     }
+}
+
+fn guards(row: &TableRow, path: &Path, filter: &[Expr]) -> Vec<Expr> {
+    let computes_key =
+        path.spans.iter().flat_map(|span| span.exprs()).any(|it| it.as_apply().is_some());
+    let is_guard = |it: &&Expr| computes_key && !it.is_volatile() && !it.reads_any(&row.slots());
+    filter.iter().filter(is_guard).cloned().collect()
 }
 
 /// Sets a scan's locks by the rules above. Returns whether they are all that the claim needs.

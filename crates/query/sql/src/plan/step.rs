@@ -116,6 +116,8 @@ pub struct Scan {
     /// It leaves out an entry that is not of its row's present values. The index's parts are columns.
     pub checks_entries: bool,
     pub filter: Vec<Expr>,
+    /// Those of them that are tested before the path's keys are computed.
+    pub guards: Vec<Expr>,
     pub keeps_key: bool,
     pub keeps_stored: bool,
     /// SKIP LOCKED: the search that it is a part of.

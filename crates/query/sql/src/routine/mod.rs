@@ -77,6 +77,13 @@ pub struct Firing<'a> {
     pub transition_tables: [Value; 2],
 }
 
+/// Whether `$0` follows its parameters.
+pub fn has_result_variable(routine: &Routine) -> bool {
+    routine.language == Language::Plpgsql
+        && routine.result.is_polymorphic()
+        && routine.outputs().next().is_none()
+}
+
 pub fn compile(routine: &Routine) -> Result<Program> {
     let mut number = 0;
     let mut variables = Vec::from_iter(routine.parameters.iter().map(|parameter| {
@@ -87,6 +94,7 @@ pub fn compile(routine: &Routine) -> Result<Program> {
         let name = Some(parameter.name.clone()).filter(|name| !name.is_empty());
         [format!("${number}")].into_iter().chain(name).collect()
     }));
+    variables.extend(has_result_variable(routine).then(|| vec!["$0".to_owned()]));
     if routine.result == DeclaredType::TRIGGER {
         variables.extend(TRIGGER_VARIABLES.map(|(name, _)| vec![name.to_owned()]));
     }
@@ -140,6 +148,8 @@ impl Invocation {
                     ..Datum::new(value, ty)
                 }
             });
+            let given = given
+                .chain(has_result_variable(routine).then(|| Datum::new(Value::Null, self.result)));
             let (given, program) = (given.collect(), context.generation().program(routine)?);
             let outer = context.enter()?;
             if routine.volatility != Volatility::Volatile {

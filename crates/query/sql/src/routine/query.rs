@@ -204,9 +204,6 @@ impl Context<'_> {
             if let Class::Set { setting, local } = &plan.statement().class {
                 return self.set_nested(setting, *local).map(|()| Rows::default());
             }
-            if matches!(plan.statement().class, Class::CreateTemporary) {
-                self.refuse_if_restricted("create temporary table")?;
-            }
             self.state.nesting.returned = None;
             let outcome = self.execute(plan, values).await?;
             if self.state.nesting.has_handler {

@@ -1,7 +1,7 @@
 //! Random SQL, whose answers are compared with PostgreSQL's.
 //!
 //! A seed makes a script: a schema with keys and indexes of every kind, rows, and then queries,
-//! writes, transactions with savepoints and changes of the schema. It is written against PostgreSQL
+//! writes, transactions with savepoints and changes of the schema, and last a few sketches. It is written against PostgreSQL
 //! (`script`), and replayed on three new tenants: one whole, one that is given a random layout
 //! now and then, and one whose rows are kept moving from layout to layout meanwhile.
 //!
@@ -13,6 +13,7 @@ mod expression;
 mod idiom;
 mod query;
 mod script;
+mod sketch;
 mod verdict;
 mod write;
 

@@ -8,6 +8,7 @@ use crate::schema::Schema;
 use crate::wire::{Answer, Block, Protocol, Wire};
 
 const LARGE_TABLE_ROWS: usize = 5000;
+const SKETCHES: usize = 3;
 /// Each query is asked again under so many plans that are left to chance.
 const RANDOM_PLANS: usize = 3;
 
@@ -39,6 +40,7 @@ pub fn compose(seed: u64, episodes: usize, reference: &mut Wire) -> io::Result<V
     for table in writer.author.schema.tables.clone() {
         writer.say(format!("select * from {}", table.name), Strictness::Exact)?;
     }
+    writer.sketches(seed)?;
     writer.reference.rows(&clear)?;
     Ok(writer.episodes)
 }
@@ -69,6 +71,19 @@ impl Writer<'_> {
             self.secure()?;
         }
         if self.author.chance(0.3) { self.define(Author::create_view) } else { Ok(()) }
+    }
+
+    /// Each in a schema of its own, which then goes.
+    fn sketches(&mut self, seed: u64) -> io::Result<()> {
+        self.say(format!("set search_path = sketch_{seed}"), Strictness::Exact)?;
+        for _ in 0..SKETCHES {
+            let create = format!("create schema sketch_{seed}");
+            let drop = format!("drop schema sketch_{seed} cascade");
+            for sql in [vec![create], self.author.sketch(), vec![drop]].concat() {
+                self.say(sql, Strictness::Exact)?;
+            }
+        }
+        Ok(())
     }
 
     fn secure(&mut self) -> io::Result<()> {

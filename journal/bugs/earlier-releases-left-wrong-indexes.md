@@ -19,3 +19,6 @@ rebuild them under a lock.
 **Cost.** Each old index is read once, 512 entries every 20 ms at most, and from its start again after a change of leader. Until then it has no
 index-only scans, and an index with an expression is not used. A key that is doubled is reported only once the comparison reaches it. A table's row in
 the catalog is now of format 8.
+
+**Attacked.** An independent test found four faults, all mended: a foreign key still searched an index that was in doubt; an index that could not be
+built again kept its rows from being deleted, and failed writes that only read its table; and a database that was three quarters full was never verified.

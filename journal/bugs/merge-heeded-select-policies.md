@@ -11,3 +11,5 @@
 **Test.** `tests/sql/assumed_roles.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent test showed that `DO NOTHING` counts as reading in PostgreSQL. It now does here.

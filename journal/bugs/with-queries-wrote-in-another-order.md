@@ -6,9 +6,12 @@
 
 **Cause.** They ran in the order in which they were written.
 
-**Fix.** They run in the order of their first mentions, and those that nothing reads come last, last first. PostgreSQL promises no order, and goes by
+**Fix.** If only the arms of a set operation mention them, they run in the order of their first mentions, and those that nothing reads come last, last first. PostgreSQL promises no order, and goes by
 when each is first read, which a plan can make another.
 
 **Test.** `tests/sql/trigger_order.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent test showed that going by mentions everywhere broke statements that had worked: a mention within another WITH query or a
+subquery says nothing of when it is read. Those keep their written order.

@@ -49,7 +49,7 @@ pub struct Prepared {
     catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
     sizes: Vec<(IndexId, i64)>,
-    /// The tables within its reach that have an index that needs building.
+    /// The tables that it may write, and that have an index that needs building.
     stale: Vec<Oid>,
     /// An index of its tables that awaits verification.
     unverified: Option<Box<ddl::Verification>>,
@@ -100,7 +100,11 @@ impl Action {
     fn bind(binder: &mut Binder<'_>, statement: &Statement, is_nested: bool) -> Result<Action> {
         Ok(match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
-                Action::Query(Arc::new(binder.query(select, &[])?))
+                let query = binder.query(select, &[])?;
+                if select.larg.is_some() {
+                    binder.order_writes_by_arms();
+                }
+                Action::Query(Arc::new(query))
             }
             NodeEnum::UpdateStmt(update)
                 if let Some(query) = binder.update_of_settings(update)? =>
@@ -485,6 +489,7 @@ impl Context<'_> {
     /// Beneath a function that is not VOLATILE no statement begins, and none may write (NEST-2).
     async fn begin(&mut self, prepared: &Prepared) -> Result<()> {
         if !self.state.nesting.is_read_only {
+            self.state.nesting.forget_unbuilt();
             if !prepared.stale.is_empty() {
                 Box::pin(self.rebuild_stale(prepared)).await?;
             }
@@ -547,8 +552,21 @@ impl Context<'_> {
         if prepared.writing_command().is_none() || self.session.is_read_only() {
             return Ok(());
         }
+        // A DELETE does without, since it may be what lets the index be built.
+        let spared = match (&prepared.action, &prepared.bound.shape.targets[..]) {
+            (Action::Write(write), &[table]) if write.command() == "DELETE" => {
+                Some(table).filter(|_| write.source().0.can_lose_rows_unbuilt())
+            }
+            _ => None,
+        };
+        let tables =
+            Vec::from_iter(prepared.stale.iter().copied().filter(|it| Some(*it) != spared));
+        self.state.nesting.note_unbuilt(spared, &tables)?;
+        if tables.is_empty() {
+            return Ok(());
+        }
         self.kv.begin_statement();
-        ddl::rebuild_stale(self, &prepared.stale).await
+        ddl::rebuild_stale(self, &tables).await
     }
 
     /// Locks what a plan relies on, and gives another plan if that one has gone stale.
@@ -699,7 +717,7 @@ impl Context<'_> {
             role: names.role,
             catalog: catalog.clone(),
             sizes: sizes.collect(),
-            stale: catalog.stale_tables(&bound.relations, format),
+            stale: catalog.stale_tables(&bound.shape.targets, format),
             unverified: first_verification(catalog, &bound, format),
             format,
             uses: AtomicU32::new(0),

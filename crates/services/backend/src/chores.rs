@@ -1,4 +1,5 @@
-//! Work on a tenant's schema that no client waits for: giving entries to GIN indexes from before format 6.
+//! Work on a tenant's schema that no client waits for: giving entries to GIN indexes from before format 6, and verifying
+//! indexes from before format 8.
 //!
 //! Planning a statement comes across it, so an idle tenant costs nothing (R8), and a new leader takes it up again.
 
@@ -30,8 +31,12 @@ impl Backend {
         else {
             return;
         };
-        // It must leave the tenant room for its own writes.
-        account.quota.size_bytes -= account.quota.size_bytes / 4;
+        match first {
+            // It adds nothing, and must end however full the tenant is.
+            DdlContinuation::Verify(_) => account.quota.size_bytes = u64::MAX / 4,
+            // It must leave the tenant room for its own writes.
+            _ => account.quota.size_bytes -= account.quota.size_bytes / 4,
+        }
         let (leader, attachment) = (leader.clone(), attachment.clone());
         self.env.spawn(async move {
             let has_failed = Box::pin(backend.do_chore(&leader, account, first)).await;

@@ -290,8 +290,15 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn restore_settings(&mut self, saved: Box<dyn Any + Send>) {
-        (self.undoable, self.effects.settings) =
-            *saved.downcast().expect("`save_settings` made it");
+        let (undoable, changes) = *saved.downcast().expect("`save_settings` made it");
+        self.undoable = undoable;
+        // A setting of the application's own exists from its first mention on.
+        for Change { name, .. } in std::mem::replace(&mut self.effects.settings, changes) {
+            if settings::is_custom(&name) && self.settings().get(&name).is_none() {
+                // It fitted when it had a value.
+                _ = rookery_function::Context::set_setting(self, &name, None, false);
+            }
+        }
     }
 
     fn is_read_only(&self) -> bool {

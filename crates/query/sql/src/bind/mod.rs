@@ -130,6 +130,8 @@ pub struct Binder<'a> {
     volatiles: usize,
     /// Its rows are kept, so what reads them is not volatile, but the calls are made as they are read.
     has_volatile_with: bool,
+    /// A WITH query that writes is mentioned in another, or in a subquery.
+    has_nested_mention: bool,
     depth: usize,
     deepest: usize,
     joins: usize,
@@ -278,6 +280,7 @@ impl<'a> Binder<'a> {
             default_sequences: Vec::new(),
             volatiles: 0,
             has_volatile_with: false,
+            has_nested_mention: false,
             depth: 0,
             deepest: 0,
             joins: 0,
@@ -408,10 +411,6 @@ impl<'a> Binder<'a> {
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
         self.shape.footprint = self.footprint();
-        // PostgreSQL runs each when it is first read, and then the others, last first.
-        let first_mention = |cache| self.writes_read.iter().position(|it| *it == cache);
-        self.shape.writes.reverse();
-        self.shape.writes.sort_by_key(|it| first_mention(it.0).unwrap_or(usize::MAX));
         self.shape.skips_changed_rows &= self.nests.may_write && self.shape.targets.is_empty();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);

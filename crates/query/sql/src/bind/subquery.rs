@@ -85,7 +85,7 @@ impl Binder<'_> {
             let message = format!("cannot use subquery in {}", clause.name().trim_end_matches('s'));
             return fault(SqlState::FEATURE_NOT_SUPPORTED, link.location, message);
         }
-        let volatiles = self.volatiles;
+        let (volatiles, mentions) = (self.volatiles, self.writes_read.len());
         let may_be_key = self.scope().matches_keys && clause.sees_keys();
         let is_outermost_key = may_be_key && self.referents.is_none();
         if is_outermost_key {
@@ -95,6 +95,7 @@ impl Binder<'_> {
             .refusing_recursion(Some("a subquery"), |binder| {
                 binder.select(tree::select(&link.subselect)?)
             })?;
+        self.has_nested_mention |= self.writes_read.len() > mentions;
         self.resolve_outputs(&mut outputs, hints)?;
         let outputs = outputs.into_iter().map(|output| output.expr).collect();
         let meaning = |location| Some(format!("{:?}", self.referents.as_ref()?.get(&location)?));

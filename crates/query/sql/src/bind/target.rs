@@ -236,6 +236,17 @@ impl Binder<'_> {
         path: &[Node],
         item: Expr,
     ) -> Result<Expr> {
+        self.assign_by("_pg_assign", whole, column, path, item)
+    }
+
+    fn assign_by(
+        &mut self,
+        function: &str,
+        whole: Expr,
+        column: &Column,
+        path: &[Node],
+        item: Expr,
+    ) -> Result<Expr> {
         if let (Some(name), true) = (each!(String in path[..1]).next(), column.ty.is_row()) {
             return self.assign_field(whole, column, &name.sval, &path[1..], item);
         }
@@ -255,14 +266,16 @@ impl Binder<'_> {
         if rest.is_empty() {
             let part = Column { ty: column.ty.element().unwrap_or(column.ty), ..column.clone() };
             let item = self.assign(item, &part)?;
-            return self.function("_pg_assign", vec![whole, key, item], &[]);
+            return self.function(function, vec![whole, key, item], &[]);
         }
         // Both are used twice, and must be computed once.
         let slots = [self.new_slot(), self.new_slot()];
         let (document, step) = (whole.in_slot(slots[0]), key.in_slot(slots[1]));
         let inner = self.json_step(document.clone(), step.clone())?;
-        let item = self.nested(1, 1, |binder| binder.assign_item(inner, column, rest, item))?;
-        let new = self.function("_pg_assign", vec![document, step, item], &[])?;
+        let item = self.nested(1, 1, |binder| {
+            binder.assign_by("_pg_assign_within", inner, column, rest, item)
+        })?;
+        let new = self.function(function, vec![document, step, item], &[])?;
         let new = Expr::apply(Op::Let(slots[1]), vec![key, new], column.ty);
         Ok(Expr::apply(Op::Let(slots[0]), vec![whole, new], column.ty))
     }

@@ -74,6 +74,16 @@ impl Binder<'_> {
         self.shape.writes.extract_if(.., is_unread).map(|(_, write)| write).collect()
     }
 
+    /// For a set operation. PostgreSQL runs a WITH query that writes when it is first read, and at the end the others, last first.
+    /// Only arms are sure to be read in the order of their text.
+    pub fn order_writes_by_arms(&mut self) {
+        if !self.has_nested_mention {
+            let first_mention = |cache| self.writes_read.iter().position(|it| *it == cache);
+            self.shape.writes.reverse();
+            self.shape.writes.sort_by_key(|it| first_mention(it.0).unwrap_or(usize::MAX));
+        }
+    }
+
     pub(super) fn with_queries(
         &mut self,
         with: Option<&WithClause>,
@@ -115,6 +125,7 @@ impl Binder<'_> {
             self.scope_mut().ctes.pop();
             self.scope_mut().ctes.push(Cte { name, columns, state, depth });
         }
+        self.has_nested_mention |= !self.writes_read.is_empty();
         Ok(())
     }
 

@@ -105,6 +105,14 @@ impl Table {
         waiting.min_by_key(|index| index.is_readable(in_force))
     }
 
+    /// Whether each key is one row's, and deleting that updates no other row here.
+    pub(crate) fn can_lose_rows_unbuilt(&self) -> bool {
+        let updates =
+            |key: &ForeignKey| matches!(key.on_delete, Action::SetNull | Action::SetDefault);
+        !self.clustered().is_some_and(|key| key.is_stale)
+            && !self.foreign_keys.iter().any(|key| key.parent == self.oid && updates(key))
+    }
+
     pub(super) fn needs_building(&self, in_force: Format) -> bool {
         self.indexes.iter().any(|index| index.needs_building(in_force))
     }

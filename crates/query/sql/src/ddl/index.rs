@@ -329,7 +329,8 @@ impl Editor<'_, '_> {
 
     async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
         let format = self.context.session.format();
-        for oid in self.catalog.stale_tables(tables, format) {
+        let stale = self.catalog.stale_tables(tables, format);
+        for oid in stale.into_iter().filter(|it| tables.contains(it)) {
             self.permitted.insert(oid);
             let table = self.table(oid);
             if table.clustered().is_some_and(|key| key.is_stale) {
@@ -355,6 +356,7 @@ pub async fn rebuild_stale(context: &mut Context<'_>, tables: &[Oid]) -> Result<
             SqlState::UNIQUE_VIOLATION | SqlState::EXCLUSION_VIOLATION => error.with_hint(
                 "An earlier release let these rows in. Drop the index or its constraint, mend the rows, and create it again.",
             ),
+            _ if error.hint.is_none() && crate::context::may_show_catalog(&error) => error.with_hint("An index from an earlier release must be built again before this write, and fails on a row. Delete that row, or drop the index."),
             _ => error,
         })?;
         attempt += 1;

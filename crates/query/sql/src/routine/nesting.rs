@@ -16,6 +16,7 @@ use std::sync::{Arc, Weak};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Context;
+use crate::catalog::Oid;
 use crate::execute::Snapshot;
 use crate::write::Due;
 
@@ -36,6 +37,8 @@ pub struct Nesting {
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     /// The images of the statement that is running, for its triggers.
     pub(crate) running: Option<Weak<Snapshot>>,
+    /// The tables that a running DELETE, at that depth, leaves a stale index of untouched.
+    unbuilt: Vec<(u32, Oid)>,
     /// It takes no lock, reads no table and gives no other task a turn.
     pub never_waits: bool,
     /// An error may be caught, so each statement's must come before the next begins.
@@ -71,6 +74,22 @@ impl Nesting {
         {
             self.read_only_from(Some(images));
         }
+    }
+
+    /// As a statement begins.
+    pub(crate) fn forget_unbuilt(&mut self) {
+        self.unbuilt.retain(|it| it.0 < self.depth);
+    }
+
+    /// NEST-5. An index that was built under such a DELETE would keep the entries of its later rows.
+    pub(crate) fn note_unbuilt(&mut self, spared: Option<Oid>, built: &[Oid]) -> Result<()> {
+        if self.unbuilt.iter().any(|it| built.contains(&it.1)) {
+            let message = "an index of a table that is in use must be built again";
+            let error = Error::new(SqlState::OBJECT_IN_USE, message);
+            return Err(error.with_hint("An earlier release filled it. REINDEX its table."));
+        }
+        self.unbuilt.extend(spared.map(|table| (self.depth, table)));
+        Ok(())
     }
 
     pub(super) fn never_wait(&mut self) {

@@ -199,13 +199,15 @@ impl Context<'_> {
                 Arc::make_mut(&mut fields)[at].1 = value;
                 Value::named_record(fields.iter().cloned(), names)
             }
-            [Key::Item(key), rest @ ..] => self.with_item(name, whole, key.clone(), rest, new),
+            [Key::Item(key), rest @ ..] => {
+                self.with_item((name, "_pg_assign"), whole, key.clone(), rest, new)
+            }
         }
     }
 
     fn with_item(
         &mut self,
-        name: &str,
+        (name, function): (&str, &str),
         whole: Datum,
         key: Datum,
         rest: &[Key<'_>],
@@ -237,15 +239,16 @@ impl Context<'_> {
             }
             _ => Value::Null,
         };
-        let item = self.replaced(
-            name,
-            Datum { typmod: whole.typmod, ..Datum::new(value, ty) },
-            rest,
-            new,
-        )?;
+        let part = Datum { typmod: whole.typmod, ..Datum::new(value, ty) };
+        let item = match rest {
+            [Key::Item(key), rest @ ..] => {
+                self.with_item((name, "_pg_assign_within"), part, key.clone(), rest, new)?
+            }
+            _ => self.replaced(name, part, rest, new)?,
+        };
         // The whole is copied.
         self.session.effort().spend(rookery_function::Effort::steps_over(&whole.value))?;
-        let assign = rookery_function::resolve_function("_pg_assign", &[whole.ty, key_type, ty])?;
+        let assign = rookery_function::resolve_function(function, &[whole.ty, key_type, ty])?;
         assign.evaluate(&[whole.value, key, item], self.functions())
     }
 }

@@ -76,7 +76,14 @@ pub fn functions() -> Vec<Effect> {
             Box::pin(terminate(pid(a), a[1].as_int().unwrap_or_default(), c))
         }),
         Effect::action("pg_stat_statements_reset() -> void", |_, c| {
-            Box::pin(async { c.session.reset_statements().await.map(|()| Value::Void) })
+            Box::pin(async {
+                if c.role() != crate::catalog::Roles::OWNER {
+                    return Err(crate::role::denied(
+                        "permission denied for function pg_stat_statements_reset",
+                    ));
+                }
+                c.session.reset_statements().await.map(|()| Value::Void)
+            })
         }),
         // Every statement takes a new one anyway.
         Effect::lookup("pg_stat_clear_snapshot() -> void", |_, _| Ok(Value::Void)),

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
+use rookery_runtime::format::Format;
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -77,9 +78,11 @@ impl Link {
                     && are_alike(child.column(own).ty, parent.column(theirs).ty)
             })
         };
-        let whole = child
-            .valid_indexes()
-            .filter(|index| index.predicate.is_none() && index.method.is_ordered());
+        let whole = child.valid_indexes().filter(|index| {
+            index.predicate.is_none()
+                && index.method.is_ordered()
+                && index.is_readable(Format::NEWEST)
+        });
         let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
         routes.push(Route { entries: child.rows, parts: Vec::new() });
         routes.sort_by_key(|route| (route.parts.len(), route.entries == child.rows));

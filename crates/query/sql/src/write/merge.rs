@@ -46,28 +46,12 @@ enum Change {
 
 impl Merge {
     pub fn bind(binder: &mut Binder<'_>, merge: &ast::MergeStmt) -> Result<Merge> {
-        let clauses = |kind| {
-            each!(MergeWhenClause in merge.merge_when_clauses)
-                .filter(move |when| when.match_kind() == kind)
-        };
-        if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
-            return Err(Error::new(
-                SqlState::SYNTAX_ERROR,
-                "WITH RECURSIVE is not supported for MERGE statement",
-            ));
-        }
-        for kind in [MergeMatchKind::MergeWhenMatched, MergeMatchKind::MergeWhenNotMatchedByTarget]
-        {
-            if clauses(kind).skip_while(|when| when.condition.is_some()).nth(1).is_some() {
-                let message = "unreachable WHEN clause specified after unconditional WHEN clause";
-                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
-            }
-        }
+        admit(merge)?;
         binder.with(merge.with_clause.as_ref(), merge)?;
         let written = binder.target(tree::given(merge.relation.as_ref())?)?;
         if written.is_view()
             || merge.returning_clause.is_some()
-            || clauses(MergeMatchKind::MergeWhenNotMatchedBySource).next().is_some()
+            || clauses(merge, MergeMatchKind::MergeWhenNotMatchedBySource).next().is_some()
         {
             return Err(Error::unsupported("MERGE into a view, with RETURNING or with BY SOURCE"));
         }
@@ -76,12 +60,12 @@ impl Merge {
             binder.from(std::slice::from_ref(tree::given(merge.source_relation.as_deref())?))?;
         // These do not see the table, so they come before it does.
         let mut unmatched = Vec::<When<_>>::new();
-        for when in clauses(MergeMatchKind::MergeWhenNotMatchedByTarget) {
+        for when in clauses(merge, MergeMatchKind::MergeWhenNotMatchedByTarget) {
             unmatched.push(When::bind(binder, when, |binder| new_row(binder, &written, when))?);
         }
         let (target, mut matched) = (binder.add_target(&written), Vec::new());
         let on = binder.condition(tree::given(merge.join_condition.as_deref())?, Clause::JoinOn)?;
-        for when in clauses(MergeMatchKind::MergeWhenMatched) {
+        for when in clauses(merge, MergeMatchKind::MergeWhenMatched) {
             matched.push(When::bind(binder, when, |binder| match when.command_type() {
                 CmdType::CmdDelete => {
                     binder.require_command(&written, &target, privilege::DELETE, &[]);
@@ -91,9 +75,10 @@ impl Merge {
                     .map(Change::Update),
             })?);
         }
-        if each!(MergeWhenClause in merge.merge_when_clauses)
-            .all(|it| it.command_type() == CmdType::CmdNothing)
-        {
+        // As in PostgreSQL, that counts as reading the table.
+        let may_do_nothing = each!(MergeWhenClause in merge.merge_when_clauses)
+            .any(|it| it.command_type() == CmdType::CmdNothing);
+        if may_do_nothing {
             binder.require_command(&written, &target, privilege::SELECT, &[]);
         }
         let sets = matched.iter().flat_map(|when| match &when.action {
@@ -102,6 +87,7 @@ impl Merge {
         });
         let conditions = matched.iter().flat_map(|when| &when.condition);
         let select = select_if_read(&target, sets.flatten().chain(conditions).chain([&on]));
+        let select = if may_do_nothing { privilege::SELECT } else { select };
         for change in matched.iter_mut().flat_map(|when| &mut when.action) {
             if let Change::Update(set) = change {
                 let commands = [(privilege::UPDATE, RowAge::New), (select, RowAge::Old)];
@@ -235,6 +221,31 @@ impl<T> When<T> {
         let action = (when.command_type() != CmdType::CmdNothing).then(|| action(binder));
         Ok(When { condition, action: action.transpose()? })
     }
+}
+
+fn clauses(
+    merge: &ast::MergeStmt,
+    kind: MergeMatchKind,
+) -> impl Iterator<Item = &ast::MergeWhenClause> {
+    each!(MergeWhenClause in merge.merge_when_clauses)
+        .map(|when| &**when)
+        .filter(move |when| when.match_kind() == kind)
+}
+
+fn admit(merge: &ast::MergeStmt) -> Result<()> {
+    if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
+        return Err(Error::new(
+            SqlState::SYNTAX_ERROR,
+            "WITH RECURSIVE is not supported for MERGE statement",
+        ));
+    }
+    for kind in [MergeMatchKind::MergeWhenMatched, MergeMatchKind::MergeWhenNotMatchedByTarget] {
+        if clauses(merge, kind).skip_while(|when| when.condition.is_some()).nth(1).is_some() {
+            let message = "unreachable WHEN clause specified after unconditional WHEN clause";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+    }
+    Ok(())
 }
 
 fn new_row(

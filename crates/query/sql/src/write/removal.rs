@@ -50,7 +50,7 @@ impl IndexWriter {
         key: &mut Vec<u8>,
         searched: &mut Searched,
     ) -> Result<bool> {
-        if self.index.is_stale || self.index.is_complete() && !self.is_intricate {
+        if self.index.is_complete() && !self.index.is_stale && !self.is_intricate {
             return Ok(self.entry(context, row.values, row.key, key)?.is_some());
         }
         let is_taken = self.takes(context, row.values).unwrap_or(false);
@@ -62,7 +62,8 @@ impl IndexWriter {
         {
             return Ok(true);
         }
-        if !(self.has_fickle_part || is_taken && self.index.is_complete()) {
+        // A stale one will be built from nothing.
+        if self.index.is_stale || !(self.has_fickle_part || is_taken && self.index.is_complete()) {
             return Ok(false);
         }
         let found = Box::pin(self.search(context, row.key, searched)).await?;
@@ -149,7 +150,7 @@ impl IndexWriter {
         if is_fickle {
             self.announce(context, before.union(&after)).await?;
         }
-        let is_certain = !is_fickle && self.index.is_complete();
+        let is_certain = !is_fickle && self.index.is_complete() && !self.index.is_stale;
         for key in before.difference(&after) {
             context.take_turns(WRITE_STEPS).await;
             if is_certain || self.has_entry(context, key, old_key).await? {

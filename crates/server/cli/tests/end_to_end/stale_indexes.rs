@@ -50,8 +50,12 @@ fn a_stale_index_is_not_read_and_is_built_again_by_the_first_write() {
         assert_found(&url, "guest", "2", true);
 
         // These rows were unique only by the old meaning.
-        assert_eq!(state(&url, "DELETE FROM twin"), "23505");
-        sql(&url, "DROP INDEX twin_rest; DELETE FROM twin");
+        let add = "INSERT INTO twin VALUES (3, 'Mr Jones')";
+        assert_eq!(state(&url, add), "23505");
+        sql(&url, "INSERT INTO house SELECT id + 10 FROM twin");
+        sql(&url, "DELETE FROM twin WHERE id = 1");
+        sql(&url, add);
+        assert_eq!(state(&url, "INSERT INTO twin VALUES (4, 'Mr Smith')"), "23505");
     }
 }
 

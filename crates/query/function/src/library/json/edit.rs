@@ -20,6 +20,15 @@ pub fn register(r: &mut Registry) {
             )?)?),
         )
         .takes_nulls();
+        // The same beneath the top, where a missing part becomes an array even if its position is given as text.
+        r.function(
+            format!("_pg_assign_within(jsonb, {key}, jsonb) -> jsonb"),
+            pure!(|a: Option<&Json>, key: &Value, item: Option<&Json>| {
+                let empty = key.as_str().and_then(subscript).map(|_| Json::Array(Vec::new()));
+                finish(assign(a.or(empty.as_ref()), key, item)?)?
+            }),
+        )
+        .takes_nulls();
     }
     for name in ["||", "jsonb_concat"] {
         r.function(

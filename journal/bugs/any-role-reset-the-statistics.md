@@ -8,6 +8,6 @@
 
 **Fix.** Only the database's owner may call it.
 
-**Test.** `tests/sql/published_holes.slt`.
+**Test.** `tests/sql/rookery/hidden_values.slt`.
 
 **Cost.** None.

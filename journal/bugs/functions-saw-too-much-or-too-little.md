@@ -12,3 +12,6 @@ so the trigger was skipped.
 **Test.** `tests/sql/trigger_order.slt`.
 
 **Cost.** Such a statement inserts row by row, and sends no work to other partitions.
+
+**Attacked.** An independent test found that a cascade's triggers had come to see through the outer statement's images, and so found the deleted
+parent. They no longer do.

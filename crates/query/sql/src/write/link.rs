@@ -287,10 +287,13 @@ impl Link {
         let action = self.action(new.is_some());
         if matches!(action, Action::Cascade | Action::SetNull | Action::SetDefault) {
             // As in PostgreSQL, the action counts as a trigger, and runs with its BEFORE triggers as the child's owner.
+            // It is a statement of its own, whose triggers see that the parent has gone.
+            let running = context.state.nesting.running.take();
             context.state.nesting.trigger_depth += 1;
             let followed =
                 self.follow(context.as_owner_of(self.child.oid).context, writer, old, new).await;
             context.state.nesting.trigger_depth -= 1;
+            context.state.nesting.running = running;
             followed?;
         }
         let at_risk = match action {

@@ -156,6 +156,8 @@ fn conditions_reach_indexes_however_they_are_written() {
 fn a_range_that_proves_to_be_the_whole_table_is_given_up() {
     on_both(|url| {
         sql(url, SHOP);
+        // A split commit is answered before its sizes are counted, and a plan for an empty table is not kept.
+        assert_eq!(sql(url, "select count(*) from sale"), "6000");
         let query = "explain (analyze) select * from sale where shop = 1 and length(code) = 9";
         assert!(sql(url, query).contains("Index Scan"));
         assert!(sql(url, query).contains("Seq Scan"));

@@ -87,8 +87,14 @@ impl Binder<'_> {
         let (columns, fields) =
             (self.columns_of_model(&row)?, self.demand(fields, Type::Hstore, "#=")?);
         self.computed_once(row, |binder, row| {
-            binder
-                .computed_once(fields, |binder, fields| binder.populated_row(row, &columns, fields))
+            binder.computed_once(fields, |binder, fields| {
+                if !matches!(row.as_apply(), Some((Op::Row { .. }, _))) {
+                    return binder.populated_row(row, &columns, fields);
+                }
+                // Such a row is never NULL, and only its form says what fields it has.
+                let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
+                Ok(Expr::named_row(binder.populate(&row, &columns, &fields)?, Some(names.into())))
+            })
         })
     }
 
@@ -169,7 +175,13 @@ impl Binder<'_> {
             if !matches!(model.kind, Kind::Constant(Value::Null)) {
                 let operands = vec![object.clone(), key];
                 let is_absent = match object.ty {
-                    Type::Hstore => self.operator("?", operands, -1)?.negated_if(true),
+                    Type::Hstore => {
+                        let answers = vec![
+                            self.operator("?", operands, -1)?,
+                            Expr::constant(false.into(), Type::Bool),
+                        ];
+                        Expr::among(Op::Coalesce, answers).negated_if(true)
+                    }
                     _ => Expr::apply(
                         Op::IsNull,
                         vec![self.operator("->", operands, -1)?],

@@ -5,8 +5,8 @@
 //! else lists it (`super::record`), so a backup keeps that too.
 //!
 //! Any index from before format 8 *awaits verification* once that format is in force, and becomes stale if it fails
-//! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, so an intricate
-//! index is not read, and is built again by the first write if it is to refuse rows.
+//! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, which is
+//! likeliest in an intricate index. So that is not read, and is built again by the first write if it is to refuse rows.
 
 use std::collections::BTreeSet;
 

@@ -75,7 +75,7 @@ impl Verification {
         let step = match (agrees?, batch.is_empty() || scan.range.is_empty()) {
             (true, false) if reads_rows => Rows(scan.range),
             (true, false) => Entries(scan.range),
-            (true, true) if !reads_rows && own.index.is_intricate() => Rows(KeyRange::ALL),
+            (true, true) if !reads_rows && self.entries != table.rows => Rows(KeyRange::ALL),
             (is_sound, _) => Finish { is_sound },
         };
         context.session.leave(DdlContinuation::Verify(Verification { step, ..self }));

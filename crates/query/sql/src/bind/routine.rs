@@ -105,7 +105,8 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        let ty = self.stored_expression(default, None, Clause::Default)?.ty;
+        let bind = |binder: &mut Self, node: &_| binder.expr(node, Clause::Default);
+        let ty = self.stored_expression(default, None, bind)?.ty;
         Ok(if declared.item().is_some() { ty.element() } else { Some(ty) })
     }
 

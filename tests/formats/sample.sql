@@ -24,3 +24,4 @@ CREATE VIEW moods AS SELECT x, count(*) FROM kinds GROUP BY x;
 CREATE MATERIALIZED VIEW kept AS TABLE moods;
 CREATE SEQUENCE tickets;
 SELECT setval('tickets', 41);
+CREATE FUNCTION is_glad(kind int) RETURNS bool LANGUAGE sql RETURN (SELECT x = 'glad' FROM kinds WHERE id = kind);

@@ -19,13 +19,21 @@ const WAIT_MAX: &str = "3s";
 const LOCK_PAUSE: Duration = Duration::from_secs(1);
 /// Imports of one source share its tables' identities, and so take turns to change those.
 const IDENTITIES_LOCK: &str = "hashtext('rookery_import')";
+const IS_AN_IMPORTS: &str = "pubname ~ '^rookery_import_[0-9a-f]{16}$'";
+/// Those that need the table `c` to have an identity.
+const PUBLICATIONS: &str = "pg_publication_tables JOIN pg_publication USING (pubname)
+    WHERE (schemaname, tablename) = (nspname, c.relname) AND (pubupdate OR pubdelete)";
 
 /// What an import keeps at the source, as its publication's comment.
 #[derive(Default, Serialize, Deserialize)]
 struct Note {
     key: String,
-    /// The tables that an import has given `REPLICA IDENTITY FULL`, by oid or name, each with what it had.
+    /// The tables that an import has given `REPLICA IDENTITY FULL`, by oid or name, each with what it had: a word,
+    /// or the oid of an index.
     identities: Vec<(String, String)>,
+    /// Those of them that the source itself published as they were, and so can publish that way again.
+    #[serde(default)]
+    published_before: Vec<String>,
     /// It is durable before the switch, so without it there has been none.
     refuses_writes: bool,
     /// The source did so before the import had it.
@@ -38,8 +46,10 @@ struct Note {
 impl Source<'_> {
     /// Its own, or those of all other imports.
     fn notes(&mut self, is_own: bool) -> Result<Vec<Note>> {
-        let query = "SELECT pubname::text, coalesce(obj_description(oid, 'pg_publication'), '')
-            FROM pg_publication WHERE pubname ~ '^rookery_import_[0-9a-f]{16}$' AND (pubname = $1) = $2";
+        let query = &format!(
+            "SELECT pubname::text, coalesce(obj_description(oid, 'pg_publication'), '')
+             FROM pg_publication WHERE {IS_AN_IMPORTS} AND (pubname = $1) = $2"
+        );
         let parse = |row: &postgres::Row| {
             let name: &str = row.get(0);
             serde_json::from_str(row.get(1))
@@ -55,8 +65,9 @@ impl Source<'_> {
     /// In one transaction, which outlasts a crash whatever the source's settings. It is tried until it gets its locks.
     fn commit(&mut self, statements: &str) -> Result<()> {
         let script = format!(
-            "SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off';
-             SET LOCAL lock_timeout = '{WAIT_MAX}'; {statements}"
+            "SET LOCAL lock_timeout = '{WAIT_MAX}';
+             SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off';
+             {statements}"
         );
         let mut has_waited = false;
         loop {
@@ -141,36 +152,49 @@ impl Source<'_> {
     /// A published table that has none refuses every UPDATE and DELETE.
     fn give_identities(&mut self) -> Result<()> {
         // Whichever import leaves last takes them away.
-        let shared = self.notes(false)?.into_iter().flat_map(|it| it.identities);
-        self.change("", |it| it.identities.extend(shared))?;
+        let others = self.notes(false)?;
+        self.change("", |own| {
+            for other in others {
+                own.identities.extend(other.identities);
+                own.published_before.extend(other.published_before);
+            }
+        })?;
         let keyless = format!(
-            "SELECT c.oid::text, {NAME}, coalesce(
-                 (SELECT format('USING INDEX %I', i.relname) FROM pg_index JOIN pg_class i ON i.oid = indexrelid
-                     WHERE indrelid = c.oid AND indisreplident),
-                 CASE relreplident WHEN 'd' THEN 'DEFAULT' ELSE 'NOTHING' END)
+            "SELECT c.oid::text, {NAME},
+                 coalesce((SELECT indexrelid::text FROM pg_index WHERE indrelid = c.oid AND indisreplident),
+                     CASE relreplident WHEN 'd' THEN 'DEFAULT' ELSE 'NOTHING' END),
+                 EXISTS (SELECT FROM {PUBLICATIONS} AND NOT {IS_AN_IMPORTS})
              FROM {RELATIONS} WHERE relkind = 'r' AND relreplident <> 'f'
                  AND (relreplident = 'n' OR NOT EXISTS (SELECT FROM {KEY}))"
         );
         for row in self.client.query(&keyless, &[])? {
-            let former = (row.get(0), row.get(2));
-            self.change(&set_identity(row.get(1), "FULL"), |it| it.identities.push(former))?;
+            self.change(&set_identity(row.get(1), "FULL"), |it| {
+                it.identities.push((row.get(0), row.get(2)));
+                it.published_before.extend(row.get::<_, bool>(3).then(|| row.get(0)));
+            })?;
         }
         Ok(())
     }
 
-    /// But for those that another import needs.
+    /// But for those that another import needs, or a publication that has come since.
     fn restore_identities(&mut self) -> Result<()> {
         let query = format!(
-            "SELECT {NAME}, EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-                 WHERE prrelid = c.oid AND pubname = $2)
-             FROM {RELATIONS} WHERE $1 IN (c.oid::text, {NAME}) AND relreplident = 'f' AND NOT EXISTS (
-                 SELECT FROM pg_publication_tables JOIN pg_publication USING (pubname)
-                 WHERE (schemaname, tablename) = (nspname, relname) AND pubname <> $2 AND pubname ~ '^rookery_import_')"
+            "SELECT {NAME},
+                 EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+                     WHERE prrelid = c.oid AND pubname = $2),
+                 CASE WHEN $3 !~ '^[0-9]+$' THEN $3 ELSE coalesce(
+                     (SELECT format('USING INDEX %I', i.relname) FROM pg_class i WHERE i.oid::text = $3), 'NOTHING') END
+             FROM {RELATIONS} WHERE $1 IN (c.oid::text, {NAME}) AND relreplident = 'f'
+                 AND NOT EXISTS (SELECT FROM {PUBLICATIONS} AND pubname <> $2 AND ({IS_AN_IMPORTS} OR NOT $4))"
         );
-        for (table, former) in self.note()?.unwrap_or_default().identities {
-            let Some(row) = self.client.query_opt(&query, &[&table, &self.slot])? else { continue };
+        let Note { identities, published_before, .. } = self.note()?.unwrap_or_default();
+        for (table, former) in identities {
+            let was_published = published_before.contains(&table);
+            let found =
+                self.client.query_opt(&query, &[&table, &self.slot, &former, &was_published])?;
+            let Some(row) = found else { continue };
             let (name, is_published): (&str, bool) = (row.get(0), row.get(1));
-            let mut script = set_identity(name, &former);
+            let mut script = set_identity(name, row.get(2));
             if is_published {
                 script += &format!("; ALTER PUBLICATION {} DROP TABLE {name}", self.slot);
             }
@@ -185,16 +209,16 @@ impl Source<'_> {
             self.notes(false)?.iter().all(|it| !it.refuses_writes),
             "another import has made the source read-only; finish that one first, or cancel it"
         );
-        let query = "SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) s
-            WHERE datname = current_database() AND setrole = 0
-                AND substring(s FROM '^default_transaction_read_only=(.*)')::bool";
-        let is_read_only = !self.client.query(query, &[])?.is_empty();
+        let is_read_only = self.is_read_only()?;
         let alter = self.alter_database("SET default_transaction_read_only = on")?;
         self.change(&alter, |it| {
             it.was_read_only |= is_read_only && !it.refuses_writes;
             it.refuses_writes = true;
         })?;
-        self.end_sessions()?;
+        ensure!(
+            self.end_sessions()?,
+            "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend"
+        );
         let prepared =
             self.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")?;
         ensure!(
@@ -204,6 +228,48 @@ impl Source<'_> {
         Ok(())
     }
 
+    /// Ends those that may have read the database's settings by now. Returns whether it was allowed to end them all.
+    fn end_sessions(&mut self) -> Result<bool> {
+        // One that is logging in has this lock, and is not yet in pg_stat_activity.
+        let starting =
+            "SELECT pid FROM pg_locks JOIN pg_database d ON (classid, objid) = (d.tableoid, d.oid)
+            WHERE datname = current_database() AND mode = 'RowExclusiveLock' AND pid IS NOT NULL";
+        let pids = self.pids(starting)?;
+        self.wait_out(&pids, starting)?;
+        let sessions = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
+            AND usesysid IS NOT NULL AND coalesce(backend_type = 'client backend', true)";
+        let (pids, mut ended) = (self.pids(sessions)?, Vec::new());
+        for pid in &pids {
+            match self.client.batch_execute(&format!("SELECT pg_terminate_backend({pid})")) {
+                Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {}
+                outcome => ended.push(outcome.map(|()| *pid)?),
+            }
+        }
+        self.wait_out(&ended, sessions)?;
+        Ok(ended == pids)
+    }
+
+    fn pids(&mut self, query: &str) -> Result<Vec<i32>> {
+        Ok(self.client.query(query, &[])?.iter().map(|row| row.get(0)).collect())
+    }
+
+    /// Returns once `query` lists none of `pids`.
+    fn wait_out(&mut self, pids: &[i32], query: &str) -> Result<()> {
+        while self.pids(query)?.iter().any(|it| pids.contains(it)) {
+            sleep(EXIT_POLL);
+        }
+        Ok(())
+    }
+
+    /// For a session that begins now.
+    pub fn is_read_only(&mut self) -> Result<bool> {
+        let query = "SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) s
+            WHERE datname = current_database() AND setrole = 0
+                AND substring(s FROM '^default_transaction_read_only=(.*)')::bool";
+        Ok(!self.client.query(query, &[])?.is_empty())
+    }
+
+    /// Whether this import has made it so. Somebody may have undone that since.
     pub fn refuses_writes(&mut self) -> Result<bool> {
         Ok(self.note()?.is_some_and(|it| it.refuses_writes))
     }
@@ -211,24 +277,16 @@ impl Source<'_> {
     /// Undoes [`Source::refuse_writes`]. Call it only on proof that there has been no switch.
     pub fn allow_writes(&mut self) -> Result<()> {
         let Some(note) = self.note()?.filter(|it| it.refuses_writes) else { return Ok(()) };
-        let reset = self.alter_database("RESET default_transaction_read_only")?;
-        self.change(if note.was_read_only { "" } else { &reset }, |it| {
-            (it.refuses_writes, it.was_read_only) = (false, false);
-        })?;
-        self.end_sessions()
-    }
-
-    /// Those that are open now, since a session keeps the defaults that it began with.
-    fn end_sessions(&mut self) -> Result<()> {
-        let list = "SELECT array(SELECT pid FROM pg_stat_activity WHERE datname = current_database()
-            AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND coalesce(backend_type = 'client backend', true))";
-        let pids: Vec<i32> = self.client.query_one(list, &[])?.get(0);
-        let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ANY ($1)";
-        let advice = "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend";
-        while self.client.execute(end, &[&pids]).context(advice)? > 0 {
-            sleep(EXIT_POLL);
+        if !note.was_read_only {
+            let reset = self.alter_database("RESET default_transaction_read_only")?;
+            self.commit(&reset)?;
+            if !self.end_sessions()? {
+                eprintln!(
+                    "a session that began while the source was read-only must connect again to write"
+                );
+            }
         }
-        Ok(())
+        self.change("", |it| (it.refuses_writes, it.was_read_only) = (false, false))
     }
 
     fn alter_database(&mut self, action: &str) -> Result<String> {
@@ -259,9 +317,10 @@ impl Source<'_> {
     }
 }
 
+/// Its commit waits for no standby, since the table would be locked meanwhile.
 fn set_identity(table: &str, identity: &str) -> String {
     format!(
         "LOCK ONLY {table} IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '{EXCLUSIVE_WAIT_MAX}';
-         ALTER TABLE {table} REPLICA IDENTITY {identity}"
+         SET LOCAL synchronous_commit = local; ALTER TABLE {table} REPLICA IDENTITY {identity}"
     )
 }

@@ -122,9 +122,18 @@ pub fn compare(source: &mut Client, target: &mut Client, tables: &[Table]) -> Re
         (theirs.join().expect("it does not panic"), ours)
     });
     let (theirs, ours) = (theirs?, ours?);
-    if let Some(tables) = differing(&theirs, &ours) {
+    if let Some(names) = differing(&theirs, &ours) {
+        let suspects = tables.iter().filter(|it| theirs.get(&it.name) != ours.get(&it.name));
+        let generated = Vec::from_iter(suspects.flat_map(|it| it.generated.clone())).join(", ");
+        let caveat = if generated.is_empty() {
+            generated
+        } else {
+            format!(
+                ". If Rookery computes the generated {generated} otherwise, first use ALTER TABLE ... DROP EXPRESSION, or move with pg_dump"
+            )
+        };
         bail!(
-            "the rows of {tables} are not as the source has them; give --cancel, and begin again"
+            "the rows of {names} are not as the source has them; give --cancel, and begin again{caveat}"
         );
     }
     Ok(ours)

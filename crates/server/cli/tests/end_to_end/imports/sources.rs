@@ -150,7 +150,7 @@ fn switch_and_fail(cluster: &Cluster, postgres: &Postgres, import: &str) -> Stri
     sql(
         &url,
         "CREATE FUNCTION pg_catalog.fail() RETURNS event_trigger LANGUAGE plpgsql AS $$
-             BEGIN ASSERT current_query() !~ '^SELECT set_config.*is_finished.:true'; END $$;
+             BEGIN ASSERT current_query() !~ '^SET.*is_finished.:true'; END $$;
          CREATE EVENT TRIGGER fail ON ddl_command_end EXECUTE FUNCTION fail();
          ALTER EXTENSION plpgsql ADD EVENT TRIGGER fail",
     );
@@ -205,4 +205,84 @@ fn an_identity_is_taken_away_beside_a_publication_of_the_sources_own() {
     follow_once(&cluster, &import);
     cluster.run(&format!("{import} --cancel"));
     assert_eq!(sql(&old, IDENTITY), "d");
+}
+
+#[test]
+fn a_source_that_was_reopened_after_the_switch_is_closed_again() {
+    let (cluster, postgres, old, import) = start(KEYLESS);
+    switch_and_fail(&cluster, &postgres, &import);
+    sql(&old, "BEGIN READ WRITE; ALTER DATABASE old RESET default_transaction_read_only; COMMIT");
+    sql(&old, "INSERT INTO t VALUES (2)");
+    let said = failure(&cluster, &format!("{import} --finish"));
+    assert!(said.contains("public.t differ") && !said.contains("can now use"), "{said}");
+    assert!(is_read_only(&old));
+}
+
+#[test]
+fn a_switch_that_fails_on_a_late_fault_leaves_no_session_read_only() {
+    let (cluster, postgres, old, import) = start(KEYLESS);
+    follow_once(&cluster, &import);
+    sql(&old, "SELECT lo_create(0)");
+    // Holds the command up just after it has ended the source's sessions.
+    let root = postgres.url("postgres", "old");
+    sql(
+        &root,
+        "CREATE FUNCTION pg_catalog.await_pool() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+             WHILE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7) LOOP
+                 PERFORM pg_sleep(0.01);
+             END LOOP;
+             RETURN NULL;
+         END $$;
+         SET allow_system_table_mods = on; DROP VIEW pg_prepared_xacts;
+         CREATE VIEW pg_catalog.pg_prepared_xacts AS SELECT gid, current_database() AS database FROM await_pool() gid WHERE gid <> '';
+         GRANT SELECT ON pg_prepared_xacts TO PUBLIC",
+    );
+    let mut pooled = std::thread::scope(|scope| {
+        scope.spawn(|| cluster.refuses(&format!("{import} --finish"), "large objects"));
+        let is_held = "SELECT count(*) FROM pg_stat_activity WHERE query ~ '^SELECT gid'";
+        let elsewhere = postgres.url("postgres", "postgres");
+        eventually("the pause", || (sql(&elsewhere, is_held) == "1").then_some(()));
+        let mut pooled = connect(&old).unwrap();
+        _ = pooled.batch_execute("SELECT pg_advisory_lock(7)");
+        pooled
+    });
+    assert!(pooled.batch_execute("SELECT").is_err(), "it would refuse writes for good");
+    sql(&old, "INSERT INTO t VALUES (2)");
+}
+
+#[test]
+fn identities_are_restored_whatever_else_the_source_has() {
+    let (cluster, postgres, old, import) = start(&format!(
+        "{MEMBERS}; CREATE UNIQUE INDEX u ON t (folded); ALTER TABLE t REPLICA IDENTITY USING INDEX u;
+         CREATE TABLE early (n int); CREATE TABLE late (n int); CREATE PUBLICATION own FOR TABLE early"
+    ));
+    follow_once(&cluster, &import);
+    sql(&old, "ALTER INDEX u RENAME TO v; ALTER PUBLICATION own ADD TABLE late");
+    let root = postgres.url("postgres", "postgres");
+    sql(&root, "ALTER DATABASE old SET synchronous_commit = local");
+    sql(&root, "ALTER SYSTEM SET synchronous_standby_names = 'away'");
+    sql(&root, "SELECT pg_reload_conf()");
+    let mut cancel = cluster.command(&format!("{import} --cancel")).spawn().unwrap();
+    eventually("the command to end", || cancel.try_wait().unwrap());
+    assert!(cancel.wait().unwrap().success());
+    let identities = "SELECT relreplident FROM pg_class WHERE relname IN ('early', 'late', 't') ORDER BY relname";
+    assert_eq!(sql(&old, identities), "d\nf\ni");
+}
+
+#[test]
+fn sessions_that_begin_once_the_source_is_read_only_are_left_alone() {
+    let (cluster, postgres, _, import) = start(KEYLESS);
+    let root = postgres.url("postgres", "postgres");
+    sql(&root, "CREATE ROLE app LOGIN; GRANT pg_signal_backend TO tenant");
+    // Another role's session whose start is hidden, and which is a new one at each look.
+    sql(
+        &postgres.url("postgres", "old"),
+        "SET allow_system_table_mods = on; DROP VIEW pg_stat_activity;
+         CREATE VIEW pg_catalog.pg_stat_activity AS SELECT (1e9 + random() * 1e9)::int AS pid, current_database() AS datname,
+             'app'::regrole::oid AS usesysid, NULL::text AS backend_type, NULL::timestamptz AS backend_start;
+         GRANT SELECT ON pg_stat_activity TO PUBLIC",
+    );
+    let mut finish = cluster.command(&format!("{import} --finish")).spawn().unwrap();
+    eventually("the command to end", || finish.try_wait().unwrap());
+    assert!(finish.wait().unwrap().success());
 }

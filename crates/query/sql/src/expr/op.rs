@@ -25,7 +25,8 @@ pub enum Op {
     CastNames {
         from: Type,
         to: Type,
-        /// It makes a row, and no setting bears on its fields.
+        /// It makes a row, and no setting bears on its fields. Only the node that binds it needs to know.
+        #[serde(skip)]
         is_immutable: bool,
     },
     /// Fits a value to a length or a precision.

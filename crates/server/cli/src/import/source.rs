@@ -160,7 +160,8 @@ impl Source<'_> {
              UNION ALL SELECT 'table ' || {NAME} || ': its key has a generated column, and publication ' || pubname || ' lists its columns; take that list away'
                  FROM {RELATIONS} JOIN pg_publication_rel r ON prrelid = c.oid JOIN pg_publication p ON p.oid = prpubid
                  WHERE (pubupdate OR pubdelete) AND to_jsonb(r) ->> 'prattrs' IS NOT NULL
-                     AND pg_get_replica_identity_index(c.oid) IS NOT NULL AND NOT EXISTS (SELECT FROM {KEY})
+                     AND NOT EXISTS (SELECT FROM {KEY}) AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate
+                         AND (indisreplident OR indisprimary AND relreplident = 'd'))
              UNION ALL SELECT 'function ' || p.oid::regprocedure || ': it has a backslash, and standard_conforming_strings is off'
                  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, pg_settings s
                  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND strpos(prosrc, chr(92)) > 0

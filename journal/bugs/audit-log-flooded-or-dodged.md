@@ -11,3 +11,5 @@
 **Test.** `a_flood_fills_no_disk_and_hides_no_change`, `no_spelling_of_a_change_hides_it_from_the_audit_log`.
 
 **Cost.** Refusals are not copied to other nodes.
+
+**Attacked.** An independent test found that a byte that is not UTF-8 still hid all fields. Such a body is now refused (`a_body_that_the_audit_log_cannot_read_is_refused`).

@@ -11,3 +11,5 @@
 **Test.** `after_each_mishap_the_archive_is_mended_though_nobody_uses_the_database`, and `crash_points_by_chance_and_any_run_of_mishaps_leave_every_commit_in_the_archive`.
 
 **Cost.** The directory's leader reads the head of each file in `incoming`, and makes up to about 60 more requests a second. It asks each node one question every 3 s, which needs format 8. Before that it finds only the shortfalls that the archive itself shows.
+
+**Attacked.** An independent test found that this fix took a backup every 15 s while a large transaction spanned a gap, and that a lost list of databases was never written again. A second backup now waits for that transaction, and the list is looked for every 10 s (`a_lost_archive_is_written_again_...`).

@@ -11,3 +11,5 @@
 **Test.** `replicas_that_are_cut_off_commit_nothing_to_a_state_that_has_been_rewound`.
 
 **Cost.** A database cannot be rewound while one of its partitions has no leader, unless all that partition's disks are forgotten or replaced.
+
+**Attacked.** An independent test found that a purge of the later state, and then an undrop, fenced nothing. Such a purge now fences first (`a_state_that_cannot_be_fenced_is_not_purged_...`).

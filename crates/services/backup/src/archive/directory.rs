@@ -53,6 +53,11 @@ impl Backups {
         Ok(())
     }
 
+    pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
+        let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
+        Ok(files.keys().filter_map(|name| parse(name)).any(|it| it.0 == cell))
+    }
+
     /// The latest of each cell, or why it cannot be had.
     pub async fn read_directories(
         &self,

@@ -211,6 +211,12 @@ impl Backups {
             .collect())
     }
 
+    /// Whether a large transaction is open at one of these. A backup needs the log from where that began.
+    pub async fn is_staging(&self, partitions: &[PartitionId]) -> Result<bool> {
+        let ends: Vec<LogEnd> = self.ask_each(partitions, Request::End).await?;
+        Ok(ends.iter().any(|it| it.unstaged_at != Some(it.applied)))
+    }
+
     /// Once the snapshot of `partitions` has been taken.
     pub(crate) async fn log_start(
         &self,

@@ -31,8 +31,6 @@ impl Control {
     pub(super) async fn take_url_back(&self, cell: CellId, record: &TenantRecord) -> Result<()> {
         let last = self.dropped_states(record).await?.pop();
         let Some((_, last)) = last.filter(|it| it.1.id != record.id) else { return Ok(()) };
-        let withdrawer = self.withdrawer();
-        withdrawer.fence(&last, withdrawer.ask_root(&last).await?).await?; // WITHDRAW-3
         self.hand_down(&last, cell, record).await
     }
 
@@ -62,7 +60,9 @@ impl Control {
         heir: &TenantRecord,
     ) -> Result<()> {
         let withdrawer = self.withdrawer();
-        let is_suspended = withdrawer.ask_root(from).await?.suspension.is_in_force;
+        let present = withdrawer.ask_root(from).await?;
+        let is_suspended = present.suspension.is_in_force;
+        withdrawer.fence(from, present).await?; // WITHDRAW-3
         self.change_fleet_wide::<()>(&Request::Suspend { tenant: heir.id, is_suspended }).await?;
         let (wanted, held) = (passwords(from), passwords(heir));
         let known = Vec::from_iter(heir.inherited(Inheritance::History).chain([heir.id]));

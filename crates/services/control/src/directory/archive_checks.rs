@@ -201,7 +201,10 @@ impl DirectoryLeader {
             self.conclude_chore(&record, Some(failure.clone())).await?;
             Arc::make_mut(&mut record).backup_job = Some(Box::new(failure));
         }
-        if needs_backup {
+        // If one backup has not helped, a large transaction may span the gap, and none will until that ends.
+        let is_first_try = check.standing.lock().strikes == 2;
+        let partitions = Vec::from_iter(record.serving().map(|it| it.id));
+        if needs_backup && (is_first_try || !backups.is_staging(&partitions).await?) {
             self.back_up_now(record, Need::Fresh).await;
         }
         Ok(())

@@ -16,6 +16,8 @@ use crate::node::mirror::Mirror;
 use crate::record::{TenantRecord, TokenRecord};
 
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
+/// So often it sees that its file is still there.
+const ROUNDS_PER_LOOK: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct ArchivedDirectory {
@@ -71,8 +73,13 @@ impl DirectoryLeader {
     /// Runs until the term ends.
     pub(super) async fn keep_archived(&self) {
         let (mirror, mut seen, mut saved) = (&self.agent().mirror, None, None);
-        loop {
+        for round in (0..ROUNDS_PER_LOOK).cycle() {
             self.cluster().env().sleep(SAVE_PAUSE).await;
+            if let (0, Some((_, Some(folder), true))) = (round, &saved)
+                && self.directory.backups.has_directory(folder, self.cell()).await == Ok(false)
+            {
+                (seen, saved) = (None, None);
+            }
             let (generation, version) = (mirror.generation(), mirror.cursor());
             let settings = mirror.read().fleet_settings.clone();
             if seen == Some(generation)

@@ -24,9 +24,12 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         let bytes = Bytes::from_request(request, state).await.map_err(|refusal| {
             (refusal.status(), Json(Failure { error: refusal.body_text() })).into_response()
         })?;
-        // The audit log goes by the names of fields, and serde would also take a list of their values.
-        if bytes.trim_ascii_start().starts_with(b"[") {
-            return Err(Error::Invalid("the body must be a JSON object".into()).into_response());
+        // The audit log goes by the names of fields, and serde would also take a list of their values,
+        // or skip a field that the audit log cannot read.
+        if bytes.trim_ascii_start().starts_with(b"[") || str::from_utf8(&bytes).is_err() {
+            return Err(
+                Error::Invalid("the body must be a JSON object in UTF-8".into()).into_response()
+            );
         }
         match Json::from_bytes(&bytes) {
             Ok(Json(value)) => Ok(Body(value)),
@@ -60,4 +63,22 @@ impl IntoResponse for Error {
 /// Any call may fail, so `openapi` says so once for all of them.
 impl OperationOutput for Error {
     type Inner = Failure;
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::api::OrderBackup;
+
+    #[test]
+    fn a_body_that_the_audit_log_cannot_read_is_refused() {
+        let is_taken = |body: &'static [u8]| {
+            let request = Request::new(body.into());
+            Body::<OrderBackup>::from_request(request, &()).now_or_never().unwrap().is_ok()
+        };
+        assert!(is_taken(b"{\"force\": true, \"x\": \"a\"}"));
+        assert!(!is_taken(b"{\"force\": true, \"x\": \"\xff\"}"));
+    }
 }

@@ -521,3 +521,26 @@ fn a_restore_reads_no_unsorted_file_that_it_does_not_need_and_follows_one_that_i
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn a_lost_archive_is_written_again_and_costs_few_backups_while_a_large_transaction_is_open() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let mut loader = bank.session(0);
+        loader.run_script(&format!("BEGIN; {}", bulk_load(1000))).await.unwrap();
+        bank.wait(5).await;
+        bank.stack.listing.files.by_address.lock().retain(|name, _| !name.contains("/archive."));
+        for _ in 0..15 {
+            bank.pay().await;
+            loader.run_script("SELECT 1").await.unwrap();
+            bank.wait(10).await;
+        }
+        assert!(bank.show(0).await.failure.is_some() && bank.listed().await.len() <= 2);
+        loader.run_script("ROLLBACK").await.unwrap();
+        bank.pay().await;
+        bank.wait(MENDING_SECONDS).await;
+        lose(&bank)
+    };
+    assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(16));
+}

@@ -188,3 +188,28 @@ fn each_moment_has_the_state_that_was_serving_though_a_former_one_was_brought_ba
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn a_state_that_cannot_be_fenced_is_not_purged_while_another_could_take_its_url() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.rewind("latest").await;
+        let (home, mut holders) =
+            (PartitionId(bank.show(0).await.id[1..].parse().unwrap()), Vec::new());
+        for machine in bank.fleet.machines() {
+            let hosted = bank.fleet.hosted(machine).await.unwrap();
+            if hosted.contains(&home) && !hosted.contains(&PartitionId::ROOT) {
+                holders.push(machine);
+            }
+        }
+        holders[..2].iter().for_each(|&it| bank.fleet.crash(it));
+        let purge = async |it: Arc<Control>| it.purge_database(&Operator, &name(0)).await;
+        let refusal = bank
+            .call_at(bank.fleet.leader_of(PartitionId::ROOT).unwrap().0, purge)
+            .await
+            .unwrap_err();
+        assert!(refusal.to_string().contains("has no leader"), "{refusal}");
+    };
+    play_on(9, 0, story, |_, _| {});
+}

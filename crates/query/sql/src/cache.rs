@@ -45,7 +45,8 @@ pub(crate) struct Generation {
     pub version: SchemaVersion,
     pub catalog: Arc<Catalog>,
     plans: RwLock<Plans>,
-    writers: RwLock<FxHashMap<Oid, Arc<TableWriter>>>,
+    /// By table, and by the number of the format in force.
+    writers: RwLock<FxHashMap<(Oid, u8), Arc<TableWriter>>>,
     programs: RwLock<FxHashMap<Oid, Compiled>>,
 }
 
@@ -187,17 +188,18 @@ impl Generation {
         Ok(program)
     }
 
-    pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
-        if let Some(writer) = self.writers.read().get(&table) {
+    pub fn writer(&self, table: Oid, in_force: Format) -> Result<Arc<TableWriter>> {
+        if let Some(writer) = self.writers.read().get(&(table, in_force.0)) {
             return Ok(writer.clone());
         }
-        let writer = Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table))?);
+        let writer =
+            Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table), in_force)?);
         // A short CHECK can bind to hundreds of kilobytes, so these give way as plans do.
         let mut writers = self.writers.write();
         if rookery_budget::is_memory_tight() || writers.len() == WRITERS_MAX {
             writers.clear();
         } else {
-            writers.insert(table, writer.clone());
+            writers.insert((table, in_force.0), writer.clone());
         }
         Ok(writer)
     }

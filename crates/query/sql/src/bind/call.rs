@@ -57,6 +57,7 @@ impl Binder<'_> {
         if node.func_variadic {
             spread(name, &mut arguments)?;
         }
+        self.note_extension_call(node.location, name, &arguments, &names);
         let expr = self.function(name, arguments, &names)?;
         refuse_aggregate_syntax(name, node)?;
         Ok(expr)

@@ -24,6 +24,7 @@ mod literal;
 mod locking;
 mod mention;
 mod output;
+mod overloaded_index;
 mod record;
 mod routine;
 mod scope;
@@ -121,6 +122,8 @@ pub struct Binder<'a> {
     authority: access::Authority,
     nests: Nests,
     format: Format,
+    /// Where a bare call in an index's formula is looked for too (`overloaded_index`).
+    overloading_schema: Option<Oid>,
     writes: bool,
     declines_to_wait: bool,
     effects: bool,
@@ -247,6 +250,7 @@ impl<'a> Binder<'a> {
             view: None,
             mentions: None,
             usages: Vec::new(),
+            overloading_schema: None,
             extension_operators: None,
             applied_extension: None,
             referents: None,
@@ -448,6 +452,11 @@ impl<'a> Binder<'a> {
             feedback: self.planner.feedback,
             searched: self.planner.searched,
         })
+    }
+
+    /// The one in force.
+    pub fn format(&self) -> Format {
+        self.format
     }
 
     /// The catalog and the search path that names are looked up in just now.

@@ -120,12 +120,23 @@ impl Binder<'_> {
             {
                 name
             }
+            [.., schema, name]
+                if extension::of_function(name).is_some_and(|it| {
+                    self.all_names().extension_at(it.name, &[schema]).is_some()
+                }) =>
+            {
+                name
+            }
             _ => "",
         };
         let built_in = signatures_named(name).chain(Effect::named(name).map(AsRef::as_ref));
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
         // A call of `lower` locks no name, unless the tenant has a `lower` too.
         let names = self.all_names();
+        let path = match (path, self.overloading_schema) {
+            (&[name], Some(schema)) => &[self.catalog.schema(schema).name.as_str(), name][..],
+            _ => path,
+        };
         if !all.is_empty() && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
         {
             return Vec::new();
@@ -189,6 +200,29 @@ impl Binder<'_> {
             collation,
         };
         Ok(Expr::apply(Op::Routine(Arc::new(invocation)), operands, choice.result))
+    }
+
+    pub(super) fn note_extension_call(
+        &mut self,
+        location: i32,
+        name: &str,
+        arguments: &[Expr],
+        names: &[&str],
+    ) {
+        if self.mentions.is_none() || extension::of_function(name).is_none() {
+            return;
+        }
+        let types = Vec::from_iter(arguments.iter().map(|it| it.ty));
+        if let Ok(call) = rookery_function::resolve_named(name, &types, names) {
+            let casts = types
+                .iter()
+                .zip(call.arguments.iter())
+                .map(|(from, &to)| (*from != to).then_some(to));
+            let positional = casts.take(types.len() - names.len());
+            self.note_usage(location, || {
+                Usage::ExtensionCall(name.to_owned(), positional.collect())
+            });
+        }
     }
 
     /// Has text that is about to be stored say which function it means.

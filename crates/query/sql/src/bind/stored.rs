@@ -54,6 +54,10 @@ pub enum Usage {
     BuiltInCall(String),
     /// Of one of the tenant's own functions, with the type of each argument that had to be converted.
     Call(Oid, Vec<Option<Type>>),
+    /// The same of an extension's function.
+    ExtensionCall(String, Vec<Option<Type>>),
+    /// `ON CONSTRAINT` and the name of this index.
+    Arbiter(Oid),
     /// A column of a select list that has no alias.
     Output {
         name: String,
@@ -116,9 +120,9 @@ impl Origin {
         }
     }
 
-    /// Early builds left names in a table's literals, as in `'mood'::regtype`. Only those need a path.
+    /// Early builds left names in the literals of tables and of parameters, as in `'mood'::regtype`. Only those need a path.
     fn of_expression(table: Option<&Table>, catalog: &Catalog) -> Origin {
-        let schemas = table.into_iter().flat_map(|table| [table.schema, Oid::PUBLIC]);
+        let schemas = table.map(|table| table.schema).into_iter().chain([Oid::PUBLIC]);
         let names = schemas.filter_map(|oid| match catalog.entry(oid)? {
             Entry::Schema(schema) => Some(schema.name.clone()),
             _ => None,
@@ -157,7 +161,10 @@ impl StoredSql<'_> {
     /// The tenant's own objects that it names in literals, as in `'audit'::regclass`, each with the type of its
     /// literal. As in PostgreSQL, nothing depends on the items of an array.
     pub(crate) fn objects(&self, catalog: &Catalog) -> Vec<(Type, Oid)> {
-        if self.quoted_oids().next().is_none() {
+        // Earlier releases left a name in the bare default of a parameter.
+        let may_have_name =
+            matches!(self.form, Form::Expression(None, _)) && self.text.ends_with('\'');
+        if !may_have_name && self.quoted_oids().next().is_none() {
             return Vec::new();
         }
         let named = self.survey(catalog).literals.into_iter().filter_map(|(_, it)| match it.kind {
@@ -238,7 +245,7 @@ impl<'a> Binder<'a> {
         Survey { literals: self.relative_literals.clone(), usages, mentions, outcome }
     }
 
-    pub(super) fn note_usage(&mut self, location: i32, usage: impl FnOnce() -> Usage) {
+    pub fn note_usage(&mut self, location: i32, usage: impl FnOnce() -> Usage) {
         if self.mentions.is_some() {
             self.usages.push((location, usage()));
         }

@@ -257,6 +257,8 @@ impl<'a> Binder<'a> {
         self.note_read(row.table.oid);
         let format = self.all_names().format;
         let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable(format));
+        let catalog = self.catalog;
+        let indexes = indexes.filter(|it| it.1.overloads(catalog, &row.table).is_empty());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))

@@ -63,6 +63,13 @@ fn calls(sql: &str) -> impl Iterator<Item = &str> {
     words.filter(|name| !name.is_empty())
 }
 
+impl Formula {
+    /// Whether it calls a function by a name that one in `schema` has.
+    pub(crate) fn may_call_into(&self, catalog: &Catalog, schema: Oid) -> bool {
+        calls(&self.sql).any(|name| catalog.routines.contains_key(&(schema, name.replace('"', ""))))
+    }
+}
+
 impl Index {
     /// Whether it computes a part, or its predicate may call a function or convert a value.
     pub fn is_intricate(&self) -> bool {

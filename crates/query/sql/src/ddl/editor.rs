@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast;
 use rookery_value::{AbortCause, Error, Notice, Result, SqlState};
 
@@ -208,7 +209,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         for &oid in &changed {
             if let Some(Entry::Table(_)) = self.catalog.entry(oid) {
                 // Its formulas may have stopped making sense.
-                self.context.generation().writer(oid)?;
+                self.context.generation().writer(oid, self.context.session.format())?;
             }
         }
         // Old rows can be read until the commit, and no longer count against the tenant's size.
@@ -238,6 +239,13 @@ impl<'a, 'c> Editor<'a, 'c> {
             self.context.refuse_if_restricted("create or change a temporary object")?;
         }
         self.admit_reshaped(before, changed)?;
+        if self.names().format < Format::EIGHT
+            && let Some(index) = self.catalog.index_with_other_overloads(before)
+        {
+            let feature =
+                format!("changing the overloads of a function that index \"{}\" calls", index.name);
+            self.names().require_format(Format::EIGHT, &feature)?;
+        }
         // NEST-5, in `crate::routine`.
         let used = changed.iter().find(|&&oid| self.context.state.snapshots.any_uses(oid));
         if let Some(&oid) = used.filter(|_| !self.is_cosmetic) {

@@ -15,7 +15,7 @@ use serde_json::Value as Json;
 use super::editor::Editor;
 use super::respell::Edits;
 use crate::Context;
-use crate::bind::{Binder, Bound, Survey};
+use crate::bind::{Binder, Bound, Survey, Usage};
 use crate::catalog::{Entry, Form, Formula, Oid, Routine, StoredSql, Table};
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
@@ -101,6 +101,25 @@ impl Editor<'_, '_> {
             Ok(Some(value))
         })?;
         Ok((edits.apply(), relations))
+    }
+
+    /// Has each `ON CONFLICT ON CONSTRAINT` that means `index` use the `new` name that it is about to get.
+    pub(super) fn follow_arbiter(&mut self, index: Oid, new: &str) -> Result<()> {
+        const CLAUSE: &str = "ON CONSTRAINT ";
+        let catalog = self.catalog.clone();
+        self.respell_all(|_, stored| {
+            if !matches!(stored.form, Form::Statement(..)) || !stored.text.contains(CLAUSE) {
+                return Ok(stored.text.to_owned());
+            }
+            let (survey, mut edits) = (stored.survey(&catalog), Edits::to(stored.text));
+            for (start, _) in survey.located().filter(|it| *it.1 == Usage::Arbiter(index)) {
+                edits.replace(
+                    dotted_name_at(stored.text, start + CLAUSE.len()),
+                    quote_identifier(new),
+                );
+            }
+            Ok(edits.apply())
+        })
     }
 
     /// STORED-3. Gives all stored SQL the text that `respell` does, whoever owns it.

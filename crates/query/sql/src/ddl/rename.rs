@@ -88,7 +88,9 @@ impl Editor<'_, '_> {
                 if index.constraint.is_some() {
                     admit_constraint_name(table, new)?;
                 }
-                self.change_table(table.oid, |table| table.index_mut(oid).name = new.into());
+                let table = table.oid;
+                self.follow_arbiter(oid, new)?;
+                self.change_table(table, |table| table.index_mut(oid).name = new.into());
             }
         }
         Ok(())

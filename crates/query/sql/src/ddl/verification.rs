@@ -50,7 +50,9 @@ impl Verification {
         if !self.is_due(context) {
             return Ok(());
         }
-        let writer = context.generation().writer(table_of(context, self.index)?)?;
+        let writer = context
+            .generation()
+            .writer(table_of(context, self.index)?, context.session.format())?;
         let own = crate::tree::given(writer.indexes().find(|it| it.index.oid == self.index))?;
         let (table, reads_rows) = (&*writer.table, matches!(self.step, Rows(_)));
         let (index, access) = match reads_rows {
@@ -93,9 +95,13 @@ impl Verification {
         if !self.is_due(editor.context) {
             return Ok(());
         }
-        let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true });
         let (table, format) =
             (table_of(editor.context, self.index)?, editor.context.session.format());
+        let catalog = editor.context.catalog();
+        // A plan from before the upgrade may have written with an overload, behind the batches.
+        let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true })
+            && find(editor.context, self.index)
+                .is_some_and(|index| index.overloads(catalog, catalog.table(table)).is_empty());
         let next = editor.change_table(table, |table| {
             // If two rows have one key, no entry says which of them it means.
             let spoils_all = !is_sound && self.entries == table.rows;

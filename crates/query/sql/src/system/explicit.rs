@@ -31,8 +31,26 @@ pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> Stri
                     split_name(&text[dotted_name_at(&text, start)]).unwrap_or_default().pop();
                 former_names.extend(written.filter(|it| *it != routine.name));
                 if has_namesake(names, routine) {
-                    cast_arguments(&mut edits, start, casts);
+                    let last = routine
+                        .parameters
+                        .iter()
+                        .filter(|it| routine.takes_argument(it))
+                        .count()
+                        .checked_sub(1);
+                    spell_arguments(
+                        &text,
+                        &mut edits,
+                        start,
+                        casts,
+                        last.filter(|_| routine.is_variadic()),
+                    );
                 }
+            }
+            Usage::ExtensionCall(name, casts)
+                if text[start..].starts_with(Routine::PINNED_SCHEMA)
+                    && names.catalog.routines().any(|it| it.name == *name) =>
+            {
+                spell_arguments(&text, &mut edits, start, casts, None);
             }
             _ => {}
         }
@@ -55,12 +73,26 @@ fn has_namesake(names: Names<'_, '_>, routine: &Routine) -> bool {
         || rookery_function::signatures_named(&routine.name).next().is_some()
 }
 
-fn cast_arguments(edits: &mut Edits<'_>, call: usize, casts: &[Option<Type>]) {
-    for (place, ty) in edits.arguments(call).into_iter().zip(casts) {
+/// Gives the arguments the very types of the parameters. Those from the position `variadic` on become one array.
+fn spell_arguments(
+    text: &str,
+    edits: &mut Edits<'_>,
+    call: usize,
+    casts: &[Option<Type>],
+    variadic: Option<usize>,
+) {
+    let places = edits.arguments(call);
+    for (position, (place, ty)) in places.iter().zip(casts).enumerate() {
+        let mut opening = String::new();
+        if variadic == Some(position) && text[..place.start].trim_end().ends_with(['(', ',']) {
+            opening += "VARIADIC ARRAY[";
+            edits.insert(places[places.len() - 1].end, "]");
+        }
         if let Some(ty) = ty.filter(|&ty| ty != Type::Record) {
-            edits.insert(place.start, "(");
+            opening += "(";
             edits.insert(place.end, format!(")::{}", ty.format(rookery_value::Typmod::NONE)));
         }
+        edits.insert(place.start, opening);
     }
 }
 

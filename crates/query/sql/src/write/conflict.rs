@@ -69,7 +69,11 @@ impl OnConflict {
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters: Vec<&Index> = match &clause.infer {
             Some(infer) if infer.conname.is_empty() => inferred(binder, target, infer)?,
-            Some(infer) => vec![named(target, &infer.conname)?],
+            Some(infer) => {
+                let index = named(target, &infer.conname)?;
+                binder.note_usage(infer.location, || crate::bind::Usage::Arbiter(index.oid));
+                vec![index]
+            }
             None if updates => {
                 let message = "ON CONFLICT DO UPDATE requires inference specification or \
                                constraint name";

@@ -127,7 +127,7 @@ impl Context<'_> {
             if self.catalog().entry(table).is_none() {
                 continue;
             }
-            let writer = self.generation().writer(table)?;
+            let writer = self.generation().writer(table, self.session.format())?;
             for link in writer.parents.iter().filter(|link| link.key.oid == constraint) {
                 gone.retain(|it| !self.state.duties.defers(constraint, link.timing_for(it.1)));
                 let gone = Vec::from_iter(gone.iter().map(|it| (&it.0[..], it.1.is_some())));
@@ -169,7 +169,7 @@ impl Context<'_> {
         if self.catalog().entry(table).is_none() {
             return Ok(());
         }
-        let writer = self.generation().writer(table)?;
+        let writer = self.generation().writer(table, self.session.format())?;
         let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
         match &deferred_check {
             DeferredCheck::Orphan { constraint, row_key, key, .. } => match link(*constraint) {

@@ -309,6 +309,25 @@ const SCHEMAS: &[(&str, &str)] = &[
         ALTER TABLE stock RENAME TO store; ALTER VIEW shelf RENAME n TO count; ALTER FUNCTION put RENAME TO shelve",
         "CALL seed(); SELECT shelve(1, '(9,2,9)'); TABLE store",
     ),
+    (
+        "CREATE TABLE t (id int CONSTRAINT k1 PRIMARY KEY, a int CONSTRAINT k2 UNIQUE, n int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0);
+        CREATE FUNCTION put() RETURNS int BEGIN ATOMIC
+            INSERT INTO t VALUES (1, 2, 0) ON CONFLICT ON CONSTRAINT k1 DO UPDATE SET n = 7 RETURNING id;
+        END;
+        ALTER TABLE t RENAME CONSTRAINT k1 TO \"The key\"; ALTER INDEX \"The key\" RENAME TO k3; ALTER INDEX k2 RENAME TO k1",
+        "SELECT put()",
+    ),
+    (
+        "CREATE FUNCTION f(text, VARIADIC bigint[]) RETURNS text RETURN $1 || $2::text;
+        CREATE VIEW v AS SELECT f(f('a', 1), 1, 2) AS spread, f('b', VARIADIC ARRAY[3]) AS whole, f('c', 4::bigint) AS one;
+        CREATE FUNCTION f(text, bigint, bigint) RETURNS text RETURN 'two'; CREATE FUNCTION f(text, bigint) RETURNS text RETURN 'one'",
+        "TABLE v",
+    ),
+    (
+        "CREATE EXTENSION pg_trgm; CREATE TABLE t (a varchar CHECK (similarity(a, 'x') < 5)); INSERT INTO t VALUES ('x');
+        CREATE VIEW v AS SELECT similarity(a, a) FROM t; CREATE FUNCTION similarity(varchar, varchar) RETURNS real IMMUTABLE RETURN 9",
+        "TABLE v",
+    ),
 ];
 
 #[test]
@@ -339,6 +358,19 @@ fn what_an_earlier_release_stored_keeps_its_meaning_and_can_be_dumped() {
     );
     for url in [url, copy] {
         assert_eq!(sql(&url, PROBE), "1\n2024-03-04\n2024-04-01");
+    }
+}
+
+#[test]
+fn a_name_that_an_earlier_release_left_in_a_default_is_found_and_dumped() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let backup = pinned_backup(&cluster, "unpinned");
+    let url = cluster.run(&format!("db restore old --from {}", backup.display()));
+    let (archive, copy) = (cluster.dir.path().join("archive"), postgres.create("copy"));
+    success(program("pg_dump").args(["-s", "--format=custom", &url, "--file"]).arg(&archive));
+    success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+    for url in [url, copy] {
+        assert_eq!(sql(&url, "SELECT target()"), "audit");
     }
 }
 

@@ -35,26 +35,68 @@ async fn define(fleet: Arc<Fleet>, stack: SqlStack) {
     for definition in UNKNOWN {
         assert_eq!(session.state_after(definition).await, "0A000", "{definition}");
     }
-    for machine in fleet.machines() {
-        fleet.crash(machine);
-        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
-        fleet.start(machine);
-        fleet.outside.sleep(Duration::from_secs(10)).await;
-    }
-    let upgrade = async || stack.control(&fleet, |it| async move { it.upgrade().await }).await;
-    fleet.insist("reach a node", &upgrade).await.unwrap();
+    upgrade(&fleet, &stack).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
     for definition in UNKNOWN {
         assert_eq!(session.state_after(definition).await, "ok", "{definition}");
     }
 }
 
-#[test]
-fn what_the_earlier_release_may_not_read_is_refused_until_the_upgrade() {
-    let (world, stack) =
-        (World::new(0), SqlStack::new(1, MACHINES).in_format(Format::BASE, MACHINES));
+async fn upgrade(fleet: &Arc<Fleet>, stack: &SqlStack) {
+    for machine in fleet.machines() {
+        fleet.crash(machine);
+        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
+        fleet.start(machine);
+        fleet.outside.sleep(Duration::from_secs(10)).await;
+    }
+    let upgrade = async || stack.control(fleet, |it| async move { it.upgrade().await }).await;
+    fleet.insist("reach a node", &upgrade).await.unwrap();
+}
+
+/// The earlier release fills this index through `s.lower`, which is beside its table.
+const OVERLOADED: &str = "
+    CREATE SCHEMA s; CREATE TABLE s.t (a varchar);
+    CREATE FUNCTION s.lower(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT pg_catalog.lower(btrim($1))';
+    CREATE UNIQUE INDEX ON s.t (lower(a)); CREATE INDEX ON s.t (upper(a));
+    INSERT INTO s.t SELECT ' a' || g FROM generate_series(1, 200) g";
+
+async fn overload(fleet: Arc<Fleet>, stack: SqlStack) {
+    const FIRST: &str = "s.t WHERE lower(a) = ' a1'";
+    const ANOTHER: &str = "CREATE FUNCTION s.upper(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim($1)'";
+    run::start(&fleet).await;
+    fleet.stack.found(&fleet).await;
+    let mut session = SqlSession::new(&fleet, &stack.listing, 0);
+    session.run_script(OVERLOADED).await.unwrap();
+    assert_eq!(session.count(FIRST).await, Some(1));
+    assert_eq!(session.state_after("INSERT INTO s.t VALUES (' a1')").await, "23505");
+    assert_eq!(session.state_after("INSERT INTO s.t VALUES ('a1')").await, "23505");
+    assert_eq!(session.state_after("DROP FUNCTION s.lower(varchar)").await, "0A000");
+    assert_eq!(session.state_after(ANOTHER).await, "0A000");
+    upgrade(&fleet, &stack).await;
+    let mut session = SqlSession::new(&fleet, &stack.listing, 0);
+    assert_eq!(session.state_after(ANOTHER).await, "ok");
+    assert_eq!(session.count(FIRST).await, Some(1));
+    assert_eq!(session.state_after("INSERT INTO s.t VALUES (' a1')").await, "23505");
+    assert_eq!(session.state_after("INSERT INTO s.t VALUES ('a1')").await, "ok");
+}
+
+fn before_the_upgrade<F: Future<Output = ()> + Send + 'static>(
+    format: Format,
+    test: fn(Arc<Fleet>, SqlStack) -> F,
+) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES).in_format(format, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-    world.block_on(&outside, define(fleet.clone(), stack));
+    world.block_on(&outside, test(fleet.clone(), stack));
     run::end(&fleet);
+}
+
+#[test]
+fn what_the_earlier_release_may_not_read_is_refused_until_the_upgrade() {
+    before_the_upgrade(Format::BASE, define);
+}
+
+#[test]
+fn an_index_keeps_the_overload_that_filled_it_until_the_upgrade() {
+    before_the_upgrade(Format(7), overload);
 }

@@ -109,8 +109,21 @@ impl Platter {
         bytes
     }
 
+    /// A file without the second half of its changed bytes, and without the first, however few they are.
+    fn torn(&self, name: &OsString) -> [Vec<u8>; 2] {
+        let new = fs::read(self.directory.path().join(name)).unwrap();
+        let start = self.synced[name].iter().zip(&new).take_while(|(old, new)| old == new).count();
+        let end = new.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1).max(start);
+        let middle = start.midpoint(end);
+        [middle..end, start..middle].map(|lost| {
+            let mut torn = new.clone();
+            torn[lost].fill(0);
+            torn
+        })
+    }
+
     /// Of the dirty sectors, a loss keeps none, either half, all but one, or any.
-    /// Each of the deleted files may be back.
+    /// Each of the deleted files may be back. Or one file is torn at the middle byte of its changes.
     fn lose_power(&mut self) {
         let Some(mut losses) = self.losses.take() else { return };
         let mut random = StdRng::from_rng(&mut self.random);
@@ -125,6 +138,13 @@ impl Platter {
                 image.insert(name.clone(), self.written(name, is_kept));
             }
             losses.push(image);
+        }
+        for name in self.synced.keys().filter(|it| self.dirty.contains_key(*it)) {
+            for torn in self.torn(name) {
+                let mut image = self.synced.clone();
+                image.insert(name.clone(), torn);
+                losses.push(image);
+            }
         }
         self.losses = Some(losses);
     }

@@ -25,6 +25,13 @@ fn noise(bytes: usize) -> Vec<u8> {
 
 #[test]
 fn a_loss_of_power_at_any_step_keeps_every_finished_write() {
+    for rewrites in [false, true] {
+        lose_power_at_every_step(rewrites);
+    }
+}
+
+fn lose_power_at_every_step(rewrites: bool) {
+    println!("rewrites: {rewrites}");
     let (mut random, model) = (StdRng::seed_from_u64(2), MemoryLog::default());
     let watched = Watched::default();
     let log = open(&watched.path(), watched.clone(), true).unwrap();
@@ -41,7 +48,7 @@ fn a_loss_of_power_at_any_step_keeps_every_finished_write() {
             let oldest = watched.path().join("0000000000000001.raftlog");
             assert!(!oldest.exists(), "nothing was reclaimed");
         }
-        if step > 40 && step % 8 == 0 {
+        if rewrites && step > 40 && step % 8 == 0 {
             log.rewrite().unwrap();
         }
         for image in watched.take_losses().into_iter().chain([watched.synced()]) {

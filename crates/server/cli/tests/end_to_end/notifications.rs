@@ -6,6 +6,7 @@ use postgres::Client;
 use postgres::fallible_iterator::FallibleIterator;
 
 use crate::harness::{Cluster, connect, eventually, sql, try_sql};
+use crate::wire::Wire;
 
 fn listen(url: &str, statements: &str) -> Client {
     let mut session = connect(url).unwrap();
@@ -77,18 +78,21 @@ fn a_listener_that_may_have_missed_something_loses_its_connection() {
     sql(&url, "CREATE TABLE t ()");
     let is_cut_off = |session: &mut Client| session.batch_execute("").err().map(drop);
 
-    let mut behind = listen(&url, "BEGIN; LISTEN a; COMMIT; BEGIN");
+    let mut behind = Wire::open(&url);
+    assert_eq!(
+        behind.query("BEGIN; LISTEN a; COMMIT; BEGIN"),
+        "BEGIN | LISTEN | COMMIT | BEGIN | ready T"
+    );
     for _ in 0..8 {
         sql(
             &url,
             "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n",
         );
     }
-    // The driver may report the end of the connection in place of the answer that came before it.
-    if let Err(error) = behind.batch_execute("ROLLBACK") {
-        assert_eq!(error.code().map(|it| it.code()), Some("57P01"));
-    }
-    eventually("the end of a listener that is far behind", || is_cut_off(&mut behind));
+    // A driver may report the end of the connection in place of the answer that came before it.
+    behind.say(&["query ROLLBACK"]);
+    let answers = std::iter::repeat_with(|| behind.hear_one()).filter(|it| it != "notification");
+    assert_eq!(Vec::from_iter(answers.take(4)), ["ROLLBACK", "ready I", "FATAL 57P01", "closed"]);
 
     let leader = cluster.leader("own");
     let url = cluster.url_at(&url, (leader + 1) % 3);

@@ -187,6 +187,7 @@ fn show(tag: u8, body: &[u8]) -> String {
         b'd' => format!("data {}", body.escape_ascii()),
         b'v' => format!("negotiate {}", body.escape_ascii()),
         b'R' => format!("authenticate {}", number(body)),
+        b'A' => "notification".into(),
         b'1' => "parsed".into(),
         b'2' => "bound".into(),
         b'3' => "released".into(),

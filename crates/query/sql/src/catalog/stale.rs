@@ -6,7 +6,8 @@
 //!
 //! Any index from before format 8 *awaits verification* once that format is in force, and becomes stale if it fails
 //! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, which is
-//! likeliest in an intricate index. So that is not read, and is built again by the first write if it is to refuse rows.
+//! likeliest in an intricate index. So that is not read. The first write builds it again if it is to refuse rows, and a setting or a
+//! tenant's function may have changed what its formulas mean.
 
 use std::collections::BTreeSet;
 
@@ -96,8 +97,8 @@ impl Index {
         self.is_complete() && self.has_entries() && !may_lack_entries
     }
 
-    /// Whether a write must first build it again.
-    pub(crate) fn needs_building(&self, in_force: Format) -> bool {
+    /// Whether a write must first build it again, unless it is presumed sound.
+    fn needs_building(&self, in_force: Format) -> bool {
         self.is_stale
             || self.is_in_doubt(in_force)
                 && (self.defers_exclusion()
@@ -130,6 +131,24 @@ impl Table {
 }
 
 impl Catalog {
+    /// Whether it awaits verification, but no setting, and no function that the tenant has now, bears on its entries.
+    fn is_presumed_sound(&self, table: &Table, index: &Index, in_force: Format) -> bool {
+        let is_built_in = |name: &str| {
+            UNCHANGED_CALLS.contains(&name) && self.routines.keys().all(|it| it.1 != name)
+        };
+        let is_steady = |formula: &Formula| {
+            let sql = formula.sql.to_ascii_lowercase();
+            let is_text = |&id: &_| matches!(table.column(id).ty, Type::Text | Type::Varchar);
+            let converts = sql.contains("::") || sql.contains("||");
+            calls(&sql).all(is_built_in) && (!converts || formula.columns.iter().all(is_text))
+        };
+        index.awaits_verification(in_force) && index.formulas().all(is_steady)
+    }
+
+    pub(crate) fn must_build(&self, table: &Table, index: &Index, in_force: Format) -> bool {
+        index.needs_building(in_force) && !self.is_presumed_sound(table, index, in_force)
+    }
+
     /// The tables with an index that needs building, among `relations` and those that a write to them may cascade to.
     pub(crate) fn stale_tables(&self, relations: &[Oid], in_force: Format) -> Vec<Oid> {
         if !self.may_have_stale_index {
@@ -144,7 +163,12 @@ impl Catalog {
                 unseen.extend(children.map(|(child, _)| child.oid));
             }
         }
-        let is_stale = |&oid: &Oid| matches!(self.entry(oid), Some(Entry::Table(it)) if it.needs_building(in_force));
+        let is_stale = |&oid: &Oid| match self.entry(oid) {
+            Some(Entry::Table(table)) => {
+                table.indexes.iter().any(|it| self.must_build(table, it, in_force))
+            }
+            _ => false,
+        };
         reached.into_iter().filter(is_stale).collect()
     }
 }

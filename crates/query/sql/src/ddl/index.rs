@@ -337,8 +337,10 @@ impl Editor<'_, '_> {
                 self.rewrite(oid, None)?;
                 continue;
             }
-            for index in table.indexes.iter().filter(|index| index.needs_building(format)) {
-                self.rebuild(oid, index.oid)?;
+            for index in &table.indexes {
+                if self.catalog.must_build(&table, index, format) {
+                    self.rebuild(oid, index.oid)?;
+                }
             }
         }
         self.save().await

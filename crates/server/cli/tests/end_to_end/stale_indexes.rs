@@ -112,6 +112,10 @@ fn what_format_7_left_wrong_is_never_shown() {
     let named =
         |name| sql(&url, &format!("SELECT count(*) FROM account WHERE lower(name) = '{name}'"));
     assert_eq!([named("ann lee"), named("bo lee")], ["2", "0"]);
+    // The overload that spoiled this index has been dropped, so only the verification can tell.
+    eventually("the doubled name to be reported", || {
+        try_sql(&url, "UPDATE account SET id = id WHERE false").err()
+    });
     assert_eq!(state(&url, "INSERT INTO account VALUES (4, 'Cy')"), "23505");
 
     eventually("the doubled keys to be reported", || {
@@ -130,4 +134,12 @@ fn what_format_7_left_wrong_is_never_shown() {
     assert_eq!(sql(&url, "SELECT sum(id) FROM sound WHERE n BETWEEN 3 AND 5"), "12");
     eventually("the index to be verified", || reads(by_name, "sound_name").then_some(()));
     assert_eq!(sql(&url, by_name), "600");
+}
+
+#[test]
+fn no_write_waits_for_the_build_of_an_old_index_that_nothing_speaks_against() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "spoiled", "spoiled");
+    // The lock keeps the verification from ending. A build would fail.
+    sql(&url, "BEGIN; LOCK account; INSERT INTO account VALUES (4, 'Cy')");
 }

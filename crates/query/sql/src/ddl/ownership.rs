@@ -217,10 +217,8 @@ impl Editor<'_, '_> {
                 it.columns.retain(|_, acl| !acl.0.is_empty());
             });
         }
-        for table in Vec::from_iter(
-            self.catalog.tables().filter(|it| !it.policies.is_empty()).map(|it| it.oid),
-        ) {
-            self.permitted.insert(table);
+        let guarded = self.catalog.tables().filter(|it| !it.policies.is_empty()).map(|it| it.oid);
+        for table in Vec::from_iter(guarded.filter(|&it| self.catalog.owns(self.role, it))) {
             self.change_table(table, |table| {
                 table
                     .policies

@@ -88,6 +88,14 @@ impl Context<'_> {
             self.begin_tidying().await?;
             self.rely_on(&tables).await?;
             for table in self.temporary_tables(OnCommit::DeleteRows) {
+                if self
+                    .catalog()
+                    .references_to(table)
+                    .any(|(child, _)| !tables.contains(&child.oid))
+                {
+                    let message = "unsupported ON COMMIT and foreign key combination";
+                    return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+                }
                 for store in self.catalog().table(table).stores() {
                     self.empty(store).await?;
                 }

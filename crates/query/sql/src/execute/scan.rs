@@ -140,7 +140,12 @@ impl Scanning {
             Arc::make_mut(&mut self.plan).access = access;
         }
         // As in PostgreSQL, a condition on outer rows alone may be there to keep a key from being computed.
-        if !all_hold(&self.plan.guards, context, frame).await? {
+        let may_match = match all_hold(&self.plan.guards, context, frame).await {
+            // They are in the filter too, which fails if there is a row.
+            Err(error) if error.state.class() == "22" => true,
+            held => held?,
+        };
+        if !may_match {
             self.stretches = Some(Stretches::new());
             return Ok(false);
         }

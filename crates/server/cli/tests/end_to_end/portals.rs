@@ -11,7 +11,9 @@ const SCHEMA: &str = "CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE names (
     CREATE TABLE one.t AS SELECT 1 AS a; CREATE TABLE two.t AS SELECT 2 AS a;
     CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE one.t SET a = a + 100 RETURNING 0'";
 const REPATH: &str = "bind p s / sync / query SET search_path = two / execute p / sync";
-const CONVERSATIONS: [&str; 12] = [
+const CONVERSATIONS: [&str; 14] = [
+    "query BEGIN; SET search_path = one / parse s TRUNCATE t / $REPATH / query TABLE two.t",
+    "query BEGIN; SET search_path = one / parse s SELECT a INTO u FROM t / $REPATH / query TABLE two.u",
     "query BEGIN; SET search_path = one / parse s TABLE t / $REPATH",
     "query BEGIN; SET search_path = one / parse s DELETE FROM t / $REPATH / query TABLE two.t",
     "query SET client_encoding = LATIN1 / parse - SET client_encoding = UTF8 / $RUN / parse - SELECT length('Müller') / $RUN / sync",

@@ -75,6 +75,8 @@ impl Writer<'_> {
 
     /// Each in a schema of its own, which then goes.
     fn sketches(&mut self, seed: u64) -> io::Result<()> {
+        // A layout names tables without their schema, and a sketch may use the same names.
+        self.author.schema.tables.clear();
         self.say(format!("set search_path = sketch_{seed}"), Strictness::Exact)?;
         for _ in 0..SKETCHES {
             let create = format!("create schema sketch_{seed}");

@@ -272,14 +272,12 @@ fn identities_are_restored_whatever_else_the_source_has() {
 #[test]
 fn sessions_that_begin_once_the_source_is_read_only_are_left_alone() {
     let (cluster, postgres, _, import) = start(KEYLESS);
-    let root = postgres.url("postgres", "postgres");
-    sql(&root, "CREATE ROLE app LOGIN; GRANT pg_signal_backend TO tenant");
     // Another role's session whose start is hidden, and which is a new one at each look.
     sql(
         &postgres.url("postgres", "old"),
         "SET allow_system_table_mods = on; DROP VIEW pg_stat_activity;
          CREATE VIEW pg_catalog.pg_stat_activity AS SELECT (1e9 + random() * 1e9)::int AS pid, current_database() AS datname,
-             'app'::regrole::oid AS usesysid, NULL::text AS backend_type, NULL::timestamptz AS backend_start;
+             1::oid AS usesysid, NULL::text AS backend_type, NULL::timestamptz AS backend_start;
          GRANT SELECT ON pg_stat_activity TO PUBLIC",
     );
     let mut finish = cluster.command(&format!("{import} --finish")).spawn().unwrap();

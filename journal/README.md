@@ -173,6 +173,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [First figures beside PostgreSQL](first-figures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 371472b cost](what-the-fixes-cost.md)
+- [What the fixes since 021c5893 cost](what-the-fixes-since-021c5893-cost.md)
 - [The promises, checked on real processes](promise-checks.md)
 - [What Rookery promises, as of 371472b](promises-at-371472b.md)
 - [Limits that remain, and why](limits-that-remain.md)

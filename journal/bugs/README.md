@@ -61,6 +61,35 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A cell that was lost before it had offered a database made that offer when it returned](lost-cell-made-its-offer-late.md)
 - [Two lost cells that returned at once gave a database two names](two-cells-returned-at-once.md)
 - [A replica that went on alone was erased on the word of the nodes that it had left](survivor-obeyed-a-forgotten-drop.md)
+- [COMMIT was acknowledged, and the transaction rolled back](commit-is-acknowledged-and-rolled-back.md)
+- [An INSERT that had been answered was run again, with another result](answered-insert-is-run-again.md)
+- [An EXCEPTION block swallowed the failure of an earlier write](exception-block-catches-hidden-work.md)
+- [A carried transaction doubled unique keys, and lost an update](stand-in-was-not-asked.md)
+- [A key map proved keys absent that it never hears of](key-map-denied-what-it-never-heard-of.md)
+- [A node outlived a failed write of its log, and could not open the log again](failed-write-of-the-log-was-outlived.md)
+- [After a power cut, a torn copy of an entry replaced the sound original](torn-copy-replaced-a-sound-entry.md)
+- [An import purged the database that it had sent clients to](import-purges-the-live-database.md)
+- [An import sent clients to rows that it had not compared](import-sends-clients-to-rows-not-compared.md)
+- [An import changed the wrong row, doubled backslashes and forgot the locale](import-changes-meanings.md)
+- [An import went by what it had once known of its source](import-trusts-what-it-knew-of-its-source.md)
+- [Nodes that were cut off went on committing to a state that had been rewound](rewind-without-a-fence.md)
+- [Backups on demand pushed out the only one from before a mistake](old-backup-pushed-out-by-a-burst.md)
+- [Purging one database erased another's last copies](purge-by-nonce.md)
+- [An open dialog of the console dropped a later database of the same name](dialog-reached-a-later-database.md)
+- [A function saw a table empty while it computed its new rows](rewrite-showed-an-empty-table.md)
+- [A cascade deleted a child that had moved to another parent](cascade-took-a-moved-child.md)
+- [CASCADE dropped columns where PostgreSQL drops a check or a field](cascade-took-whole-types.md)
+- [Setting a nested part of a jsonb erased its siblings](jsonb-subscript-erased-siblings.md)
+- [A restore of the latest moment gave an older state, and reported success](latest-stopped-short-in-silence.md)
+- [A backup that went on after a failover, just as a split ended, restored a part of its rows](resumed-backup-met-a-split.md)
+- [A gap in the archive stayed for a day, with no alert](gap-that-nobody-mended.md)
+- [A bulk load kept its neighbours' commits from the archive](bulk-load-held-up-the-archive.md)
+- [A binary COPY dropped what followed its trailer](binary-copy-dropped-rows.md)
+- [A deferred exclusion constraint let an overlap commit](exclusion-hidden-by-a-row-that-went.md)
+- [Dumps were out of order, or meant something else](dumps-lacked-dependencies-and-names.md)
+- [A bound body mistook the table that it wrote](bound-body-mistook-its-target.md)
+- [A bound TRUNCATE emptied another schema's table](bound-utility-kept-its-path.md)
+- [ON COMMIT DELETE ROWS left orphans](on-commit-left-orphans.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)
@@ -73,6 +102,22 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A token that a former root had revoked worked again](former-root-lost-a-revocation.md)
 - [A former root obeyed a token that its heir had revoked, and acknowledged changes that were undone](former-root-obeyed-a-revoked-token.md)
 - [A revoked token dropped a database where a former root had a witness that knew no better](revoked-token-dropped-a-database.md)
+- [An upsert's WHERE read rows that row security hides](upsert-read-hidden-rows.md)
+- [A policy judged an update after the row was written](policy-judged-a-written-row.md)
+- [A read-only token could empty the audit log, and a caller could hide its change](audit-log-flooded-or-dodged.md)
+- [Undoing a rewind revived a retired password, and ended a suspension](former-state-kept-old-logins.md)
+- [A second `fleet restore` revived tokens, and an interrupted one lifted suspensions](repeated-fleet-restore.md)
+- [An open transaction went on reading after REVOKE or DROP ROLE](open-transaction-outlasts-a-revocation.md)
+- [A role ran its own code with another's privileges](role-had-two-homes.md)
+- [A session became the role that took its role's name, or was listed as the owner's](session-becomes-another-role.md)
+- [A materialized view's function could leave a temporary type to whoever refreshed it](restricted-operation-left-a-temporary-type.md)
+- [An UPDATE of a view could read its table's key](view-showed-its-tables-key.md)
+- [DROP OWNED lifted a policy of another's table](drop-owned-lifted-a-policy.md)
+- [DROP OWNED revoked another's grant](drop-owned-revoked-anothers-grant.md)
+- [Any role could reset the statistics of statements](any-role-reset-the-statistics.md)
+- [A purge in the middle of a rewind left a copy of the rows](purge-in-mid-rewind.md)
+- [A crash just after a purge left its rows in the files](crash-after-a-purge-kept-its-rows.md)
+- [A session was retired though it had changed its role](session-with-a-changed-role-is-retired.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -104,6 +149,17 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A move held a very large row in memory several times over](move-held-whole-rows.md)
 - [A customer's shrinking was not counted again if its node crashed](second-count-was-lost.md)
 - [The count after a shrinking missed a commit that was still in the log](count-missed-a-commit-in-flight.md)
+- [An assignment nested a row without limit, and ended nodes](assignment-nested-a-row-without-limit.md)
+- [A deep value in a deep call overflowed the stack](deep-value-in-a-deep-call.md)
+- [A statement that crashed its leader was sent to the next](crash-is-sent-on.md)
+- [A flipped bit in the store's manifest made a node spin at its start](bad-bit-in-the-manifest-hung-a-node.md)
+- [A flipped bit in the log ended all purging on its node](rot-in-the-log-ended-purging.md)
+- [Short statements multiplied a large value past the node's memory](large-values-were-multiplied-between-checkpoints.md)
+- [Listeners multiplied a large NOTIFY, and were lost in a planned move](listeners-multiply-a-notify.md)
+- [A restore held the whole log in memory](restore-held-all-unsorted-files.md)
+- [A returning node filled its disk, and stopped all writes](returning-node-filled-its-disk.md)
+- [A carried transaction could leave bytes on the disks for good](carried-transaction-left-bytes-behind.md)
+- [A temporary object under a key stopped backups and restores](temporary-object-under-a-key-stopped-backups.md)
 
 ## Wrong answers
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
@@ -183,6 +239,40 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A cursor was read ahead of a bulk write](cursor-read-ahead-of-a-bulk-write.md)
 - [`db show` listed a node whose drain had ended](show-lagged-a-removal.md)
 - [A few faulty statements were accepted, and the catalog misnamed some collations](options-and-collations-unlike-postgresql.md)
+- [A moment was restored as another moment's state](backup-served-too-early-a-moment.md)
+- [The binder took unlike values for one, or refused sound ones](binder-took-unlike-values-for-one.md)
+- [A body named a constraint by its text](body-named-a-constraint-by-text.md)
+- [A write that a trigger cancelled hid the next write of its row](cancelled-write-hid-the-next.md)
+- [What a carried transaction did only at its former leader](carried-transaction-behaved-otherwise.md)
+- [A setting that was first made in a block whose error was caught was forgotten](caught-setting-was-forgotten.md)
+- [A condition that tells equal keys apart cut groups and windows](condition-cut-groups.md)
+- [COPY ignored its ENCODING](copy-ignored-its-encoding.md)
+- [A cursor with SKIP LOCKED saw half of a transaction](cursor-that-skipped-saw-half.md)
+- [Indexes that an earlier release had left wrong went on giving wrong rows](earlier-releases-left-wrong-indexes.md)
+- [A loop over no rows kept its variable's last row](empty-loop-kept-the-last-row.md)
+- [An index on an expression kept a deleted row's entry, or lost another row's](expression-index-kept-a-deleted-row.md)
+- [A check's function changed under an open transaction](function-of-a-check-was-not-locked.md)
+- [Functions saw too much or too little of their statement's writes](functions-saw-too-much-or-too-little.md)
+- [`to_json` gave an `hstore` as a string](hstore-was-a-string-in-json.md)
+- [A move changed what SKIP LOCKED skipped, and what a rollback freed](locks-were-carried-without-their-history.md)
+- [A name in an old parameter's default was not found](name-in-an-old-default-was-not-found.md)
+- [What an earlier release stored changed its meaning, or stopped a dump](old-definitions-changed-their-meaning.md)
+- [ON COMMIT ran as the client's own statements](on-commit-ran-as-the-client.md)
+- [A ping succeeded after the session's advisory lock was lost](ping-outlives-an-advisory-lock.md)
+- [Portals and notices differed from PostgreSQL's in silence](portals-and-notices-differ.md)
+- [A record's field was not rounded](record-field-was-not-rounded.md)
+- [A restored call took a later overload](restored-call-took-a-later-overload.md)
+- [A change of type gave a check another meaning](retyped-column-changed-a-check.md)
+- [Small differences in PL/pgSQL](small-differences-in-plpgsql.md)
+- [A split gave away the advisory lock of an open transaction](split-freed-a-transactions-advisory-lock.md)
+- [Stored SQL changed its meaning](stored-sql-changed-its-meaning.md)
+- [A subquery that chooses among ties was run twice, and rows were lost](subquery-chose-twice.md)
+- [Triggers fired in another order than PostgreSQL's around cascades](triggers-fired-out-of-order.md)
+- [After a former state was brought back, restores took the wrong state](undrop-mixed-up-states.md)
+- [A body in RETURN or BEGIN ATOMIC was kept as it was written](unquoted-body-was-kept-as-text.md)
+- [UPDATE OF fired for another column, and missed a generated one](update-of-fired-for-another-column.md)
+- [An upgrade changed the function of an index](upgrade-changed-the-function-of-an-index.md)
+- [WITH queries that write ran in another order than PostgreSQL's](with-queries-wrote-in-another-order.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
@@ -232,6 +322,14 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A resize waited without limit for a commit that was stuck](resize-waited-for-a-stuck-commit.md)
 - [`--size 10` made a database of ten bytes](size-without-a-unit.md)
 - [A shrinking that was taken back undid a later resize](shrinking-undid-a-later-resize.md)
+- [Comparisons under ICU and in a JSON path could not be stopped](comparisons-could-not-be-stopped.md)
+- [Thousands of settings kept a gateway computing](many-settings-cannot-be-stopped.md)
+- [A move during two loads froze the node](merging-mingled-locks-froze-the-node.md)
+- [A full place held up restores, pruning and the move to another place](full-place-held-everything-up.md)
+- [An import stopped writes at its source](import-harms-its-source.md)
+- [An import could not restore a replica identity, or gave one that stopped updates](import-left-identities-behind.md)
+- [After the upgrade, no write to a table with a unique expression succeeded](upgrade-stopped-writes.md)
+- [A healthy split database was stopped as if it were on old disks](witness-stopped-a-healthy-database.md)
 
 ## Needless or untrue errors, and other promises
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
@@ -305,3 +403,16 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The test of the cache's share missed a compaction](cache-test-missed-a-compaction.md)
 - [Collations and domains were dropped, and volatile functions ran early](collations-and-domains-were-dropped.md)
 - [The catalog listed the functions of extensions that were not installed](functions-of-absent-extensions.md)
+- [A block that was bad on every replica was reported as a failover](bad-block-was-called-a-failover.md)
+- [Statements failed that PostgreSQL runs](errors-that-postgresql-does-not-give.md)
+- [A rewound database that had changed cells did not exist for the nodes of its first cell](former-state-hid-a-moved-database.md)
+- [Moments that were all there were refused](healthy-archive-was-refused.md)
+- [A moment was refused for some seconds after a merge](moment-refused-just-after-a-merge.md)
+- [SQL that only the new release read was stored before the upgrade](new-sql-was-stored-before-the-upgrade.md)
+- [An old GIN index made a row undeletable](old-gin-index-made-a-row-undeletable.md)
+- [A planned stop became a failover while an advisory lock was held](request-outran-a-drain.md)
+- [A rewound database was billed as `NAME.rewinding`](rewound-database-billed-under-another-name.md)
+- [A MERGE that read no column was held to the policies for SELECT](merge-heeded-select-policies.md)
+- [A condition on outer rows failed a join that matched nothing](guard-failed-a-join.md)
+- [A fix changed the bytes of a cast that nodes send each other](cast-changed-its-shape.md)
+- [A foreign key was checked in its parent's former storage](parent-was-sought-in-former-storage.md)

@@ -9,7 +9,7 @@ with one key.
 
 **Fix.** From format 8 on, the catalog says which indexes were built or verified in it. Any other is compared with its table in the background, once a
 statement uses that table, and becomes stale if it differs. Meanwhile a query holds each entry of a plain index against its row, and does not read an
-index with an expression. A unique one of those, and a deferrable exclusion constraint, is built again if a write comes first.
+index with an expression. [Some unique ones](upgrade-stopped-writes.md), and a deferrable exclusion constraint, are built again if a write comes first.
 
 Calling every old index stale would have been simpler, but would have made every query of every database read whole tables, and its first write
 rebuild them under a lock.

@@ -1,0 +1,24 @@
+# What the fixes since 021c5893 cost
+
+These are the larger costs. Each [bug's file](bugs/README.md) has its own. The usual benchmarks have not been run on them. What was measured is in [the known issues](../docs/known-issues.md).
+
+## Speed
+- In a database split by workload, a transaction that begins with a header row [now mostly crosses partitions](bugs/answered-insert-is-run-again.md). The figures for such workloads in docs/benchmarks.md are from before that.
+- In a split database, each write under an `EXCEPTION` handler [takes a round trip](bugs/exception-block-catches-hidden-work.md).
+- A transaction that was carried over a move [asks its stand-in for every lock](bugs/stand-in-was-not-asked.md).
+- A cursor with `SKIP LOCKED` [reads again what it has passed](bugs/cursor-that-skipped-saw-half.md) at each fetch.
+- Assigning to a field [walks the whole row](bugs/assignment-nested-a-row-without-limit.md), and notifications go [in small batches](bugs/listeners-multiply-a-notify.md).
+
+## Availability
+| when | what now happens |
+| --- | --- |
+| `fleet upgrade` has run | [each old index is verified](bugs/earlier-releases-left-wrong-indexes.md), and one on an expression is not read until then |
+| a write of the log fails, or a thread panics | [the node ends](bugs/failed-write-of-the-log-was-outlived.md) |
+| a node crashes | the failover comes up to 2 s later, and [statements under way get 40001](bugs/crash-is-sent-on.md) |
+| a returning node is short of room | its large replicas [wait with catching up](bugs/returning-node-filled-its-disk.md) |
+| a partition has no leader | [a rewind waits or is refused](bugs/rewind-without-a-fence.md) |
+| an archive lacks commits | a restore of the latest moment [is refused](bugs/latest-stopped-short-in-silence.md) |
+| an import switches | nobody writes [until all rows have been compared](bugs/import-sends-clients-to-rows-not-compared.md) |
+
+## Formats
+There is one new one, 8, which comes by a rolling upgrade.

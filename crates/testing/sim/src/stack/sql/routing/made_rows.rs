@@ -28,12 +28,25 @@ async fn post(client: &Client, turns: std::ops::Range<i64>) {
     for turn in turns {
         assert_eq!(number(client, HEADER).await, turn);
         number(client, &pay(turn, "coins + 1")).await;
-        let account = 1000 + turn * 7 % 40;
-        let enter = format!(
-            "INSERT INTO entry (posting, account) VALUES (currval('posting_id_seq'), {account})"
-        );
-        assert_eq!(number(client, &format!("{enter} RETURNING posting; COMMIT")).await, turn);
+        enter(client, turn).await;
     }
+}
+
+/// The header goes with the row that its transaction has already used.
+async fn pay_and_post(client: &Client, turns: std::ops::Range<i64>) {
+    for turn in turns {
+        number(client, &format!("BEGIN; {}", pay(turn, "coins + 1"))).await;
+        assert_eq!(number(client, HEADER.strip_prefix("BEGIN; ").unwrap()).await, turn);
+        enter(client, turn).await;
+    }
+}
+
+async fn enter(client: &Client, turn: i64) {
+    let account = 1000 + turn * 7 % 40;
+    let enter = format!(
+        "INSERT INTO entry (posting, account) VALUES (currval('posting_id_seq'), {account})"
+    );
+    assert_eq!(number(client, &format!("{enter} RETURNING posting; COMMIT")).await, turn);
 }
 
 /// Each header would be written otherwise if its statement were run again.
@@ -59,7 +72,8 @@ async fn headers(it: Story) {
     // Its leader may have changed, which skips values.
     ask(&client, "SELECT setval('posting_id_seq', 399)").await.unwrap();
     post(&client, 400..420).await;
-    assert!(it.crossing(post(&client, 420..460)).await > 0.0);
+    let crossing = it.crossing(post(&client, 420..460)).await;
+    assert!(crossing > 0.0 && crossing < 1.0, "{crossing} cross");
     // It sees its own header, and does not wait for that.
     for turn in 460..468 {
         assert_eq!(number(&client, HEADER).await, turn);
@@ -82,8 +96,10 @@ async fn headers(it: Story) {
         ask(&client, "ROLLBACK").await.unwrap();
     }
     told_is_stored(&it, &client).await;
+    ask(&client, "SELECT setval('posting_id_seq', 499)").await.unwrap();
+    assert_eq!(it.crossing(pay_and_post(&client, 500..540)).await, 0.0);
     it.split(Cut::Hash).await;
-    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467);
+    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467 + 40);
 }
 
 #[test]

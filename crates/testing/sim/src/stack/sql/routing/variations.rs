@@ -1,6 +1,9 @@
 //! One shop, varied in ordinary ways by the seed. Every variation can be cut so that only gifts cross, and
 //! purchases that begin with a header.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use rookery_control::api::Cut;
 use tokio_postgres::Client;
 
@@ -120,7 +123,8 @@ impl Shop {
     }
 }
 
-async fn vary(it: Story) {
+/// `has_header` is given the toss, and has the last word.
+async fn vary(it: Story, has_header: impl FnOnce(bool) -> bool) {
     let toss = || it.fleet.dice().one_in(2);
     let mut shop = Shop {
         declares_foreign_keys: toss(),
@@ -130,7 +134,7 @@ async fn vary(it: Story) {
         has_null_columns: toss(),
         has_unique_address: toss(),
         chooses_ids: toss(),
-        has_header: toss(),
+        has_header: has_header(toss()),
         turn: 0,
     };
     let client = it.connect().await;
@@ -145,10 +149,11 @@ async fn vary(it: Story) {
         .about(&it.fleet, name(0), |it, name| async move { it.explain_database(&name).await });
     let explained = explain.await.unwrap().unwrap();
     let predicted = explained.predicted.unwrap().cross_partition_share;
-    let best = (1.0 - 1.0 / PARTITIONS as f64) / GIFT_ODDS as f64;
+    let by_chance = 1.0 - 1.0 / PARTITIONS as f64;
+    let best = by_chance / GIFT_ODDS as f64;
     // A header stays where its transaction began, which the prediction leaves out.
     let is_near = match shop.has_header {
-        true => predicted <= best + 0.05,
+        true => crossing <= by_chance + 0.1,
         false => crossing <= best + 0.02 && (crossing - predicted).abs() <= 0.03,
     };
     assert!(
@@ -165,5 +170,16 @@ async fn vary(it: Story) {
 
 #[test]
 fn ordinary_variations_of_a_schema_are_cut_near_the_best_and_as_predicted() {
-    seeds(10).for_each(|seed| play(seed, vary));
+    for seed in seeds(10) {
+        let had_header = Arc::new(AtomicBool::new(false));
+        let noted = had_header.clone();
+        let as_tossed = move |toss| {
+            noted.store(toss, Ordering::Relaxed);
+            toss
+        };
+        play(seed, |it| vary(it, as_tossed));
+        if had_header.load(Ordering::Relaxed) {
+            play(seed, |it| vary(it, |_| false));
+        }
+    }
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It changes only those of tables that its caller owns.
 
-**Test.** `tests/sql/drop_owned.slt`.
+**Test.** `tests/sql/rookery/drop_owned_policy.slt`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE names (
 const REPATH: &str = "bind p s / sync / query SET search_path = two / execute p / sync";
 const CONVERSATIONS: [&str; 14] = [
     "query BEGIN; SET search_path = one / parse s TRUNCATE t / $REPATH / query TABLE two.t",
-    "query BEGIN; SET search_path = one / parse s SELECT a INTO u FROM t / $REPATH / query TABLE two.u",
+    "query BEGIN; SET search_path = one / parse s SELECT 1 AS a INTO u / $REPATH / query TABLE two.u",
     "query BEGIN; SET search_path = one / parse s TABLE t / $REPATH",
     "query BEGIN; SET search_path = one / parse s DELETE FROM t / $REPATH / query TABLE two.t",
     "query SET client_encoding = LATIN1 / parse - SET client_encoding = UTF8 / $RUN / parse - SELECT length('Müller') / $RUN / sync",

@@ -75,8 +75,7 @@ impl Writer<'_> {
 
     /// Each in a schema of its own, which then goes.
     fn sketches(&mut self, seed: u64) -> io::Result<()> {
-        // A layout names tables without their schema, and a sketch may use the same names.
-        self.author.schema.tables.clear();
+        let (first, schema) = (self.episodes.len(), self.author.schema.clone());
         self.say(format!("set search_path = sketch_{seed}"), Strictness::Exact)?;
         for _ in 0..SKETCHES {
             let create = format!("create schema sketch_{seed}");
@@ -85,6 +84,8 @@ impl Writer<'_> {
                 self.say(sql, Strictness::Exact)?;
             }
         }
+        // A random layout names tables without their schema, so it leaves those of a sketch out.
+        self.episodes[first..].iter_mut().for_each(|it| it.schema = schema.clone());
         Ok(())
     }
 

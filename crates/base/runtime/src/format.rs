@@ -30,8 +30,9 @@ impl Format {
     pub const SIX: Format = Format(6);
     pub const SEVEN: Format = Format(7);
     pub const EIGHT: Format = Format(8);
+    pub const NINE: Format = Format(9);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::EIGHT;
+    pub const NEWEST: Format = Format::NINE;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

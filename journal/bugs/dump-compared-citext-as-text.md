@@ -1,12 +1,13 @@
-# A dump compared `citext` as `text`
+# A dump compared citext as text, and called a later function
 
-**How it showed.** A view with `WHERE mail = 'ann'` lost its row `Ann` once its dump was restored to PostgreSQL. Views with operators of `hstore` or `pg_trgm` failed to restore.
+**Found by.** Independent tests of dumps.
 
-**Cause.** A dump is restored with an empty search path. Views, and the rarer forms in checks, indexes and trigger conditions, were shown as written, with bare operators.
+**How it showed.** Restored to PostgreSQL, `IS DISTINCT FROM`, `NULLIF`, `CASE x WHEN` and a row against a subquery minded case. A cast written `mood('a')` became a call of a later function `mood`.
 
-**Fix.** The binder reports the nodes that apply an extension's operator, and each is written with `OPERATOR(schema.=)` if the search path lacks that schema.
-Replacing the symbol alone would not do, since `OPERATOR()` has a precedence of its own. IN, BETWEEN and comparisons of rows are written as what they stand for.
+**Cause.** A dump is restored with an empty search path, and those forms have no place for an operator's schema.
 
-**Test.** `the_operators_of_extensions_mean_the_same_after_a_restore`.
+**Fix.** Their operands are written in arrays, which compare by the type's own order on any path. The cast is written with `CAST`.
 
-**Left.** The forms with no place for a schema are [a known issue](../../docs/known-issues.md#rare).
+**Test.** Two schemas of `a_dump_has_what_stored_sql_needs_in_order_and_by_todays_names`.
+
+**Cost.** A `CASE` that compares its subject both as `citext` and as `text` is dumped as separate comparisons.

@@ -50,6 +50,10 @@ impl Call {
         self.function.signature.name
     }
 
+    pub fn signature(&self) -> &'static crate::Signature {
+        &self.function.signature
+    }
+
     pub fn kind(&self) -> Kind {
         match self.function.body {
             Body::Comparison(_) | Body::Scalar(_) => Kind::Scalar,

@@ -120,7 +120,10 @@ impl rookery_function::Context for Context<'_> {
             self.refuse_if_restricted(&action)?;
             return Err(denied(format!("cannot {action} within security-definer function")));
         }
-        self.session.set_setting(name, value, local).inspect(|_| self.follow_search_path())
+        let shown = self.session.set_setting(name, value, local)?;
+        self.follow_role_name();
+        self.follow_search_path();
+        Ok(shown)
     }
 
     fn settings(&self) -> &Settings {

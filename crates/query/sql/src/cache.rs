@@ -140,7 +140,8 @@ impl Cache {
 }
 
 impl Generation {
-    pub fn new(version: SchemaVersion, catalog: Catalog) -> Arc<Generation> {
+    pub fn new(version: SchemaVersion, mut catalog: Catalog) -> Arc<Generation> {
+        catalog.derive_inner_enums();
         let (plans, writers, programs) = Default::default();
         Arc::new(Generation { version, catalog: Arc::new(catalog), plans, writers, programs })
     }

@@ -252,9 +252,11 @@ impl Context<'_> {
     /// entries that the statement has locked are the same in every later catalog.
     pub(crate) async fn refresh(&mut self) -> Result<()> {
         let version = self.kv.schema_version().sql()?;
-        if self.state.committed.is_some() && self.generation().version == version
-            || self.state.nesting.never_waits
-        {
+        if self.state.nesting.never_waits {
+            return Ok(());
+        }
+        if self.state.committed.is_some() && self.generation().version == version {
+            self.follow_role_name();
             return Ok(());
         }
         let committed = match self.cache.get(version) {
@@ -266,6 +268,7 @@ impl Context<'_> {
             *generation = Generation::new(committed.version, catalog);
         }
         self.state.committed = Some(committed);
+        self.follow_role_name();
         Ok(())
     }
 

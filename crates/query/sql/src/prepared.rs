@@ -167,6 +167,10 @@ impl Prepared {
         self.basis
     }
 
+    pub(crate) fn relative_literals(&self) -> &[(i32, Expr)] {
+        &self.bound.relative_literals
+    }
+
     /// Those of all its tables.
     pub fn indexes(&self) -> impl Iterator<Item = IndexId> {
         tables(&self.catalog, &self.bound).flat_map(|table| {
@@ -602,11 +606,25 @@ impl Context<'_> {
                 Some(variables) => {
                     Box::pin(self.prepare_nested(&original.statement, variables)).await
                 }
-                None => Box::pin(self.prepare(&original.statement, &types)).await,
+                None => Box::pin(self.prepare_again(original, &types)).await,
             };
             self.state.has_failed_to_plan = again.is_err() && original.variables.is_none();
             replanned = Some(again?);
         }
+    }
+
+    async fn prepare_again(
+        &mut self,
+        original: &Prepared,
+        types: &[Option<Type>],
+    ) -> Result<Arc<Prepared>> {
+        if self.session.keeps_labels()
+            && let Some(labels) = self.labels_of(original)
+            && let Some(text) = self.relabel(original.text(), &labels).await?
+        {
+            return self.prepare(&rookery_syntax::parse(&text)?, types).await;
+        }
+        self.prepare(&original.statement, types).await
     }
 
     /// Makes an error fit for the client that sent `text`.

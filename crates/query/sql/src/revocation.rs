@@ -1,31 +1,126 @@
 //! A transaction that has only read gives way to a change of privileges, and goes on at a snapshot from
 //! before it, catalog and all. So a role's statement there is also held against the present catalog.
 
+use std::collections::BTreeSet;
+
 use rookery_kv::{SchemaVersion, Transaction};
 use rookery_value::{AbortCause, Error, Result};
 
 use crate::Context;
-use crate::catalog::{Catalog, Entry, Oid, Roles};
+use crate::catalog::privilege::SELECT;
+use crate::catalog::{Catalog, Entry, Oid, Roles, Routine, RowPolicy, Table, named_in};
 
-impl Catalog {
-    /// Whether the role may still do in `later` all that it may here, with the objects that both have.
-    fn is_upheld_by(&self, later: &Catalog, role: Oid) -> bool {
-        let keeps_privileges = |object: Oid| {
-            rookery_budget::checkpoint();
-            let security = self.security(object);
-            let mut columns = security.columns.keys().copied().map(Some).chain([None]);
-            let held = |catalog: &Catalog, column| catalog.privileges(role, object, column)[0];
-            self.entry(object).and(later.entry(object)).is_none()
-                || columns.all(|it| held(self, it) & !held(later, it) == 0)
+/// Something in the snapshot's catalog, and the same in the present one.
+type Both<T> = [T; 2];
+
+/// A search for anything that a role could do at a snapshot, and no longer can.
+struct Comparison<'a> {
+    catalogs: Both<&'a Catalog>,
+    /// An object, or else every one, with whose privileges count for it: a view's owner's, for what that reads.
+    unseen: Vec<(Both<Oid>, Option<Oid>)>,
+}
+
+impl Comparison<'_> {
+    fn upholds(catalogs: Both<&Catalog>, roles: &[Oid]) -> bool {
+        let unseen = roles.iter().map(|&role| ([role; 2], None)).collect();
+        let (mut search, mut seen) = (Comparison { catalogs, unseen }, BTreeSet::new());
+        let entries = catalogs[0].entries().filter(|it| it.securable().is_some()).map(Entry::oid);
+        let functions = catalogs[1]
+            .securities()
+            .map(|it| it.object)
+            .filter(|&it| catalogs[0].extension_function(it).is_some());
+        let everything =
+            Vec::from_iter(entries.filter(|&it| catalogs[1].entry(it).is_some()).chain(functions));
+        while let Some((roles, object)) = search.unseen.pop() {
+            let objects = if object.is_some() { object.as_slice() } else { &everything };
+            if seen.insert((roles, object)) && !objects.iter().all(|&it| search.keeps(roles, it)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn keeps(&mut self, roles: Both<Oid>, object: Oid) -> bool {
+        let [then, now] = self.catalogs;
+        let security = then.security(object);
+        let mut columns = security.columns.keys().copied().map(Some).chain([None]);
+        if columns.any(|it| {
+            then.privileges(roles[0], object, it)[0] & !now.privileges(roles[1], object, it)[0] != 0
+        }) {
+            return false;
+        }
+        let acting = |as_owner: Both<bool>| {
+            [0, 1].map(|at| if as_owner[at] { self.catalogs[at].owner(object) } else { roles[at] })
         };
-        let mut bound = later.tables().filter(|it| later.row_security_binds(role, it));
-        self.securities().chain(later.securities()).all(|it| keeps_privileges(it.object))
-            && bound.all(|now| match self.entry(now.oid) {
-                Some(Entry::Table(then)) => {
-                    self.row_security_binds(role, then) && then.policies == now.policies
-                }
-                _ => true,
+        match [then.entry(object), now.entry(object)] {
+            _ if then.privileges_anywhere(roles[0], object)[0] == 0 => {}
+            [Some(Entry::Table(old)), Some(Entry::Table(new))] => {
+                return self.keeps_rows(roles, [old, new]);
+            }
+            [Some(Entry::View(old)), _] => {
+                let roles = acting(
+                    self.catalogs.map(|it| !it.security(object).has_option("security_invoker")),
+                );
+                let sources = old.sources.iter().filter(|it| now.entry(it.oid).is_some());
+                self.unseen.extend(sources.map(|it| (roles, Some(it.oid))));
+            }
+            [Some(Entry::Routine(old)), Some(Entry::Routine(new))] => {
+                self.unseen.extend(
+                    old.is_security_definer
+                        .then(|| (acting([true, new.is_security_definer]), None)),
+                );
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// Whether the table's policies are known to hide no more from a reader than they did.
+    fn keeps_rows(&self, roles: Both<Oid>, tables: Both<&Table>) -> bool {
+        let [old, new] = [0, 1].map(|at| {
+            self.catalogs[at].row_security_binds(roles[at], tables[at]).then(|| {
+                let own = self.catalogs[at].roles().inherited(roles[at]);
+                let applies = |it: &&RowPolicy| {
+                    it.commands & SELECT != 0 && it.roles.iter().any(|it| own.contains(it))
+                };
+                let policies = tables[at].policies.iter().filter(applies);
+                Vec::from_iter(
+                    policies.filter_map(|it| Some((it.is_permissive, it.using.as_ref()?))),
+                )
             })
+        });
+        let (Some(old), Some(new)) = (&old, &new) else { return new.is_none() };
+        let used = old
+            .iter()
+            .flat_map(|it| named_in(&it.1.sql).chain(it.1.sources.iter().map(|it| it.oid)));
+        old.iter().all(|it| !it.0 || new.contains(it))
+            && new.iter().all(|it| it.0 || old.contains(it))
+            && self.keeps_definitions(used.collect())
+    }
+
+    /// Whether the functions and views among these, and all that those may use, compute what they did.
+    fn keeps_definitions(&self, mut unseen: Vec<Oid>) -> bool {
+        let ([then, now], mut seen) = (self.catalogs, BTreeSet::new());
+        while let Some(oid) = unseen.pop() {
+            match [then.entry(oid), now.entry(oid)] {
+                _ if !seen.insert(oid) => {}
+                [Some(entry @ Entry::Routine(old)), Some(Entry::Routine(new))]
+                    if **old
+                        == (Routine { comment: old.comment.clone(), ..Routine::clone(new) }) =>
+                {
+                    let may_name = old.may_name();
+                    let named =
+                        then.entries().filter(|it| it.names().iter().any(|it| may_name(it.1)));
+                    unseen.extend(named.map(Entry::oid).chain(entry.supports()));
+                }
+                [Some(entry @ Entry::View(old)), Some(Entry::View(new))] if old.sql == new.sql => {
+                    unseen.extend(entry.supports());
+                }
+                [Some(Entry::Routine(_) | Entry::View(_)), _] => return false,
+                _ => {}
+            }
+        }
+        true
     }
 }
 
@@ -43,12 +138,11 @@ impl Context<'_> {
         // A statement can take on another role, and put that off again. The owner has nothing to gain by it.
         let is_within_reach =
             |&it: &Oid| it == current || own != Roles::OWNER && then.roles().may_become(own, it);
-        let is_upheld = |role| {
-            now.roles().by_oid.contains_key(&role)
-                && now.roles().may_become(own, role)
-                && then.is_upheld_by(now, role)
+        let roles = Vec::from_iter(then.roles().by_oid.keys().copied().filter(is_within_reach));
+        let remains = |role: &Oid| {
+            now.roles().by_oid.contains_key(role) && now.roles().may_become(own, *role)
         };
-        if !then.roles().by_oid.keys().copied().filter(is_within_reach).all(is_upheld) {
+        if !(roles.iter().all(remains) && Comparison::upholds([then, now], &roles)) {
             let message = "could not serialize access due to a concurrent change of privileges";
             return Err(Error::aborted(AbortCause::SchemaChange, message));
         }

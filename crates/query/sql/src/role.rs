@@ -18,8 +18,16 @@ use crate::{Cache, Context};
 pub struct Identity<'a> {
     /// `None` is the owner.
     pub login: Option<Oid>,
-    pub authorization: Option<&'a str>,
-    pub role: Option<&'a str>,
+    pub authorization: Option<SetRole<'a>>,
+    pub role: Option<SetRole<'a>>,
+}
+
+/// A role that a setting names.
+#[derive(Clone, Copy)]
+pub struct SetRole<'a> {
+    pub name: &'a str,
+    /// The role that had the name when it was set, if that is known.
+    pub pinned: Option<Oid>,
 }
 
 /// What a gateway needs to let a role in.
@@ -77,7 +85,11 @@ pub fn no_such_role(name: &str) -> Error {
 impl Catalog {
     /// Such as `table orders`.
     pub(crate) fn title(&self, object: Oid) -> String {
-        let Some(entry) = self.entry(object) else { return "the database".into() };
+        let Some(entry) = self.entry(object) else {
+            return self
+                .extension_function(object)
+                .map_or("the database".into(), |it| format!("function {}", it.0.name));
+        };
         let noun = match (entry, entry.relations().next()) {
             (_, Some(relation)) => relation.kind(),
             (Entry::Routine(routine), _) => routine.noun(),
@@ -122,10 +134,10 @@ impl Context<'_> {
         }
     }
 
-    fn assume(&self, name: Option<&str>) -> Result<Oid> {
+    fn assume(&self, set: Option<SetRole<'_>>) -> Result<Oid> {
         let own = self.session_role()?;
-        let Some(name) = name else { return Ok(own) };
-        let role = self.role_to_set(name)?;
+        let Some(set @ SetRole { name, .. }) = set else { return Ok(own) };
+        let role = self.role_to_set(set)?;
         if !self.catalog().roles().may_become(own, role) {
             return Err(denied(format!("permission denied to set role \"{name}\"")));
         }
@@ -140,13 +152,25 @@ impl Context<'_> {
                 SqlState::ADMIN_SHUTDOWN,
                 "terminating connection because its role has been dropped",
             )),
-            Some(Identity { authorization: Some(name), .. }) => self.role_to_set(name),
+            Some(Identity { authorization: Some(set), .. }) => self.role_to_set(set),
             _ => Ok(Roles::OWNER),
         }
     }
 
-    fn role_to_set(&self, name: &str) -> Result<Oid> {
-        let found = match self.session.pinned_role(name) {
+    /// Has `"$user"` be the present name of the session's current role.
+    pub(crate) fn follow_role_name(&mut self) {
+        let Some(Identity { login, authorization, role }) = self.session.identity() else { return };
+        let known = role.map_or(login.or(authorization.and_then(|it| it.pinned)), |it| it.pinned);
+        let catalog = self.catalog().clone();
+        if let Some(role) =
+            known.filter(|&it| it != Roles::OWNER).and_then(|it| catalog.roles().by_oid.get(&it))
+        {
+            self.session.rename_role(&role.name);
+        }
+    }
+
+    fn role_to_set(&self, SetRole { name, pinned }: SetRole<'_>) -> Result<Oid> {
+        let found = match pinned {
             Some(role) => self.role_name(role).map(|_| role).ok_or_else(|| no_such_role(name)),
             None => self.role_named(name),
         };

@@ -26,8 +26,14 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 
-    /// The role that a name in its identity stood for when that was set, if that is known.
-    fn pinned_role(&self, name: &str) -> Option<crate::catalog::Oid>;
+    /// Tells it what its current role is called now.
+    fn rename_role(&mut self, name: &str);
+
+    /// All the settings that make its identity.
+    fn save_identity(&self) -> Vec<(&'static str, Option<String>)>;
+
+    /// Sets those again, as SET LOCAL would, but to the very roles that they were.
+    fn restore_identity(&mut self, saved: &[(&'static str, Option<String>)]) -> Result<()>;
 
     /// What a SET without LOCAL has last made of a setting in this step, if there was one. `None` within is a RESET.
     fn lasting_change(&self, name: &str) -> Option<Option<String>>;
@@ -38,6 +44,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// What the literals of the statement that now begins are read by. Those of a prepared one keep their
     /// meaning for as long as its plan has the same [`basis`](crate::Prepared::basis).
     fn literal_settings(&mut self, basis: u64) -> Result<Settings>;
+
+    /// Whether the statement that now begins is a prepared one with [labels](crate::Context::labels_of).
+    fn keeps_labels(&self) -> bool;
 
     fn is_read_only(&self) -> bool;
 

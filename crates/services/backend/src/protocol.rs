@@ -271,6 +271,11 @@ impl<'a> Arguments<'a> {
         }
     }
 
+    pub(crate) fn labels(&self) -> Option<&str> {
+        let Arguments::Prepared(reading, _) = self else { return None };
+        reading.settings.explicit(crate::settings::LABELS)
+    }
+
     /// Without what says how to read them.
     pub fn bare(&self) -> &Arguments<'a> {
         match self {
@@ -290,17 +295,23 @@ pub struct Reading {
 }
 
 /// From format 5. The name of a [`Change`] that is no setting's: the last statement's literals were read
-/// by the session as it was then, and the value is their basis.
+/// by the session as it was then, and the value is their basis. From format 9, a space and its labels may follow.
 const LITERALS_READ: &str = "rookery.literals_read";
 
 impl Effects {
-    pub(crate) fn note_reading(&mut self, basis: u64) {
-        let (name, value) = (LITERALS_READ.to_owned(), Some(basis.to_string()));
-        self.settings.push(Change { name, value, local: true });
+    pub(crate) fn note_reading(&mut self, basis: u64, labels: Option<&str>) {
+        let value = labels.map_or_else(|| basis.to_string(), |labels| format!("{basis} {labels}"));
+        self.settings.retain(|change| change.name != LITERALS_READ);
+        self.settings.push(Change {
+            name: LITERALS_READ.to_owned(),
+            value: Some(value),
+            local: true,
+        });
     }
 
     /// See [`crate::settings::PINNED_ROLES`].
     pub(crate) fn pin_role(&mut self, pin: &str, value: String) {
+        self.settings.retain(|change| change.name != pin);
         self.settings.push(Change { name: pin.to_owned(), value: Some(value), local: false });
     }
 
@@ -308,10 +319,12 @@ impl Effects {
         self.settings.iter().any(|change| change.name != LITERALS_READ)
     }
 
-    /// The basis of a new [`Reading`]. Call it before looking at the settings.
-    pub fn take_reading(&mut self) -> Option<u64> {
+    /// The basis and the labels of a new [`Reading`]. Call it before looking at the settings.
+    pub fn take_reading(&mut self) -> Option<(u64, Option<String>)> {
         let place = self.settings.iter().position(|change| change.name == LITERALS_READ)?;
-        self.settings.remove(place).value?.parse().ok()
+        let value = self.settings.remove(place).value?;
+        let mut parts = value.splitn(2, ' ');
+        Some((parts.next()?.parse().ok()?, parts.next().map(String::from)))
     }
 }
 

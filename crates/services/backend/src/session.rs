@@ -16,7 +16,7 @@ use rookery_value::{self as value, Error, Notice, Result, Severity, SqlState, Ti
 use crate::advisory::{AdvisoryLocks, Prolonged};
 use crate::contention::Surroundings;
 use crate::protocol::{Change, Effects, Reading, SessionView};
-use crate::settings::{self, IDEMPOTENCY_KEY, Settings, Summary};
+use crate::settings::{self, IDEMPOTENCY_KEY, PINNED_ROLES, Settings, Summary};
 use crate::survey::{Survey, Surveyed, Surveyor};
 
 /// A step's notices leave with its reply. As many again may be warnings, which must not drown among the rest.
@@ -44,6 +44,8 @@ pub(crate) struct Session<'a, 'k> {
     statements: Option<Arc<[StatementStatistics]>>,
     /// Set while a statement begins whose gateway keeps it: its reading, if it has one yet.
     pub prepared: Option<Option<Box<Reading>>>,
+    /// Those of such a statement, or of one that is being described.
+    pub labels: Option<String>,
     pub effects: Effects,
 }
 
@@ -55,6 +57,8 @@ pub(crate) struct Undoable {
     /// Of [`Session::settings`].
     pub summary: Summary,
     search_path: Option<Arc<[String]>>,
+    /// What `"$user"` is in that, if the role has been renamed since it was set.
+    renamed_role: Option<String>,
     pub for_values: value::Settings,
     /// To be claimed before the step ends.
     pub idempotency_key: Option<String>,
@@ -72,6 +76,7 @@ impl<'a, 'k> Session<'a, 'k> {
             advisory_locks,
             undoable: Undoable {
                 changed: None,
+                renamed_role: None,
                 summary,
                 search_path: search_path(view, view.settings, summary.has_role),
                 for_values: view.settings.for_values(now)?,
@@ -86,6 +91,7 @@ impl<'a, 'k> Session<'a, 'k> {
             activity: None,
             statements: None,
             prepared: None,
+            labels: None,
             effects: Effects::default(),
             env,
             view,
@@ -152,7 +158,7 @@ impl<'a, 'k> Session<'a, 'k> {
     /// Has the gateway keep the literals of its prepared statement as they are read now.
     pub fn note_reading(&mut self, basis: u64) {
         if self.advisory_locks.backend.coordinator.format() >= Format::FIVE {
-            self.effects.note_reading(basis);
+            self.effects.note_reading(basis, self.labels.as_deref());
         }
     }
 
@@ -171,13 +177,7 @@ fn search_path(
     settings: Settings<&str>,
     has_role: bool,
 ) -> Option<Arc<[String]>> {
-    let role = || {
-        settings
-            .explicit("role")
-            .filter(|it| *it != "none")
-            .or(settings.explicit("session_authorization"))
-    };
-    search_path_of(view, settings, has_role.then(|| role().unwrap_or(view.user)))
+    search_path_of(view, settings, has_role.then(|| settings.role_name().unwrap_or(view.user)))
 }
 
 fn search_path_of(
@@ -198,24 +198,13 @@ fn search_path_of(
 /// The names in a `search_path`, which are quoted and cut as identifiers are. The temporary schemas of
 /// other sessions are left out, since one that is on the path is taken for the session's own.
 fn schemas(path: &str, view: &SessionView<'_>, user: &str) -> Arc<[String]> {
-    let mut quoted = false;
-    let names = path.split(|character| {
-        quoted ^= character == '"';
-        character == ',' && !quoted
-    });
-    let unquote = |name: &str| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"'))
-    {
-        Some(name) => name.replace("\"\"", "\""),
-        None => name.to_ascii_lowercase(),
-    };
-    let names = names.map(|name| unquote(name.trim())).filter(|name| !name.is_empty());
     let meant = |name: String| match &*name {
         "$user" => Some(user.to_owned()),
         own if Some(own) == view.temporary_schema => Some("pg_temp".to_owned()),
         other if rookery_sql::catalog::is_temporary(other) => None,
         name => Some(rookery_value::text::as_name(name).to_owned()),
     };
-    names.filter_map(meant).collect()
+    settings::schema_names(path).filter_map(meant).collect()
 }
 
 impl Session<'_, '_> {
@@ -252,16 +241,44 @@ impl rookery_sql::Session for Session<'_, '_> {
                 .as_ref()
                 .map_or_else(|| self.view.settings.explicit(name), |it| it.explicit(name))
         };
-        self.undoable.summary.has_role.then(|| rookery_sql::Identity {
-            login: get(settings::LOGIN)
-                .map(|oid| rookery_sql::catalog::Oid(oid.parse().unwrap_or_default())),
-            authorization: get("session_authorization"),
-            role: get("role").filter(|it| *it != "none"),
+        let oid = |text: &str| rookery_sql::catalog::Oid(text.parse().unwrap_or_default());
+        self.undoable.summary.has_role.then(|| {
+            let [role, authorization] = PINNED_ROLES.map(|(setting, pin)| {
+                let pinned = get(pin).and_then(|it| it.split_once(' ')).map(|it| oid(it.0));
+                Some(rookery_sql::SetRole { name: get(setting)?, pinned })
+            });
+            let (login, role) =
+                (get(settings::LOGIN).map(oid), role.filter(|it| it.name != "none"));
+            rookery_sql::Identity { login, authorization, role }
         })
     }
 
-    fn pinned_role(&self, name: &str) -> Option<rookery_sql::catalog::Oid> {
-        self.settings().pinned_role(name).map(rookery_sql::catalog::Oid)
+    fn rename_role(&mut self, name: &str) {
+        if self.undoable.renamed_role.as_deref().or(self.settings().role_name()) != Some(name) {
+            self.undoable.search_path = search_path_of(self.view, self.settings(), Some(name));
+            self.undoable.renamed_role = Some(name.to_owned());
+        }
+    }
+
+    fn save_identity(&self) -> Vec<(&'static str, Option<String>)> {
+        // To set the authorization resets the role, and to set either drops its pin.
+        let names = PINNED_ROLES.into_iter().rev().flat_map(<[&str; 2]>::from);
+        names.map(|name| (name, self.settings().explicit(name).map(String::from))).collect()
+    }
+
+    fn restore_identity(&mut self, saved: &[(&'static str, Option<String>)]) -> Result<()> {
+        for (name, value) in saved {
+            if self.settings().explicit(name) == value.as_deref() {
+                continue;
+            }
+            if PINNED_ROLES.iter().any(|it| it.0 == *name) {
+                rookery_function::Context::set_setting(self, name, value.as_deref(), true)?;
+            } else if let Some(pin) = value {
+                self.undoable.changed = Some(self.settings().with(name, Some(pin))?);
+                self.effects.pin_role(name, pin.clone());
+            }
+        }
+        Ok(())
     }
 
     fn all_settings(&self) -> Vec<(&str, &str)> {
@@ -299,6 +316,10 @@ impl rookery_sql::Session for Session<'_, '_> {
                 _ = rookery_function::Context::set_setting(self, &name, None, false);
             }
         }
+    }
+
+    fn keeps_labels(&self) -> bool {
+        self.labels.is_some()
     }
 
     fn is_read_only(&self) -> bool {
@@ -471,6 +492,7 @@ impl rookery_function::Context for Session<'_, '_> {
         if matches!(name, "search_path" | "role" | "session_authorization") {
             self.undoable.search_path =
                 search_path(self.view, changed.borrowed(), changed.summary().has_role);
+            self.undoable.renamed_role = None;
         }
         // A new default is for later transactions.
         self.undoable.summary =

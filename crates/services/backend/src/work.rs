@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rookery_layout::LayoutVersion;
 use rookery_runtime::NodeId;
+use rookery_runtime::format::Format;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
@@ -203,6 +204,52 @@ impl Worker<'_, '_, '_> {
         prepared
     }
 
+    async fn prepare_query(&mut self, query: &Query<'_>) -> Result<Arc<Prepared>> {
+        match query.arguments.labels() {
+            Some(labels) => Box::pin(self.prepare_relabeled(query, labels)).await,
+            None => self.prepare(query.text, &query.declared).await,
+        }
+    }
+
+    async fn prepare_relabeled(
+        &mut self,
+        query: &Query<'_>,
+        labels: &str,
+    ) -> Result<Arc<Prepared>> {
+        loop {
+            let text = self.sql().0.relabel(query.text, labels).await?;
+            let prepared =
+                self.prepare(text.as_deref().unwrap_or(query.text), &query.declared).await;
+            // Another rename may have come in between.
+            if prepared.as_ref().is_err_and(|it| !sql::may_show_catalog(it))
+                || text == self.sql().0.relabel(query.text, labels).await?
+            {
+                return prepared;
+            }
+            self.session.effects.rejected = false;
+        }
+    }
+
+    fn labels_of(&mut self, prepared: &Prepared) -> Option<String> {
+        let (mut sql, _) = self.sql();
+        sql.labels_of(prepared).filter(|_| sql.session.format() >= Format::NINE)
+    }
+
+    /// Has the session know, or the gateway learn, what the labels of a prepared statement mean.
+    fn keep_labels(&mut self, query: &Query<'_>, prepared: &Prepared) {
+        if let Some(kept) = query.arguments.labels() {
+            self.session.labels = Some(kept.to_owned());
+        } else if self.session.prepared.is_some()
+            && let Some(labels) = self.labels_of(prepared)
+        {
+            self.session.labels = Some(labels);
+            // One with a basis is noted when its literals are next read.
+            if prepared.basis().is_none() {
+                self.session.note_reading(0);
+            }
+        }
+    }
+
     async fn describe(
         &mut self,
         text: &str,
@@ -216,7 +263,11 @@ impl Worker<'_, '_, '_> {
         if matches!(then, Then::Stay) {
             prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
         }
-        prepared.basis().inspect(|&basis| self.session.note_reading(basis));
+        self.session.labels = self.labels_of(&prepared);
+        if prepared.basis().is_some() || self.session.labels.is_some() {
+            self.session.note_reading(prepared.basis().unwrap_or_default());
+        }
+        self.session.labels = None;
         let columns = prepared.columns().map(<[_]>::to_vec);
         Ok(Description { parameters: prepared.parameters().to_vec(), columns })
     }
@@ -245,8 +296,9 @@ impl Worker<'_, '_, '_> {
             Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
             _ => query.shape.map(|_| None),
         };
+        self.keep_labels(query, &prepared);
         let outcome = self.sql().0.execute(&prepared, arguments).await;
-        self.session.prepared = None;
+        (self.session.prepared, self.session.labels) = (None, None);
         self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
         let outcome = match outcome? {
             Outcome::Aside(rows)
@@ -307,7 +359,7 @@ impl Worker<'_, '_, '_> {
     }
 
     async fn open_portal(&mut self, query: &Query<'_>, portal: PortalId) -> Result<Progress> {
-        if !self.prepare(query.text, &query.declared).await?.is_lazy() {
+        if !self.prepare_query(query).await?.is_lazy() {
             return Ok(done(""));
         }
         let (formats, preface) = (Formats::default(), Preface::Nothing);
@@ -333,7 +385,7 @@ impl Worker<'_, '_, '_> {
     }
 
     async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {
-        let prepared = self.prepare(query.text, &query.declared).await;
+        let prepared = self.prepare_query(query).await;
         let (mut arguments, mut earlier) = (&query.arguments, None);
         while let Arguments::Prepared(_, inner) | Arguments::BoundUnder(_, inner) = arguments {
             if let Arguments::BoundUnder(settings, _) = arguments {

@@ -12,7 +12,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::scope::Scope;
 use super::{Binder, Clause, Origin, unplaced};
-use crate::catalog::privilege::{SELECT, UPDATE};
+use crate::catalog::privilege::{EXECUTE, SELECT, UPDATE};
 use crate::catalog::{Oid, Privileges, Roles, RowPolicy, View};
 use crate::ddl::formula::select_in;
 use crate::expr::{Expr, Op, Slot};
@@ -91,6 +91,18 @@ impl Binder<'_> {
     /// `None` needs the privilege on the whole relation.
     pub fn require_select(&mut self, relation: Oid, column: Option<ColumnId>) {
         self.require_of((self.authority.role, relation), column, SELECT);
+    }
+
+    /// For a built-in function. The formula of an index is bound by whoever might read that, who calls nothing.
+    pub(super) fn require_executable(&mut self, function: &rookery_function::Call) {
+        if self.authority.is_enforced
+            && self.authority.current_user != Roles::OWNER
+            && self.scope().clause != Clause::Index
+            && let Some(oid) = crate::system::oid_of_extension_function(function.signature())
+        {
+            self.rely_on([oid]);
+            self.require_of((self.authority.current_user, oid), None, EXECUTE);
+        }
     }
 
     /// For a relation in FROM.

@@ -83,6 +83,7 @@ impl Binder<'_> {
         if self.catalog.domain_of(ty).is_some() {
             return Err(Error::unsupported("a cast to a domain that is written as a call"));
         }
+        self.note_usage(node.location, || super::Usage::CastCall(ty));
         let argument = self.bind(argument)?;
         self.coerce(argument, ty, CastContext::Explicit).map(Some)
     }
@@ -201,6 +202,7 @@ impl Binder<'_> {
 
     /// Casts the arguments for the function.
     fn fitted(&mut self, mut function: Call, arguments: Vec<Expr>) -> Result<(Call, Vec<Expr>)> {
+        self.require_executable(&function);
         let arguments = self.convert_for(&mut function, arguments)?;
         Ok((self.under_collation(function, &arguments)?, arguments))
     }

@@ -19,6 +19,8 @@ pub struct ExtensionOperator {
     pub node: NodeEnum,
     pub location: usize,
     pub extension: &'static str,
+    /// That of each operator which it applies, in order. A built-in one has none.
+    pub applied: Vec<Option<&'static str>>,
 }
 
 impl ExtensionOperator {
@@ -42,16 +44,25 @@ impl Binder<'_> {
 
     // Not inlined: a copy of a node would enlarge each frame of the binder's recursion.
     #[inline(never)]
-    pub(super) fn note_extension_operator(&mut self, node: &Node, extension: &'static str) {
+    pub(super) fn note_extension_operator(&mut self, node: &Node, first: usize) {
+        let applied = self.applied_extensions.split_off(first);
+        let Some(extension) = applied.iter().rev().find_map(|it| *it) else { return };
         let (node, location) = match &node.node {
             Some(node @ NodeEnum::AExpr(operation)) => (node, operation.location),
             Some(node @ NodeEnum::SubLink(link)) => (node, link.location),
+            Some(node @ NodeEnum::CaseExpr(case)) => (node, case.location),
             _ => return,
         };
         if let (Some(found), None, Ok(location)) =
             (&mut self.extension_operators, &self.view, usize::try_from(location))
         {
-            found.push(ExtensionOperator { node: node.clone(), location, extension });
+            found.push(ExtensionOperator { node: node.clone(), location, extension, applied });
+        }
+    }
+
+    fn note_applied(&mut self, extension: Option<&'static str>) {
+        if self.extension_operators.is_some() {
+            self.applied_extensions.push(extension);
         }
     }
 
@@ -140,10 +151,10 @@ impl Binder<'_> {
             let texts = self.convert_all(operands, &[Type::Text; 2])?;
             return self.operator(symbol, texts, location);
         }
-        self.applied_extension = rookery_function::extension::of_operator(&call)
+        let extension = rookery_function::extension::of_operator(&call)
             .map(|extension| extension.name)
-            .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }))
-            .or(self.applied_extension);
+            .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }));
+        self.note_applied(extension);
         let operands = self.collated_operands(&call, operands)?;
         Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
@@ -321,8 +332,7 @@ impl Binder<'_> {
                 list.into_iter().map(|item| self.operator("=", vec![tested.clone(), item], -1));
             return Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?));
         };
-        self.applied_extension =
-            ExtensionOperator::owner(&equal.arguments).or(self.applied_extension);
+        self.note_applied(ExtensionOperator::owner(&equal.arguments));
         let mut operands = vec![self.coerce(tested, equal.arguments[0], CastContext::Implicit)?];
         for item in list {
             let item = self.coerce(item, common, CastContext::Implicit)?;

@@ -35,10 +35,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind(&mut self, node: &Node) -> Result<Expr> {
-        let outer = self.applied_extension.take();
+        let outer = self.applied_extensions.len();
         let expr = self.nested(1, 1, |binder| binder.dispatch(tree::given(node.node.as_ref())?))?;
-        if let Some(extension) = std::mem::replace(&mut self.applied_extension, outer) {
-            self.note_extension_operator(node, extension);
+        if self.applied_extensions.len() > outer {
+            self.note_extension_operator(node, outer);
         }
         // BETWEEN and its kin use an operand twice, so nesting them doubles the work each time.
         if expr.size() as usize > WORK_MAX {

@@ -202,6 +202,8 @@ impl Binder<'_> {
             self.note_use(b.origin);
             let mut both = self.unify("JOIN/USING", vec![a.expr.clone(), b.expr.clone()])?;
             on.push(self.operator("=", vec![a.expr.clone(), b.expr.clone()], -1)?);
+            // It is not of the node around this query.
+            self.applied_extensions.pop();
             let is_alike = (a.expr.ty, a.expr.typmod) == (b.expr.ty, b.expr.typmod);
             let common = both[0].ty;
             let needs_no_cast =

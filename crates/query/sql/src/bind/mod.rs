@@ -95,8 +95,8 @@ pub struct Binder<'a> {
     usages: Vec<(i32, Usage)>,
     /// The nodes of the text that apply an extension's operator, if anyone has asked.
     extension_operators: Option<Vec<ExtensionOperator>>,
-    /// The extension whose operator the node being bound has applied.
-    applied_extension: Option<&'static str>,
+    /// Meanwhile, for each operator that the node being bound has applied, the extension that has it.
+    applied_extensions: Vec<Option<&'static str>>,
     /// Within a subquery that may be a key: the column that each reference means, by its location.
     referents: Option<BTreeMap<i32, Referent>>,
     planner: Planner<'a>,
@@ -252,7 +252,7 @@ impl<'a> Binder<'a> {
             usages: Vec::new(),
             overloading_schema: None,
             extension_operators: None,
-            applied_extension: None,
+            applied_extensions: Vec::new(),
             referents: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],

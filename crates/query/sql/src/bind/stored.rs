@@ -56,6 +56,8 @@ pub enum Usage {
     Call(Oid, Vec<Option<Type>>),
     /// The same of an extension's function.
     ExtensionCall(String, Vec<Option<Type>>),
+    /// A cast to one of the tenant's own types that is written as a call.
+    CastCall(Type),
     /// `ON CONSTRAINT` and the name of this index.
     Arbiter(Oid),
     /// A column of a select list that has no alias.

@@ -164,8 +164,7 @@ impl Binder<'_> {
         }
         let symbol = self.names().operator(&tree::names(&link.oper_name)).at(link.location)?;
         let symbol = symbol.unwrap_or("=");
-        // That of a USING within the subquery is not this node's.
-        self.applied_extension = None;
+
         let all = link.sub_link_type() == SubLinkType::AllSublink;
         let (mut tests, mut lefts, mut rights) = (Vec::new(), Vec::new(), Vec::new());
         for (left, right) in tested.into_iter().zip(std::mem::take(&mut inner.outputs)) {

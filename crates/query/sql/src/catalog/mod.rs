@@ -10,6 +10,7 @@
 mod collation;
 mod domain;
 mod enumeration;
+mod labels;
 mod lookup;
 mod object;
 mod record;

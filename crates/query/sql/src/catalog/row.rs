@@ -29,6 +29,9 @@ pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Val
             Some(bytes) => cell::decode(bytes, column.ty)?,
             None => Value::Null,
         };
+        if !column.inner_enums.is_empty() {
+            *value = column.inner_enums.relabel(value, column.ty);
+        }
     }
     Ok(())
 }

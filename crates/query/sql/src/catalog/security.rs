@@ -205,12 +205,17 @@ impl Entry {
 }
 
 impl Catalog {
-    /// That of an entry, or of [`Oid::DATABASE`].
+    /// That of an entry, of an extension's function, or of [`Oid::DATABASE`].
     pub fn security(&self, object: Oid) -> Cow<'_, Security> {
         if let Some(Entry::Security(own)) = self.entry(Security::entry_of(object)) {
             return Cow::Borrowed(own);
         }
-        let kind = self.entry(object).and_then(Entry::securable).unwrap_or(Securable::Database);
+        let of_extension = || self.extension_function(object).map(|_| Securable::Routine);
+        let kind = self
+            .entry(object)
+            .and_then(Entry::securable)
+            .or_else(of_extension)
+            .unwrap_or(Securable::Database);
         let owner = if object == Oid::PUBLIC { Roles::DATABASE_OWNER } else { Roles::OWNER };
         let acl = (object == Oid::PUBLIC).then(|| {
             Acl::of([
@@ -297,6 +302,7 @@ impl Catalog {
     pub(crate) fn forget_orphaned_grants(&mut self) {
         for old in Vec::from_iter(self.securities().cloned()) {
             match self.entry(old.object) {
+                None if self.extension_function(old.object).is_some() => {}
                 None if old.object != Oid::DATABASE => self.remove(Security::entry_of(old.object)),
                 Some(Entry::Table(table)) if !old.columns.is_empty() => {
                     let mut new = Security::clone(&old);

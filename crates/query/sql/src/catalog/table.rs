@@ -76,6 +76,8 @@ pub struct Column {
     /// `ty` and `typmod` are then those beneath it.
     #[serde(skip)]
     pub domain: Option<Oid>,
+    #[serde(skip)]
+    pub inner_enums: super::labels::InnerEnums,
 }
 
 /// What a column says to PostgreSQL's ANALYZE. It is kept only to be shown again.

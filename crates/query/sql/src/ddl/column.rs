@@ -210,6 +210,7 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
         comment,
         collation,
         tuning: Default::default(),
+        inner_enums: Default::default(),
         domain: None,
     });
     Ok(table.columns.len() - 1)

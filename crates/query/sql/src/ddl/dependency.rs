@@ -272,8 +272,7 @@ pub(super) fn computing_with(
         let (mut unseen, mut seen) = (vec![function], BTreeSet::from([function]));
         while let Some(oid) = unseen.pop() {
             let Some(entry @ Entry::Routine(routine)) = before.entry(oid) else { continue };
-            let (body, supports) = (routine.body.to_lowercase(), entry.supports());
-            let has = |name: &str| body.contains(&name.to_lowercase()) || body.contains("execute");
+            let (has, supports) = (routine.may_name(), entry.supports());
             let uses =
                 |it: &Entry| supports.contains(&it.oid()) || it.names().iter().any(|it| has(it.1));
             if changed.contains(&oid) || versions.iter().any(|it| uses(it)) {

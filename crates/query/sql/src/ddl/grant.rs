@@ -1,6 +1,7 @@
 //! GRANT and REVOKE of privileges, and ALTER DEFAULT PRIVILEGES.
 
 use rookery_kv::ColumnId;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum, ObjectType};
 use rookery_value::{Error, Notice, Result, SqlState};
 
@@ -34,8 +35,20 @@ impl Editor<'_, '_> {
                 ast::GrantTargetType::AclTargetAllInSchema => {
                     objects.extend(self.all_in_schema(grant.objtype(), name)?)
                 }
+                _ if let Some(oid) = self.find_extension_function(grant.objtype(), name)? => {
+                    objects.push(oid)
+                }
                 _ => objects.push(self.find_securable(grant.objtype(), name)?),
             }
+        }
+        if objects.iter().any(|&it| self.catalog.extension_function(it).is_some())
+            && self.names().format < Format::NINE
+        {
+            // Until then every role may call them, so only a revocation would be lost.
+            if !grant.is_grant {
+                self.names().require_format(Format::NINE, "revoking a function of an extension")?;
+            }
+            objects.retain(|&it| self.catalog.extension_function(it).is_none());
         }
         let grantees = self.grantees(grant)?;
         // All may use the system's schemas.
@@ -56,6 +69,16 @@ impl Editor<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// `REVOKE ALL ON object FROM role CASCADE`.
+    pub(super) fn revoke_all(&mut self, object: Oid, role: Oid) -> Result<()> {
+        let statement = ast::GrantStmt {
+            behavior: ast::DropBehavior::DropCascade.into(),
+            ..Default::default()
+        };
+        let all = self.catalog.security(object).kind.privileges();
+        self.grant_on((object, None), all, &statement, &[role])
     }
 
     fn grant_on(
@@ -142,6 +165,30 @@ impl Editor<'_, '_> {
         }
     }
 
+    fn find_extension_function(&self, kind: ObjectType, object: &ast::Node) -> Result<Option<Oid>> {
+        let Some(NodeEnum::ObjectWithArgs(name)) = &object.node else { return Ok(None) };
+        if kind == ObjectType::ObjectProcedure || self.find_routine(name, kind).is_ok() {
+            return Ok(None);
+        }
+        let path = tree::names(&name.objname);
+        let (last, qualifier) = tree::given(path.split_last())?;
+        let types = each!(TypeName in name.objargs)
+            .map(|it| self.declared_type(it))
+            .collect::<Result<Vec<_>>>()?;
+        let mut found = self.catalog.extension_functions().filter(|(function, extension)| {
+            function.name == *last
+                && (name.args_unspecified || function.parameters == types)
+                && self.names().extension_at(&extension.name, qualifier).is_some()
+        });
+        match (found.next(), found.next()) {
+            (only, None) => Ok(only.map(|it| it.0.oid)),
+            _ => Err(Error::new(
+                SqlState::AMBIGUOUS_FUNCTION,
+                format!("function name \"{last}\" is not unique"),
+            )),
+        }
+    }
+
     pub fn find_securable(&self, kind: ObjectType, object: &ast::Node) -> Result<Oid> {
         let path = tree::dotted(object);
         match (&object.node, kind, &path[..]) {
@@ -195,12 +242,16 @@ impl Editor<'_, '_> {
             (Entry::Routine(own), ObjectType::ObjectProcedure) => own.is_procedure,
             _ => false,
         };
+        let has_functions = matches!(kind, ObjectType::ObjectFunction | ObjectType::ObjectRoutine);
+        let built_in =
+            self.catalog.extension_functions().filter(|it| has_functions && it.1.schema == schema);
         Ok(self
             .catalog
             .entries()
             .filter(is_meant)
             .filter(|it| it.names()[0].0 == schema)
             .map(Entry::oid)
+            .chain(built_in.map(|it| it.0.oid))
             .collect())
     }
 

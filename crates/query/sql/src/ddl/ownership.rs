@@ -204,18 +204,14 @@ impl Editor<'_, '_> {
         let strip = |acl: &mut Acl| {
             acl.0.retain(|it| !roles.contains(&it.grantee) && !roles.contains(&it.grantor))
         };
-        for object in Vec::from_iter(self.catalog.securities().map(|it| it.object)) {
-            // As with REVOKE, what others have granted stays, unless the object is the caller's.
-            let (owns, grantors) =
-                (self.catalog.owns(self.role, object), self.catalog.roles().inherited(self.role));
-            let goes = |it: &AclItem| {
-                roles.contains(&it.grantor)
-                    || roles.contains(&it.grantee) && (owns || grantors.contains(&it.grantor))
-            };
-            self.change_security(object, |it| {
-                it.acls_mut().for_each(|acl| acl.0.retain(|it| !goes(it)));
-                it.columns.retain(|_, acl| !acl.0.is_empty());
-            });
+        for &role in &roles {
+            let granted = self
+                .catalog
+                .securities()
+                .filter(|it| it.owner != role && it.items().any(|it| it.grantee == role));
+            for object in Vec::from_iter(granted.map(|it| it.object)) {
+                self.revoke_all(object, role)?;
+            }
         }
         let guarded = self.catalog.tables().filter(|it| !it.policies.is_empty()).map(|it| it.oid);
         for table in Vec::from_iter(guarded.filter(|&it| self.catalog.owns(self.role, it))) {

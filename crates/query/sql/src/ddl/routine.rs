@@ -142,7 +142,7 @@ impl Editor<'_, '_> {
         overloads.find(|it| it.has_inputs(new.inputs().map(|it| it.ty))).cloned()
     }
 
-    fn declared_type(&self, name: &ast::TypeName) -> Result<DeclaredType> {
+    pub(super) fn declared_type(&self, name: &ast::TypeName) -> Result<DeclaredType> {
         let path = tree::names(&name.names);
         if let (true, [relation @ .., column]) = (name.pct_type, &path[..]) {
             let relation = self.find(&tree::range_var(relation)?)?;

@@ -59,6 +59,9 @@ impl Morsels {
             return None;
         }
         let mut packer = Packer::new(plan, context, frame);
+        if packer.needs_catalog() {
+            return None;
+        }
         let (filter, reduction) = packer.work(best);
         let (columns, covered) = packer.decoding();
         if !is_long && !matches!(reduction, Some(Reduction::Group { .. })) {

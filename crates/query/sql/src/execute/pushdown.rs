@@ -30,7 +30,7 @@ impl<'a, 'c> Packer<'a, 'c> {
     /// A fragment that leaves out rows, if any can be. `best` is a sort and its LIMIT. For a scan
     /// that `is_long` it is worth leaving out columns alone.
     pub fn sift(&mut self, best: Option<(&[SortKey], usize)>, is_long: bool) -> Option<Vec<u8>> {
-        if self.scan.reads_entries() || self.scan.impatient {
+        if self.scan.reads_entries() || self.scan.impatient || self.needs_catalog() {
             return None;
         }
         let scan = self.scan;
@@ -88,6 +88,12 @@ impl<'a, 'c> Packer<'a, 'c> {
 
     fn exprs(&mut self, exprs: &[Expr]) -> Option<Vec<Portable>> {
         exprs.iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    /// Whether its columns cannot be decoded by their types alone.
+    pub fn needs_catalog(&self) -> bool {
+        let mut columns = self.scan.row.table.columns.iter().enumerate();
+        columns.any(|(position, it)| !it.inner_enums.is_empty() && self.scan.fills(position))
     }
 
     /// How to decode its columns.

@@ -80,6 +80,9 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         if call.routine.is_security_definer {
             self.context.assume_role(self.context.catalog().owner(call.routine.oid), false);
         }
+        let is_of_identity = |name: &str| matches!(name, "role" | "session_authorization");
+        let sets_identity = call.routine.settings.iter().any(|it| is_of_identity(&it.0));
+        let identity = sets_identity.then(|| self.context.session.save_identity());
         for (name, value) in &call.routine.settings {
             former.push((
                 name,
@@ -93,7 +96,13 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         for (name, value, lasting) in former {
             // A SET without LOCAL in the body outlasts the call.
             if result.is_err() || self.context.session.lasting_change(name) == lasting {
-                self.context.functions().set_setting(name, value.as_deref(), true)?;
+                match identity.as_ref().filter(|_| is_of_identity(name)) {
+                    Some(identity) => self.context.session.restore_identity(identity)?,
+                    None => {
+                        _ = self.context.functions().set_setting(name, value.as_deref(), true)?
+                    }
+                }
+                self.context.follow_role_name();
             }
         }
         self.context.state.nesting.returned = Some(std::mem::take(&mut self.returned));

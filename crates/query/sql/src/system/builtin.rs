@@ -286,7 +286,7 @@ pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
     ));
     codecs.sort_by(|a, b| a.0.cmp(&b.0));
     codecs.dedup();
-    let declared = |ty: Option<Type>| ty.map_or(DeclaredType::ANY, DeclaredType::Type);
+
     let callable = signatures().chain(Effect::all().map(AsRef::as_ref));
     let callable =
         callable.filter(|one| one.name.starts_with(|first: char| first.is_ascii_lowercase()));
@@ -326,6 +326,10 @@ fn codecs_of(ty: Type) -> [(String, Vec<DeclaredType>, DeclaredType); 4] {
         (receive, reading(DeclaredType::INTERNAL), own),
         (send, vec![own], DeclaredType::Type(Bytea)),
     ]
+}
+
+pub fn declared(ty: Option<Type>) -> DeclaredType {
+    ty.map_or(DeclaredType::ANY, DeclaredType::Type)
 }
 
 pub fn procedure(oid: Oid) -> Option<&'static Procedure> {

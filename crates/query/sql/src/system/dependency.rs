@@ -165,6 +165,11 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 
 /// What is no relation, nor part of one.
 fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &str)) {
+    for function in catalog.securities().map(|it| it.object) {
+        if let Some(extension) = catalog.extension_granting(function) {
+            depend((PG_PROC, function, 0), (PG_EXTENSION, extension.oid, 0), "e");
+        }
+    }
     for entry in catalog.entries().filter(|entry| described(entry).is_some()) {
         let own = address(catalog, entry.oid());
         let types = entry.typed_parts().into_iter().filter_map(|it| it.1.definition().map(Oid));

@@ -46,6 +46,10 @@ pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> Stri
                     );
                 }
             }
+            Usage::CastCall(ty) if let [argument] = &edits.arguments(start)[..] => {
+                edits.replace(dotted_name_at(&text, start), "CAST");
+                edits.replace(argument.end..argument.end + ")".len(), format!(" AS {ty})"));
+            }
             Usage::ExtensionCall(name, casts)
                 if text[start..].starts_with(Routine::PINNED_SCHEMA)
                     && names.catalog.routines().any(|it| it.name == *name) =>

@@ -1,6 +1,5 @@
 //! The fields of a row type, and making values of one.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
@@ -10,7 +9,7 @@ use rookery_value::{
 };
 
 use super::{Class, Names};
-use crate::catalog::{Catalog, Column, Entry, Oid, Relation, ViewColumn};
+use crate::catalog::{Catalog, Column, Oid, Relation, ViewColumn};
 use crate::expr::{Collation, Expr, Op};
 
 #[derive(Clone, PartialEq)]
@@ -75,14 +74,7 @@ impl Catalog {
 
     /// Whether a value of `ty` can have one of the tenant's type `inner` in it, or be one.
     pub(crate) fn holds(&self, ty: Type, inner: Oid) -> bool {
-        let (mut unseen, mut seen) = (Vec::from_iter(ty.definition()), BTreeSet::new());
-        while let Some(oid) = unseen.pop() {
-            if seen.insert(oid) {
-                let parts = self.entry(Oid(oid)).map(Entry::typed_parts).unwrap_or_default();
-                unseen.extend(parts.iter().filter_map(|(_, ty)| ty.definition()));
-            }
-        }
-        seen.contains(&inner.0)
+        self.types_within(ty).contains(&inner)
     }
 
     /// A stored value with the present labels of its enums, and without the fields that its rows have lost.

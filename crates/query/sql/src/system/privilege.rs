@@ -90,7 +90,12 @@ fn answer(
     known: Privileges,
     held: impl Fn(Oid) -> [Privileges; 2],
 ) -> Result<Value> {
-    let is_own = |it: Oid| it == Oid::DATABASE || context.catalog().entry(it).is_some();
+    let catalog = context.catalog();
+    let is_own = |it: Oid| {
+        it == Oid::DATABASE
+            || catalog.entry(it).is_some()
+            || catalog.extension_function(it).is_some()
+    };
     let held = object.map(|it| if is_own(it) { held(it) } else { [SELECT | USAGE | EXECUTE, 0] });
     let mut is_held = false;
     for wanted in text(wanted).split(',').map(str::trim) {
@@ -186,7 +191,8 @@ fn routine(value: &Value, context: &Context<'_>) -> Result<Option<Oid>> {
     let found = value
         .as_str()
         .map_or(Ok(oid(value)), |name| context.oid_named(name, Type::Regprocedure))?;
-    Ok(Some(found).filter(|&it| it < Oid::FIRST_USER || context.catalog().routine(it).is_some()))
+    let is_built_in = found < Oid::FIRST_USER || super::builtin::procedure(found).is_some();
+    Ok(Some(found).filter(|&it| is_built_in || context.catalog().routine(it).is_some()))
 }
 
 fn data_type(value: &Value, context: &Context<'_>) -> Result<Option<Oid>> {

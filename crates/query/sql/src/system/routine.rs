@@ -34,7 +34,7 @@ pub fn tables() -> Vec<SystemTable> {
              proconfig _text, proacl _text",
             |context, sheet| {
                 let present = PROCEDURES.iter().filter(|it| it.exists_in(context.catalog()));
-                present.for_each(|it| built_in_row(it, sheet));
+                present.for_each(|it| built_in_row(context, it, sheet));
                 context.catalog().routines().for_each(|it| own_row(context, it, sheet));
             },
         ),
@@ -132,24 +132,29 @@ pub fn functions() -> Vec<Effect> {
         arguments: &[Value],
         context: &Context<'_>,
         own: Describe,
-        built_in: fn(&Procedure) -> Result<Value>,
+        built_in: fn(&Context<'_>, &Procedure) -> Result<Value>,
     ) -> Result<Value> {
         let oid = function::oid(&arguments[0]);
         match context.catalog().routine(oid) {
             Some(routine) => own(context, routine),
-            None => builtin::procedure(oid).map_or(Ok(Value::Null), built_in),
+            None => builtin::procedure(oid).map_or(Ok(Value::Null), |it| built_in(context, it)),
         }
     }
     vec![
         Effect::of_catalog("pg_function_is_visible(oid) -> bool", |a, c| {
-            either(a, c, |c, it| Ok(c.names().is_routine_visible(it).into()), |_| Ok(true.into()))
+            either(
+                a,
+                c,
+                |c, it| Ok(c.names().is_routine_visible(it).into()),
+                |_, _| Ok(true.into()),
+            )
         }),
         Effect::of_catalog("pg_get_function_arguments(oid) -> text", |a, c| {
             either(
                 a,
                 c,
                 |c, it| Ok(arguments(c, it, true).into()),
-                |it| Ok(it.arguments(", ").into()),
+                |c, it| Ok(built_in_arguments(c, it).into()),
             )
         }),
         Effect::of_catalog("pg_get_function_identity_arguments(oid) -> text", |a, c| {
@@ -157,31 +162,45 @@ pub fn functions() -> Vec<Effect> {
                 a,
                 c,
                 |c, it| Ok(arguments(c, it, false).into()),
-                |it| Ok(it.arguments(", ").into()),
+                |c, it| Ok(built_in_arguments(c, it).into()),
             )
         }),
         Effect::of_catalog("pg_get_functiondef(oid) -> text", |a, c| {
-            either(a, c, |c, it| Ok(definition(c, it)?.into()), |it| Ok(it.definition()?.into()))
+            either(a, c, |c, it| Ok(definition(c, it)?.into()), |_, it| Ok(it.definition()?.into()))
         }),
         Effect::of_catalog("pg_get_function_sqlbody(oid) -> text", |a, c| {
-            either(a, c, |c, it| Ok(super::body::restated(c, it)?.into()), |_| Ok(Value::Null))
+            either(a, c, |c, it| Ok(super::body::restated(c, it)?.into()), |_, _| Ok(Value::Null))
         }),
         Effect::of_catalog("pg_get_function_result(oid) -> text", |a, c| {
-            either(a, c, |c, it| Ok(result(c, it).into()), |it| Ok(it.result.name().into()))
+            either(a, c, |c, it| Ok(result(c, it).into()), |_, it| Ok(it.result.name().into()))
         }),
     ]
 }
 
-fn built_in_row(Procedure { oid, name, parameters, result }: &Procedure, sheet: &mut Sheet) {
+fn built_in_row(
+    context: &Context<'_>,
+    Procedure { oid, name, parameters, result }: &Procedure,
+    sheet: &mut Sheet,
+) {
     let types = Value::vector(Type::Oid, parameters.iter().map(|ty| ty.oid().into()).collect());
     let (name, null) = (&**name, None::<bool>);
-    let owned = values![*oid, name, PG_CATALOG, OPERATOR, INTERNAL_LANGUAGE, 1.0, 0.0, 0];
+    let [schema, owner] = match context.catalog().extension_granting(*oid) {
+        Some(extension) => values![extension.schema, context.catalog().owner(*oid)],
+        None => values![PG_CATALOG, OPERATOR],
+    };
+    let acl = super::access::acl_of(context, *oid);
+    let owned = values![*oid, name, schema, owner, INTERNAL_LANGUAGE, 1.0, 0.0, 0];
     let kind = if is_aggregate(name) { "a" } else { "f" };
     let traits = values![kind, false, false, null, is_set_returning(name), null, "u"];
     let signature = values![parameters.len() as i64, 0, result.oid(), types, null, null, null];
     sheet.push(
-        owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null, null]),
+        owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null, acl]),
     );
+}
+
+fn built_in_arguments(context: &Context<'_>, function: &Procedure) -> String {
+    let types = function.parameters.iter().map(|it| context.names().with_type_names(&it.name()));
+    Vec::from_iter(types).join(", ")
 }
 
 fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {

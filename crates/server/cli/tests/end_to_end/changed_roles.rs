@@ -66,3 +66,93 @@ fn a_session_is_listed_under_its_role_from_its_start() {
     let listed = "SELECT application_name FROM pg_stat_activity WHERE usename = 'clerk'";
     assert_eq!(sql(&url, listed), "till");
 }
+
+#[test]
+fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do() {
+    const GUARDS: &str = "GRANT CREATE ON SCHEMA public TO other; CREATE TABLE later AS TABLE pay; GRANT SELECT ON later TO other;
+        CREATE VIEW shown AS TABLE later; ALTER VIEW shown OWNER TO other; GRANT SELECT ON shown TO staff;
+        CREATE FUNCTION lent() RETURNS int SECURITY DEFINER STABLE LANGUAGE sql AS 'TABLE pay'; ALTER FUNCTION lent OWNER TO other;
+        CREATE FUNCTION inmost() RETURNS bool STABLE RETURN true; CREATE FUNCTION allowed() RETURNS bool STABLE LANGUAGE sql AS 'SELECT inmost()';
+        CREATE POLICY own ON pay USING (allowed()); ALTER TABLE pay ENABLE ROW LEVEL SECURITY";
+    let cluster = Cluster::start();
+    let cases = [
+        ("DROP FUNCTION lent; REVOKE SELECT ON later FROM other", "TABLE shown", false),
+        ("ALTER VIEW shown SET (security_invoker)", "TABLE shown", false),
+        ("ALTER VIEW shown OWNER TO staff", "TABLE shown", false),
+        ("REVOKE SELECT ON pay FROM other", "SELECT lent()", false),
+        (
+            "CREATE OR REPLACE FUNCTION allowed() RETURNS bool STABLE RETURN false",
+            "TABLE pay",
+            false,
+        ),
+        (
+            "CREATE OR REPLACE FUNCTION inmost() RETURNS bool STABLE RETURN false",
+            "TABLE pay",
+            false,
+        ),
+        ("CREATE POLICY more ON pay AS RESTRICTIVE TO staff USING (false)", "TABLE pay", false),
+        ("DROP POLICY own ON pay", "TABLE pay", false),
+        ("CREATE POLICY more ON pay AS RESTRICTIVE TO pg_monitor USING (false)", "TABLE pay", true),
+        ("CREATE POLICY more ON pay AS RESTRICTIVE FOR DELETE USING (false)", "TABLE pay", true),
+        (
+            "CREATE POLICY more ON pay USING (false); COMMENT ON FUNCTION allowed IS 'all'",
+            "TABLE pay",
+            true,
+        ),
+    ];
+    for (number, (change, query, still_reads)) in cases.into_iter().enumerate() {
+        let url = cluster.create(&format!("shop{number}"));
+        sql(&url, SCHEMA);
+        sql(&url, GUARDS);
+        let mut clerk = Wire::open(&as_clerk(&url));
+        clerk.query("BEGIN; TABLE news");
+        sql(&url, "UPDATE news SET n = 2");
+        sql(&url, change);
+        let heard = clerk.query(query);
+        assert_eq!(heard.contains("row 100"), still_reads, "{change}: {heard}");
+    }
+}
+
+#[test]
+fn a_renamed_role_keeps_its_session_and_gets_the_schema_of_its_new_name() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, SCHEMA);
+    sql(&url, "GRANT other TO clerk; CREATE SCHEMA clerk; CREATE SCHEMA former; GRANT USAGE ON SCHEMA clerk, former TO PUBLIC;
+        CREATE FUNCTION f() RETURNS int SET role other LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'");
+    let mut sessions = [&as_clerk(&url), &url, &url].map(|url| Wire::open(url));
+    sessions[1].query("SET ROLE clerk");
+    sessions[2].query("SET SESSION AUTHORIZATION clerk");
+    sql(&url, "ALTER ROLE clerk RENAME TO former; CREATE ROLE clerk");
+    for session in &mut sessions {
+        for first in ["SELECT 1", "BEGIN; SELECT f()", "SELECT 1", "COMMIT; SELECT 1"] {
+            let heard = session.query(&format!("{first} || current_user || current_schema"));
+            assert!(heard.contains("row 1formerformer"), "{first}: {heard}");
+        }
+    }
+    assert!(sessions[2].query("SET ROLE clerk").contains("42501"));
+}
+
+#[test]
+fn a_bound_portal_keeps_the_schema_of_the_role_that_bound_it() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    for role in ["ann", "bo"] {
+        sql(
+            &url,
+            &format!(
+                "CREATE ROLE {role}; CREATE SCHEMA {role}; CREATE TABLE {role}.t (n int);
+            GRANT USAGE ON SCHEMA {role} TO PUBLIC; GRANT INSERT ON {role}.t TO PUBLIC"
+            ),
+        );
+    }
+    let mut wire = Wire::open(&url);
+    wire.query("BEGIN; SET ROLE ann");
+    wire.say(&["parse s INSERT INTO t VALUES (1)", "bind p s", "sync"]);
+    wire.hear();
+    wire.query("SET ROLE bo");
+    wire.say(&["execute p", "sync"]);
+    wire.hear();
+    wire.query("COMMIT");
+    assert_eq!(sql(&url, "TABLE ann.t"), "1");
+}

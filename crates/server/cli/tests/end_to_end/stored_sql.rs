@@ -328,6 +328,21 @@ const SCHEMAS: &[(&str, &str)] = &[
         CREATE VIEW v AS SELECT similarity(a, a) FROM t; CREATE FUNCTION similarity(varchar, varchar) RETURNS real IMMUTABLE RETURN 9",
         "TABLE v",
     ),
+    (
+        "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE t (m mood DEFAULT mood('a')); CREATE VIEW v AS SELECT mood(mood('a')::text);
+        CREATE FUNCTION mood(text) RETURNS mood RETURN 'b'::mood",
+        "INSERT INTO t DEFAULT VALUES RETURNING m; SELECT mood FROM v",
+    ),
+    (
+        "CREATE EXTENSION citext; CREATE TABLE t (id int, a citext, b citext, differ bool GENERATED ALWAYS AS (a IS DISTINCT FROM b) STORED,
+            rest text GENERATED ALWAYS AS (NULLIF(a, 'ANN')) STORED, kind int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED);
+        INSERT INTO t VALUES (1, 'Ann', 'ann'), (2, 'Bo', NULL), (3, NULL, NULL), (4, 'a', 'B');
+        CREATE VIEW v AS SELECT id, a IS DISTINCT FROM 'ANN' AS c1, (id, a) IS NOT DISTINCT FROM (id, b) AS c2, NULLIF(NULLIF(a, b), 'BO'),
+            CASE a WHEN b THEN 1 WHEN 'BO' THEN 2 ELSE id END AS c0, CASE a WHEN b::text THEN 1 WHEN 'BO' THEN 2 END AS c3,
+            (a, id) IN (SELECT b, id FROM t) AS c4, (a, a::text) NOT IN (SELECT b, b FROM t WHERE id = 1) AS c5,
+            (id, a) <> ALL (SELECT id, b FROM t) AS c6, (id, a) < (SELECT id, b) AS c7, (a, id) = (SELECT b, id) AS c8 FROM t",
+        "TABLE t ORDER BY id; SELECT *, v.nullif FROM v ORDER BY 1",
+    ),
 ];
 
 #[test]
@@ -362,15 +377,20 @@ fn what_an_earlier_release_stored_keeps_its_meaning_and_can_be_dumped() {
 }
 
 #[test]
-fn a_name_that_an_earlier_release_left_in_a_default_is_found_and_dumped() {
+fn a_name_and_a_label_that_an_earlier_release_left_behind_are_found_and_dumped() {
     let (cluster, postgres) = (Cluster::start(), Postgres::start());
     let backup = pinned_backup(&cluster, "unpinned");
     let url = cluster.run(&format!("db restore old --from {}", backup.display()));
     let (archive, copy) = (cluster.dir.path().join("archive"), postgres.create("copy"));
-    success(program("pg_dump").args(["-s", "--format=custom", &url, "--file"]).arg(&archive));
+    success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
     success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
     for url in [url, copy] {
         assert_eq!(sql(&url, "SELECT target()"), "audit");
+        assert_eq!(sql(&url, "SELECT * FROM job WHERE last::text LIKE '%draft%'"), "(draft,1)");
+        assert_eq!(
+            sql(&url, "ALTER TYPE state RENAME VALUE 'draft' TO 'open'; TABLE job"),
+            "(open,1)"
+        );
     }
 }
 

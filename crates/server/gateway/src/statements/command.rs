@@ -541,8 +541,8 @@ impl Session {
     }
 
     pub fn absorb(&mut self, mut reply: Reply) -> Result<Progress> {
-        if let Some(basis) = reply.effects.take_reading() {
-            self.reading = Some(Box::new(self.present_reading(basis)));
+        if let Some((basis, labels)) = reply.effects.take_reading() {
+            self.reading = Some(Box::new(self.present_reading(basis, labels.as_deref())));
         }
         let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
         self.block.has_run_statement = reply.effects.has_run_statement;

@@ -231,11 +231,9 @@ impl Session {
     /// These are the settings for that step, if the path has changed since.
     pub fn with_path_of_bind(&self, work: &Work<'_>) -> Result<Option<Settings>> {
         let (Work::Execute(query, _) | Work::Open(query, _)) = work else { return Ok(None) };
-        let now = self.settings.current();
-        let former = query.arguments.bound_under().map(|it| it.explicit("search_path"));
-        let former =
-            former.filter(|&it| it != now.explicit("search_path") && !is_utility(query.text));
-        former.map(|path| now.with("search_path", path)).transpose()
+        let former = query.arguments.bound_under();
+        let changed = former.and_then(|it| self.settings.current().with_path_of(it, &self.user));
+        changed.filter(|_| !is_utility(query.text)).transpose()
     }
 
     /// CLOSE. Returns its tag.

@@ -187,10 +187,10 @@ impl Session {
         }
     }
 
-    pub fn present_reading(&self, basis: u64) -> Reading {
+    pub fn present_reading(&self, basis: u64, labels: Option<&str>) -> Reading {
         let transaction_start = self.block.start.unwrap_or(self.statement_start);
         Reading {
-            settings: self.settings.current().for_input(),
+            settings: self.settings.current().for_reading(labels),
             transaction_start,
             basis: Some(basis),
         }

@@ -28,6 +28,8 @@ pub const LOGIN: &str = "rookery.login";
 /// looks the name up until it is set again. So the session keeps that role, whatever is renamed. No client can set them.
 pub const PINNED_ROLES: [(&str, &str); 2] =
     [("role", "rookery.role"), ("session_authorization", "rookery.session_authorization")];
+/// From format 9, and only in a [`crate::protocol::Reading`]: see [`rookery_sql::Context::labels_of`].
+pub(crate) const LABELS: &str = "rookery.labels";
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,12 +134,6 @@ impl<T: AsRef<str>> Settings<T> {
         pack(all.into_iter())
     }
 
-    /// The oid of the role that had this name when the session took it on.
-    pub fn pinned_role(&self, name: &str) -> Option<u32> {
-        let mut pins = PINNED_ROLES.iter().filter_map(|it| self.explicit(it.1)?.split_once(' '));
-        pins.find(|it| it.1 == name)?.0.parse().ok()
-    }
-
     /// These, with an empty value for each of the application's own settings that only `other` has.
     pub fn with_names_of(&self, other: &Settings) -> Settings {
         let own = BTreeSet::from_iter(self.pairs().map(|pair| pair.0));
@@ -163,9 +159,36 @@ impl<T: AsRef<str>> Settings<T> {
         }))
     }
 
-    /// Those, and the path by which names are found.
+    /// Those, and what a prepared statement's labels mean.
+    pub fn for_reading(&self, labels: Option<&str>) -> Settings {
+        pack(self.for_input().pairs().chain(labels.map(|it| (LABELS, it))))
+    }
+
+    /// Those, and all that decides the path by which names are found.
     pub fn for_binding(&self) -> Settings {
-        pack(self.for_input().pairs().chain(self.pairs().filter(|pair| pair.0 == "search_path")))
+        let is_of_path = |pair: &(&str, &str)| {
+            matches!(pair.0, "search_path" | "role" | "session_authorization")
+        };
+        pack(self.for_input().pairs().chain(self.pairs().filter(is_of_path)))
+    }
+
+    /// The name by which the current role was set.
+    pub(crate) fn role_name(&self) -> Option<&str> {
+        self.explicit("role").filter(|it| *it != "none").or(self.explicit("session_authorization"))
+    }
+
+    /// These with the search path of `former`, if that is another. `owner` is the database's.
+    pub fn with_path_of(&self, former: &Settings, owner: &str) -> Option<Result<Settings>> {
+        let (path, user) = (former.get("search_path")?, former.role_name().unwrap_or(owner));
+        if user == self.role_name().unwrap_or(owner) || !path.contains("$user") {
+            return (Some(path) != self.get("search_path"))
+                .then(|| self.with("search_path", former.explicit("search_path")));
+        }
+        let names = schema_names(path).map(|it| if it == "$user" { user.to_owned() } else { it });
+        Some(
+            join("search_path", &Vec::from_iter(names))
+                .and_then(|it| self.with("search_path", Some(&it))),
+        )
     }
 
     pub fn summary(&self) -> Summary {
@@ -280,6 +303,21 @@ impl<T: AsRef<str>> Settings<T> {
 
 fn pack<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> Settings {
     Settings(String::from_iter(pairs.flat_map(|(name, value)| [name, "\0", value, "\0"])).into())
+}
+
+/// Those in a `search_path`, which are quoted as identifiers are.
+pub(crate) fn schema_names(path: &str) -> impl Iterator<Item = String> {
+    let mut quoted = false;
+    let names = path.split(move |character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"'))
+    {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    names.map(move |name| unquote(name.trim())).filter(|name| !name.is_empty())
 }
 
 /// Whether a name that has passed [`check`] is of the application's own.

@@ -121,7 +121,7 @@ export function Dropped({ search }) {
       <td>${it.customer}</td>
       <td>${size(it.held_bytes)}</td>
       <td>${dateAndTime(it.dropped_unix_seconds)}</td>
-      <td>${it.surplus ? "the next create or resize" : dateAndTime(it.expires_unix_seconds)}</td>
+      <td>${dateAndTime(it.expires_unix_seconds)}</td>
       <td><button onClick=${() => undrop(it).catch(setError)}>Bring back</button></td>
     </tr>`;
   return (

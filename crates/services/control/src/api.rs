@@ -281,8 +281,7 @@ pub struct DroppedDatabase {
     pub dropped_unix_seconds: i64,
     /// It is purged soon after this. That is later if the cluster is down meanwhile.
     pub expires_unix_seconds: i64,
-    /// Its customer's dropped databases take too much room, and this one is purged as soon as that
-    /// customer creates or resizes a database.
+    /// False, unless a node of an earlier release leads its cell, and would purge it early to make room.
     pub surplus: bool,
 }
 

@@ -53,6 +53,13 @@ impl Error {
         ))
     }
 
+    pub(crate) fn crowded_by_dropped(how: &str) -> Error {
+        Error::Refused(format!(
+            "dropped databases, which are kept for a day, {how}; see `rookery db list --dropped`, and \
+             erase some for good with `rookery db drop NAME --purge --id ID`"
+        ))
+    }
+
     pub(crate) fn name_taken(name: &str) -> Error {
         Error::Refused(format!(
             "the name {name:?} has been taken since, and another database of that name already \

@@ -11,7 +11,6 @@ use ureq::http::{Method, StatusCode};
 use crate::client::{self, Client};
 use crate::output::{Output, or_dash, size, table};
 
-const SURPLUS: &str = "the next create or resize";
 const LIST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub fn list(client: &Client) -> Result<Output> {
@@ -19,8 +18,7 @@ pub fn list(client: &Client) -> Result<Output> {
     let time = |seconds| or_dash(Timestamp::from_second(seconds).ok());
     let row = |it: &DroppedDatabase| {
         let Database { name, id, .. } = it.database.clone();
-        let until = if it.surplus { SURPLUS.to_owned() } else { time(it.expires_unix_seconds) };
-        [name, id, size(it.held_bytes), time(it.dropped_unix_seconds), until]
+        [name, id, size(it.held_bytes), time(it.dropped_unix_seconds), time(it.expires_unix_seconds)]
     };
     let text = table(["NAME", "ID", "ROWS", "DROPPED", "KEPT UNTIL"], dropped.iter().map(row));
     Ok(Output::new(&dropped, text))
@@ -37,7 +35,7 @@ pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
         );
     }
     match client.call_once::<Database>(Method::DELETE, &["databases", name]) {
-        Ok(dropped) => warn_of_surplus(client, &dropped),
+        Ok(_) => {}
         Err(lost @ client::Error::Lost(_)) => {
             let databases: Vec<Database> = client.get(&["databases"])?;
             ensure!(databases.iter().all(|database| database.name != name), lost);
@@ -45,17 +43,6 @@ pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
         Err(error) => return Err(error.into()),
     }
     Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
-}
-
-/// The drop is done, so it does not fail if the list cannot be had.
-fn warn_of_surplus(client: &Client, dropped: &Database) {
-    let kept: Vec<DroppedDatabase> = client.probe(&["dropped"], LIST_PATIENCE).unwrap_or_default();
-    for it in kept.iter().filter(|it| it.surplus && it.database.customer == dropped.customer) {
-        let Database { name, id, .. } = &it.database;
-        eprintln!(
-            "dropped databases take too much room, so {name} ({id}) is kept only until {SURPLUS}"
-        );
-    }
 }
 
 pub fn purge(client: &Client, name: &str, id: Option<String>) -> Result<Output> {

@@ -68,6 +68,11 @@ impl Control {
         );
         let (text, verifier) =
             env.offload(move || (password.text.clone(), password.verifier())).await;
+        if let Err(refusal) = self.check_dropped(scope, None).await {
+            let seen = self.tenants.search(&name, None, CHANGE_PATIENCE).await?;
+            let is_repeat = seen.is_some_and(|it| it.record.verifier == verifier);
+            is_repeat.then_some(()).ok_or(refusal)?;
+        }
         let request = Request::Create(NewTenant {
             name: name.clone(),
             customer,
@@ -223,6 +228,9 @@ impl Control {
         let smaller = resize.size_bytes.filter(|&it| it < record.quota.size_bytes);
         if let Some(size_bytes) = smaller.filter(|_| *scope != Scope::Operator) {
             self.check_shrinking(&record, size_bytes).await?;
+        }
+        if resize.size_bytes > Some(record.quota.size_bytes) {
+            self.check_dropped(scope, None).await?;
         }
         let check = self.quota_check(scope).await?;
         let request = Request::Resize { name: name.to_owned(), id: record.id, resize, check };

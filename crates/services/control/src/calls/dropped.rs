@@ -2,6 +2,7 @@
 //!
 //! A dropped database has no name at the root, so it is looked for in every cell.
 
+use bytesize::ByteSize;
 use futures::future::join_all;
 use rookery_layout::TenantId;
 use rookery_runtime::format::Format;
@@ -17,12 +18,39 @@ use crate::orders::MEANT;
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
 
+/// A customer may keep this many, or as many as its quota has databases.
+const KEPT_COUNT_MIN: u64 = 1000;
+
 impl Control {
     async fn check_drops_are_kept(&self) -> Result<()> {
         match self.format_in_force().await? >= Format::FIVE {
             true => Ok(()),
             false => Err(Error::Refused(DROPS_NOT_KEPT.into())),
         }
+    }
+
+    /// DROP-3. Refuses a customer whose dropped databases, but for one that is `returning`, come to more than
+    /// its quota. Drops can take that to two quotas, and must not keep any of them from being brought back.
+    pub(super) async fn check_dropped(
+        &self,
+        scope: &Scope,
+        returning: Option<TenantId>,
+    ) -> Result<()> {
+        let Some(customer) = scope.customer() else { return Ok(()) };
+        let mut kept = self.dropped(scope, None).await?;
+        kept.retain(|it| Some(it.1.record.id) != returning);
+        let held_bytes = kept.iter().map(|it| it.1.held_bytes).sum::<u64>();
+        let limit = self.mirror.read().quota_of(Some(customer));
+        let quotas = if returning.is_some() { 2 } else { 1 };
+        if kept.len() as u64 <= limit.databases.max(KEPT_COUNT_MIN).saturating_mul(quotas)
+            && held_bytes <= limit.size_bytes.saturating_mul(quotas)
+        {
+            return Ok(());
+        }
+        let (count, held) = (kept.len(), ByteSize(held_bytes).display().si());
+        Err(Error::crowded_by_dropped(&format!(
+            "exceed the quota of customer {customer:?}, who has {count} with {held}"
+        )))
     }
 
     /// Ends its sessions and frees its name. Its rows are kept for a day, unless it is being restored.
@@ -80,6 +108,7 @@ impl Control {
                 Err(error) => Err(error),
             };
         };
+        self.check_dropped(scope, Some(record.id)).await?;
         Box::pin(self.take_url_back(cell, &record)).await?;
         // WITHDRAW-3. A dropped database is not being rewound.
         let present = self.withdrawer().ask_root(&record).await?;

@@ -132,6 +132,7 @@ impl Control {
             )));
         }
         let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        self.check_dropped(scope, None).await?;
         self.withdrawer().check_fenceable(&record).await?;
         let series = archive.series(&record);
         let (backup, replay) = match moment {

@@ -5,11 +5,11 @@
 //! DROP-2. The day is counted on steady clocks, in short steps, since a wall clock may jump (R1). A steady
 //!     one may run fast, so the cell's wall clocks must agree, or else two days must have been counted.
 //!     Time in which no directory leads does not count, so a tenant may be kept for longer.
-//! DROP-3. Only a customer's own creating or resizing purges its dropped tenants early, and only those that
-//!     had existed for less than a day. The others all existed a day ago, so the quota bounds them.
+//! DROP-3. Within that day only a caller's own order purges one. Where a customer's dropped tenants take too
+//!     much of its quota or of the disks, what it would add is refused instead.
 //! DROP-4. A tenant that is being restored has nothing but what its backup has, and is not kept.
-//! DROP-5. None is purged for a node's lack of room unless those that may go early are a real part of
-//!     what fills its disk. A lack that has another cause would not end, and one that is passing ends anyway.
+//! DROP-5. Nothing is refused for a node's lack of room unless those tenants are a real part of what fills its
+//!     disk. Purging them would not end a lack that has another cause.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,31 +21,29 @@ use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, Moment, NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
 use super::{DirectoryLeader, Request, reply};
-use crate::api::{Database, Totals};
+use crate::api::Database;
 use crate::calls::{QuotaCheck, summary};
 use crate::credentials::Inheritance;
 use crate::node::node_sync::PATIENCE;
+use crate::placement::REPLICAS;
 use crate::record::{BackupJob, TenantRecord, dropped_name};
 use crate::{Error, Result, Scope};
 
 /// From a dropped tenant to its [`Retention`].
 const RETENTIONS: IndexId = IndexId(SUBJECTS.0 + 75);
-/// From a tenant that was created in this cell to when that was, by the cell's time. Any other counts as old.
+/// By tenant, when a build of formats 5 to 8 created it. This build only removes them.
 const CREATIONS: IndexId = IndexId(SUBJECTS.0 + 76);
 
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// No step counts for more, however far a steady clock has jumped (DROP-2).
 const COUNT_INTERVAL: Duration = Duration::from_secs(300);
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
-/// How long a list waits for the nodes to say what is free.
-const LISTING_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a creation waits for the nodes to say what is free.
+const ROOM_PATIENCE: Duration = Duration::from_millis(500);
 const COUNTED_PER_COMMIT_MAX: usize = 256;
-/// A customer may keep this many, or as many as its quota has databases.
-const KEPT_COUNT_MIN: u64 = 1000;
 
 /// Each is answered with the type that its comment names. A `name` is the one that the customer gave.
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,7 +65,7 @@ pub struct DroppedTenant {
     /// At the earliest.
     pub expires_at: UnixMicros,
     pub held_bytes: u64,
-    /// Its customer's next creation or resize would purge it (DROP-3).
+    /// Only a directory that an earlier build leads sets it, for one that it would purge early.
     pub is_surplus: bool,
 }
 
@@ -80,12 +78,11 @@ struct Retention {
     dropped_at: UnixMicros,
     /// At least.
     kept_for: Duration,
-    /// How long the tenant had existed, if that is known.
+    /// Earlier builds purged a tenant early if this was short. This one leaves it out.
     lifetime: Option<Duration>,
     held_bytes: u64,
 }
 
-type Customer = Option<Arc<str>>;
 type Kept = (Arc<TenantRecord>, Retention);
 
 /// What this node remembers from one of its terms to the next.
@@ -93,9 +90,6 @@ type Kept = (Arc<TenantRecord>, Retention);
 pub struct Retentions {
     /// When it last counted, and what the rows said then.
     counted: Mutex<(Moment, BTreeMap<TenantId, Retention>)>,
-    /// The customers that have created or resized a tenant, with those that they had dropped by then.
-    grown: Mutex<BTreeMap<Customer, Vec<Arc<TenantRecord>>>>,
-    growth: Notify,
 }
 
 impl Rows {
@@ -111,22 +105,12 @@ impl Rows {
         self.set::<Retention>(RETENTIONS, &id.0.to_be_bytes(), None).await
     }
 
-    pub(super) async fn set_creation(
-        &mut self,
-        id: TenantId,
-        at: Option<UnixMicros>,
-    ) -> Result<()> {
-        self.set(CREATIONS, &id.0.to_be_bytes(), at.as_ref()).await
-    }
-
-    pub(super) async fn creation(&mut self, id: TenantId) -> Result<Option<UnixMicros>> {
-        self.get(CREATIONS, &id.0.to_be_bytes(), SHARED).await
-    }
-
-    async fn lifetime(&mut self, id: TenantId, now: UnixMicros) -> Result<Option<Duration>> {
-        let created = self.creation(id).await?;
-        let micros = created.and_then(|it| u64::try_from(now.0.saturating_sub(it.0)).ok());
-        Ok(micros.map(Duration::from_micros))
+    pub(super) async fn remove_creation(&mut self, id: TenantId) -> Result<()> {
+        let key = id.0.to_be_bytes();
+        match self.get::<UnixMicros>(CREATIONS, &key, EXCLUSIVE).await? {
+            Some(_) => self.set::<UnixMicros>(CREATIONS, &key, None).await,
+            None => Ok(()),
+        }
     }
 
     /// Locks the tenant with this id, which has that name or had it until it was dropped. It may be leaving.
@@ -195,7 +179,7 @@ impl DirectoryLeader {
             serial: rows.draw()?,
             dropped_at,
             kept_for: Duration::ZERO,
-            lifetime: rows.lifetime(id, dropped_at).await?,
+            lifetime: None,
             held_bytes: held_bytes
                 .unwrap_or_else(|| record.serving().filter_map(|it| measured(it.id)).sum()),
         };
@@ -281,20 +265,11 @@ impl DirectoryLeader {
             scope.reaches(it) && name.as_ref().is_none_or(|name| name == it.given_name())
         };
         let mut records = mirror.dropped();
-        let customers = records.iter().filter(|it| is_meant(it)).map(|it| it.customer.clone());
-        let customers = BTreeSet::from_iter(customers);
-        if customers.is_empty() {
+        records.retain(|it| is_meant(it));
+        if records.is_empty() {
             return Ok(Vec::new());
         }
-        records.retain(|it| customers.contains(&it.customer));
-        let rooms = self.cluster().env().timeout(LISTING_PATIENCE, self.free_bytes()).await;
-        let (mut kept, rooms) = (self.with_retentions(records).await?, rooms.unwrap_or_default());
-        kept.sort_by(|one, other| one.0.customer.cmp(&other.0.customer));
-        let each = kept.chunk_by(|one, other| one.0.customer == other.0.customer);
-        let surplus = each
-            .flat_map(|kept| surplus(kept, self.limit_for(kept), &rooms, self.negligible_bytes()));
-        let surplus = BTreeSet::from_iter(surplus.map(|it| it.0.id));
-        kept.retain(|(record, _)| is_meant(record));
+        let mut kept = self.with_retentions(records).await?;
         kept.sort_by_key(|(_, retention)| retention.serial);
         let now = self.agent().cell_time().await;
         let describe = |(record, it): Kept| DroppedTenant {
@@ -303,7 +278,7 @@ impl DirectoryLeader {
                 now.0.saturating_add(RETENTION.saturating_sub(it.kept_for).as_micros() as i64),
             ),
             held_bytes: it.held_bytes,
-            is_surplus: surplus.contains(&record.id),
+            is_surplus: false,
             record: Arc::unwrap_or_clone(record),
         };
         Ok(kept.into_iter().map(describe).collect())
@@ -336,52 +311,47 @@ impl DirectoryLeader {
         rows.conclude(Ok(kept)).await
     }
 
-    /// `kept` are one customer's.
-    fn limit_for(&self, kept: &[Kept]) -> Totals {
-        self.agent().mirror.read().quota_of(kept[0].0.customer.as_deref())
-    }
-
-    /// DROP-5. A sixteenth of a disk, from 8 to 512 MiB. This node's disk stands for the cell's.
-    fn negligible_bytes(&self) -> u64 {
-        self.cluster().room().map_or(0, |it| it.reserve_bytes / 2)
-    }
-
-    /// DROP-3. To be called once a tenant has been created or resized.
-    pub(super) fn note_growth(&self, grown: &TenantRecord) {
-        let (mut dropped, retentions) = (self.agent().mirror.dropped(), &self.directory.retentions);
-        dropped.retain(|it| it.customer == grown.customer);
-        if !dropped.is_empty() {
-            retentions.grown.lock().insert(grown.customer.clone(), dropped);
-            retentions.growth.notify_one();
+    /// DROP-3 and DROP-5. The nodes on which a new tenant of this size might not fit, and where its customer's
+    /// dropped tenants hold more than is free. The inner result refuses it if too few others are left.
+    /// It asks other nodes, so call it before taking locks.
+    pub(super) async fn crowded_by_dropped(
+        &self,
+        customer: Option<&str>,
+        size_bytes: u64,
+    ) -> Result<Result<BTreeSet<NodeId>>> {
+        let (mut records, mut held) = (self.agent().mirror.dropped(), BTreeMap::<_, u64>::new());
+        records.retain(|it| it.customer.as_deref() == customer);
+        if !records.is_empty() {
+            for (record, retention) in self.with_retentions(records).await? {
+                let share = retention.held_bytes / record.serving().count().max(1) as u64;
+                let nodes = record.serving().flat_map(|it| it.destined());
+                nodes.for_each(|&node| *held.entry(node).or_default() += share);
+            }
         }
+        // A sixteenth of a disk, from 8 to 512 MiB. This node's disk stands for the cell's.
+        let negligible_bytes = self.cluster().room().map_or(0, |it| it.reserve_bytes / 2);
+        held.retain(|_, bytes| *bytes > negligible_bytes);
+        if held.is_empty() {
+            return Ok(Ok(BTreeSet::new()));
+        }
+        let rooms = self.cluster().env().timeout(ROOM_PATIENCE, self.free_bytes()).await;
+        let rooms = rooms.unwrap_or_default();
+        held.retain(|node, bytes| rooms.get(node).is_some_and(|&it| it < size_bytes.min(*bytes)));
+        if rooms.len() - held.len() < REPLICAS.min(rooms.len()) {
+            return Ok(Err(Error::crowded_by_dropped("take the room that this one needs")));
+        }
+        Ok(Ok(held.into_keys().collect()))
     }
 
     /// Runs until the term ends.
     pub(super) async fn purge_when_due(&self) {
-        let (controller, env) = (self.on_own_authority(), self.cluster().env());
+        let controller = self.on_own_authority();
         loop {
-            if let Err(error) = controller.purge_surplus().await.and(controller.count_time().await)
-            {
+            if let Err(error) = controller.count_time().await {
                 tracing::info!(%error, "dropped databases will be looked at again");
             }
-            _ = env.timeout(LOOK_INTERVAL, self.directory.retentions.growth.notified()).await;
+            self.cluster().env().sleep(LOOK_INTERVAL).await;
         }
-    }
-
-    /// DROP-3.
-    async fn purge_surplus(&self) -> Result<()> {
-        let next = || self.directory.retentions.grown.lock().pop_first();
-        while let Some((_, records)) = next() {
-            let (kept, rooms) = (self.with_retentions(records).await?, self.free_bytes().await);
-            for kept in surplus(&kept, self.limit_for(&kept), &rooms, self.negligible_bytes()) {
-                self.purge(
-                    kept,
-                    "early, since its customer's dropped databases took too much room",
-                )
-                .await?;
-            }
-        }
-        Ok(())
     }
 
     /// DROP-2. A step is added to what this node read before it, so no two leaders count the same time.
@@ -418,13 +388,13 @@ impl DirectoryLeader {
             it.kept_for >= if it.dropped_at <= yesterday { RETENTION } else { RETENTION * 2 }
         };
         for kept in kept.iter().filter(|(_, it)| is_due(it)) {
-            self.purge(kept, "a day after it was dropped").await?;
+            self.purge(kept).await?;
         }
         Ok(())
     }
 
     /// Does nothing if the tenant has been brought back since it was seen, even if it was dropped again.
-    async fn purge(&self, (seen, retention): &Kept, when: &str) -> Result<()> {
+    async fn purge(&self, (seen, retention): &Kept) -> Result<()> {
         self.await_last_commits(seen.given_name(), seen.id).await;
         self.erase_rewind(seen.given_name(), seen.id).await?;
         let mut rows = Rows::locking(&self.leader).await?;
@@ -434,89 +404,10 @@ impl DirectoryLeader {
         }
         self.erase(rows, record).await?;
         let (name, id) = (seen.given_name(), seen.id);
-        let details = format!("database {name:?}, with the id {id}, is purged {when}");
+        let details = format!("database {name:?}, with the id {id}, is purged a day after it was dropped");
         tracing::warn!("{details}");
         self.agent().note_in_audit_log("PURGE", &format!("dropped/{name}"), details).await;
         self.agent().clear_settings(id).await;
         Ok(())
-    }
-}
-
-/// DROP-3. Those of one customer's dropped tenants that must go for the rest to fit: to be within its quota,
-/// and to hold no more on any node than is free there. Those that existed for the shortest time go first,
-/// so a program that drops and creates in a loop purges its own.
-fn surplus<'a>(
-    kept: &'a [Kept],
-    limit: Totals,
-    rooms: &BTreeMap<NodeId, u64>,
-    negligible_bytes: u64,
-) -> Vec<&'a Kept> {
-    let shares = |(record, retention): &'a Kept| {
-        let share = retention.held_bytes / record.serving().count().max(1) as u64;
-        record.serving().flat_map(|it| it.destined()).map(move |&node| (node, share))
-    };
-    let (mut count, mut bytes, mut held) = (kept.len() as u64, 0, BTreeMap::<NodeId, u64>::new());
-    for kept in kept {
-        bytes += kept.1.held_bytes;
-        shares(kept).for_each(|(node, share)| *held.entry(node).or_default() += share);
-    }
-    let mut young = Vec::from_iter(kept);
-    young.retain(|(_, it)| it.lifetime.is_some_and(|lifetime| lifetime < RETENTION));
-    young.sort_by_key(|(_, it)| (it.lifetime, it.serial));
-    let mut held_by_young = BTreeMap::<NodeId, u64>::new();
-    for (node, share) in young.iter().copied().flat_map(shares) {
-        *held_by_young.entry(node).or_default() += share;
-    }
-    let (mut freed, mut surplus) = (BTreeMap::<NodeId, u64>::new(), Vec::new());
-    for kept in young {
-        let mut crowds = |(node, _): (NodeId, u64)| {
-            let freed = *freed.entry(node).or_default();
-            let is_real_part = held_by_young[&node] - freed >= negligible_bytes; // DROP-5
-            is_real_part
-                && rooms
-                    .get(&node)
-                    .is_some_and(|room| held[&node] - freed > room.saturating_add(freed))
-        };
-        if count > limit.databases.max(KEPT_COUNT_MIN)
-            || bytes > limit.size_bytes
-            || shares(kept).any(&mut crowds)
-        {
-            (count, bytes) = (count - 1, bytes - kept.1.held_bytes);
-            shares(kept).for_each(|(node, share)| *freed.entry(node).or_default() += share);
-            surplus.push(kept);
-        }
-    }
-    surplus
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MIB: u64 = 1 << 20;
-
-    /// Which of these, each with its hours of life and its MiB, go from a node that has no room.
-    fn purged(dropped: &[(u64, u64)]) -> Vec<u64> {
-        let node = NodeId(1);
-        let keep = |(&(hours, mib), id): (&(u64, u64), u64)| {
-            let record = TenantRecord::example(&dropped_name("shop", TenantId(id)), id, node);
-            let lifetime = Some(Duration::from_secs(hours * 3600));
-            (
-                Arc::new(record),
-                Retention { lifetime, held_bytes: mib * MIB, ..Retention::default() },
-            )
-        };
-        let kept = Vec::from_iter(dropped.iter().zip(0..).map(keep));
-        let limit = Totals { databases: 10, size_bytes: 1000 * MIB, tps: 10 };
-        surplus(&kept, limit, &[(node, 0)].into(), 25 * MIB).iter().map(|it| it.0.id.0).collect()
-    }
-
-    #[test]
-    fn no_dropped_database_is_purged_for_room_that_it_would_not_make() {
-        assert!(purged(&[(2, 1), (1, 0)]).is_empty());
-        assert!(purged(&[(2, 1), (48, 100)]).is_empty(), "the old one cannot go");
-        assert_eq!(purged(&[(2, 1), (1, 40), (48, 100)]), [1]);
-        assert_eq!(purged(&[(3, 10), (2, 10), (1, 10), (48, 100)]), [2], "small ones add up");
-        assert_eq!(purged(&[(2, 1), (48, 1000)]), [0], "the quota holds all the same");
     }
 }

@@ -18,7 +18,6 @@ use rookery_cluster::{Members, ReshapeError};
 use rookery_layout::{PartitionId, Quota, TenantId, TenantNonce};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::DirectoryLeader;
@@ -66,6 +65,10 @@ impl DirectoryLeader {
         let granted_tps = restore.as_ref().map_or(0, |it| it.granted_tps);
         let arrival =
             OptionFuture::from(restore.as_ref().map(|it| self.room_for_restore(it))).await;
+        let crowded = match restore {
+            None => self.crowded_by_dropped(customer.as_deref(), quota.size_bytes).await?,
+            Some(_) => Ok(Default::default()),
+        };
         let name = name.as_str();
         let mut rows = Rows::locking(&self.leader).await?;
         if let Some(existing) = rows.tenant(name).await? {
@@ -77,7 +80,7 @@ impl DirectoryLeader {
         let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
         let fits = arrival.as_ref().map_or(Ok(()), Arrival::admit);
         let has_room =
-            self.autopilot().admit(None, asked).and(fits).map_err(|it| Error::Full(it.to_string()));
+            crowded.clone().and(self.autopilot().admit(None, asked)).and(fits).map_err(|it| Error::Full(it.to_string()));
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;
@@ -90,6 +93,8 @@ impl DirectoryLeader {
         let mut fleet = self.fleet(rows.members(SHARED).await?);
         self.autopilot().weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
         arrival.inspect(|it| it.mark_full(&mut fleet));
+        let crowded = crowded?;
+        fleet.nodes_mut().for_each(|node| node.is_full |= crowded.contains(&node.id()));
         fleet.shun_spares();
         let (mut home, reservation) = self.conceive(&mut rows, &fleet).await?;
         self.autopilot().packing().choose_leader(&fleet, &mut home.replicas, quota.tps);
@@ -110,12 +115,8 @@ impl DirectoryLeader {
             backup_job: restore.map(|it| it.backup_job),
         };
         self.monitoring().book(&mut rows, &record).await?;
-        if self.cluster().format() >= Format::FIVE {
-            rows.set_creation(record.id, Some(self.agent().cell_time().await)).await?;
-        }
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
-        self.note_growth(&record);
         Ok(record)
     }
 
@@ -179,7 +180,6 @@ impl DirectoryLeader {
         record.quota = quota;
         self.monitoring().book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
-        self.note_growth(&record);
         Ok(record)
     }
 
@@ -218,7 +218,7 @@ impl DirectoryLeader {
         rows.take_saved_provenance(id).await?;
         rows.set_cancellation(id, None).await?;
         rows.remove_retention(id).await?;
-        rows.set_creation(id, None).await?;
+        rows.remove_creation(id).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await?;

@@ -106,8 +106,6 @@ impl DirectoryLeader {
             backup_job: Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: false })),
             ..restored
         };
-        let created_at = rows.creation(id).await?;
-        rows.set_creation(rewound.id, created_at).await?;
         self.mark_dropped(&mut rows, &mut former, None).await?;
         self.monitoring().book(&mut rows, &rewound).await?;
         let release = self.release(&mut rows, &own_name).await?;

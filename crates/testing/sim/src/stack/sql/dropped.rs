@@ -72,6 +72,15 @@ impl Scene {
         .await
     }
 
+    async fn resize(&self, scope: Scope, name: &str, size_bytes: u64) -> Result<Database, Error> {
+        let order = ResizeDatabase { size_bytes: Some(size_bytes), tps: None };
+        self.call(|it| {
+            let (scope, name) = (scope.clone(), name.to_owned());
+            async move { it.resize_database(&scope, &name, order).await }
+        })
+        .await
+    }
+
     async fn dropped(&self) -> Vec<DroppedDatabase> {
         self.call(async |it| it.list_dropped(&Scope::Operator, None).await).await.unwrap()
     }
@@ -365,53 +374,83 @@ fn a_node_of_another_cell_whose_session_missed_a_database_serves_it_again_after_
 }
 
 #[test]
-fn a_loop_of_drops_and_creations_purges_its_own_databases_and_not_an_older_one() {
+fn a_loop_of_drops_and_creations_is_refused_in_the_end_and_purges_nothing() {
     play(0, (3, 3), async |scene| {
-        let fleet = &scene.fleet;
-        fleet.outside.sleep(Duration::from_secs(60)).await;
-        scene.drop(&name(0)).await;
-        for _ in 0..1010 {
-            scene.create(Scope::Operator, "scratch").await.unwrap();
+        for _ in 0..1001 {
+            scene.create(ann(), "scratch").await.unwrap();
             scene.drop("scratch").await;
         }
-        let kept = scene.dropped().await;
-        assert_eq!((kept.len(), kept.iter().filter(|it| it.surplus).count()), (1001, 1));
-        assert!(kept[0].database.name == name(0) && !kept[0].surplus);
+        assert_crowded(scene.create(ann(), "scratch").await);
+        scene.create(Scope::Operator, "other").await.unwrap();
+        scene.fleet.outside.sleep(Duration::from_secs(30)).await;
+        assert_eq!(scene.dropped().await.len(), 1001);
+        scene.undrop(ann(), "scratch").await.unwrap();
+    });
+}
 
-        // Neither a shortage of room, nor a drop, nor another customer purges anything.
+fn assert_crowded<T: std::fmt::Debug>(outcome: Result<T, Error>) {
+    let refusal = outcome.unwrap_err().to_string();
+    assert!(refusal.contains("dropped databases") && refusal.contains("--purge"), "{refusal}");
+}
+
+#[test]
+fn a_lack_of_room_refuses_the_newcomer_and_spares_the_dropped_database() {
+    play(0, (3, 3), async |scene| {
+        scene.create(Scope::Operator, "other").await.unwrap();
+        scene.drop(&name(0)).await;
         let machine = scene.stack.listing.machines.lock()[&0].clone();
         machine.has_no_room.store(true, Ordering::Relaxed);
+        let newcomer = scene.create(Scope::Operator, "next").await;
         scene.create(ann(), "shop").await.unwrap();
-        fleet.outside.sleep(Duration::from_secs(30)).await;
-        let kept = scene.dropped().await;
-        assert!(kept.len() == 1001 && kept[0].surplus);
-        scene.create(Scope::Operator, "scratch").await.unwrap();
-        let is_purged = async || scene.dropped().await.iter().all(|it| !it.surplus).then_some(());
-        fleet.insist("make room", is_purged).await;
+        scene.resize(Scope::Operator, "other", 2 << 20).await.unwrap();
+        scene.fleet.outside.sleep(Duration::from_secs(30)).await;
+        machine.has_no_room.store(false, Ordering::Relaxed);
+        scene.undrop(Scope::Operator, &name(0)).await.unwrap();
+        scene.assert_whole().await;
+        assert_crowded(newcomer);
     });
 }
 
 #[test]
-fn a_database_that_is_days_old_is_not_purged_early_though_it_has_just_grown() {
+fn a_customer_whose_dropped_databases_exceed_its_quota_adds_nothing_and_loses_none() {
     play(0, (3, 3), async |scene| {
-        let fleet = &scene.fleet;
-        scene.create(Scope::Operator, "old").await.unwrap();
-        let micros = 2 * 24 * HOUR.as_micros() as i64;
-        fleet.machines().for_each(|machine| fleet.set_clock_error(machine, micros));
-        fleet.outside.sleep(Duration::from_secs(70)).await;
-        let order = ResizeDatabase { size_bytes: Some(10 << 20), tps: Some(10) };
-        let resize = |it: Arc<Control>| async move {
-            it.resize_database(&Scope::Operator, "old", order).await
+        let quota = || SetQuota {
+            customer: Some("ann".into()),
+            databases: None,
+            size_bytes: Some(1_100_000),
+            tps: None,
         };
-        scene.call(resize).await.unwrap();
-        scene.create(Scope::Operator, "young").await.unwrap();
-        // It has rows, and so crowds a node that has no room.
-        for name in [&name(0), "old", "young"] {
+        scene.call(move |it| async move { it.set_quota(quota()).await }).await.unwrap();
+        let mut logins = Vec::new();
+        for name in ["a", "b", "c", "d"] {
+            let order = move || CreateDatabase {
+                name: name.into(),
+                size_bytes: 1 << 20,
+                tps: 1,
+                customer: None,
+            };
+            let create =
+                |it: Arc<Control>| async move { it.create_database(&ann(), order(), None).await };
+            logins.push((name, scene.call(create).await.unwrap().url.parse().unwrap()));
             scene.drop(name).await;
         }
-        scene.stack.listing.machines.lock()[&0].has_no_room.store(true, Ordering::Relaxed);
-        let surplus = Vec::from_iter(scene.dropped().await.iter().map(|it| it.surplus));
-        assert_eq!(surplus, [false, false, true]);
+        // Each undrop and drop begins a new day, and none of them creates anything.
+        for (name, login) in &logins[..3] {
+            scene.undrop(ann(), name).await.unwrap();
+            let session = scene.stack.listing.log_in(&scene.fleet, login, 0).await.unwrap();
+            let fill = "CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 800)";
+            session.batch_execute(fill).await.unwrap();
+            scene.drop(name).await;
+        }
+        assert_crowded(scene.undrop(ann(), "d").await);
+        assert_crowded(scene.create(ann(), "e").await);
+        scene.undrop(ann(), "a").await.unwrap();
+        assert_crowded(scene.resize(ann(), "a", 1_090_000).await);
+        scene.resize(ann(), "a", 1_000_000).await.unwrap();
+        assert_eq!(scene.dropped().await.len(), 3);
+        scene.undrop(Scope::Operator, "b").await.unwrap();
+        scene.call(async |it| it.purge_database(&ann(), "b").await).await.unwrap();
+        scene.resize(ann(), "a", 1_090_000).await.unwrap();
     });
 }
 

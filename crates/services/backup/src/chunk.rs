@@ -27,7 +27,7 @@ pub(crate) struct Chunk {
     pub part: Option<usize>,
     pub pages: u64,
     pub bytes: u64,
-    checksum: Checksum,
+    pub checksum: Checksum,
 }
 
 impl Page {

@@ -108,6 +108,7 @@ impl Backups {
         if self.is_held(backup).await? {
             return Ok(false);
         }
+        self.backup_store.remove(&backup.join(manifest::FINISHED)).await?;
         self.backup_store.remove(&backup.join(manifest::NAME)).await?;
         let was_held_meanwhile = self.is_held(backup).await?;
         if was_held_meanwhile {

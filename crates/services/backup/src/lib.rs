@@ -5,7 +5,8 @@
 //! are a `series`. To restore one, each partition of a new tenant loads what the same partition of the
 //! old one had, and then they are given its layout (`restore`). The `archive` has the commits since.
 //!
-//! K1. The manifest is written last, once every chunk is durable. A folder without one is no backup.
+//! K1. The manifest is written once every chunk is durable. A folder without one is no backup, unless a
+//!     later file says that it was finished. It is then a damaged one.
 //! K2. Nothing is loaded before its checksum has been compared with the manifest's, nor is a manifest
 //!     believed before its own has.
 //! K3. A backup is removed only for later ones of the same database that are all there, and never while
@@ -33,8 +34,10 @@ mod retention;
 mod series;
 mod service;
 mod set_aside;
+mod stalls;
 mod take;
 mod tombstone;
+mod verify;
 
 use std::sync::Arc;
 
@@ -55,6 +58,7 @@ pub use retention::Retention;
 pub use series::{Entry, Series, lineage_id};
 pub use set_aside::SetAsidePart;
 pub use take::{Need, Order, Outcome};
+pub use verify::Scrub;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -21,6 +21,8 @@ use crate::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 pub(crate) const NAME: &str = "manifest";
 /// Beside a manifest that has no [`LogStart`]: the same with one, from when the tenant was later found unchanged.
 pub(crate) const CONTINUED: &str = "manifest.continued";
+/// An empty file that follows the manifest, and so tells a backup that has lost that from an unfinished one.
+pub(crate) const FINISHED: &str = "finished";
 const MAGIC: &[u8] = b"rookery backup\n";
 
 pub(crate) type Checksum = [u8; 32];
@@ -90,6 +92,9 @@ impl Manifest {
         name: &str,
     ) -> Result<Option<(Manifest, Checksum)>> {
         let bytes = match files.get(name) {
+            None if files.contains_key(FINISHED) => {
+                return Err(damaged(folder, "its manifest is missing"));
+            }
             None => None,
             Some(..=FILE_BYTES_MAX) => backup_store.get(&folder.join(name)).await?,
             Some(_) => return Err(damaged(folder, "its manifest is too large")),

@@ -156,7 +156,10 @@ impl Backups {
                 && (kept < retention.count || !has_old_successor || taken_at(&entry) > young_after)
             {
                 let is_sound = entry.manifest.is_ok() && !entry.is_renamed;
-                kept += u32::from(is_sound);
+                if is_sound {
+                    self.note_finished(&entry.address).await;
+                    kept += 1;
+                }
                 has_old_successor |= is_sound && taken_at(&entry) <= young_after;
                 removals.iter_mut().for_each(|(_, is_wide)| *is_wide = false);
                 *base = entry

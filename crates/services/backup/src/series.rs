@@ -27,9 +27,10 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{self, Manifest};
+use crate::manifest::{self, Checksum, Manifest};
 use crate::service::Question;
 use crate::tombstone::Tombstone;
+use crate::verify::DAMAGE_NOTE;
 use crate::{Address, Backups, Error, Listing, Result, Source, Writer};
 
 pub(crate) const MARKER: &str = "rookery-backups.txt";
@@ -282,13 +283,13 @@ impl Backups {
     pub(crate) async fn entry(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
         let address = folder.join(&name);
         let listing = self.backup_store.list(&address).await?;
-        let manifest = match Manifest::read(&*self.backup_store, &address, &listing, manifest::NAME)
-            .await
-        {
+        let manifest = match self.read_unless_removed(&address, &listing).await {
             Ok(None) => return Ok(None),
+            Ok(Some(_)) if listing.files.contains_key(DAMAGE_NOTE) => Err(manifest::damaged(
+                &address,
+                format!("its file `{DAMAGE_NOTE}` says what was found"),
+            )),
             Ok(Some((manifest, _))) => Ok(manifest),
-            // Asked only now, since it may have been removed while it was being read.
-            Err(Error::Refused(_)) if self.has_tombstone(folder, &name).await? => return Ok(None),
             Err(refusal @ Error::Refused(_)) => Err(refusal),
             Err(error) => return Err(error),
         };
@@ -300,11 +301,15 @@ impl Backups {
     async fn entry_by_manifest(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
         let address = folder.join(&name);
         let Some(bytes) = self.backup_store.get(&address.join(manifest::NAME)).await? else {
-            return Ok(None);
+            return match self.backup_store.get(&address.join(manifest::FINISHED)).await? {
+                Some(_) => self.entry(folder, name).await,
+                None => Ok(None),
+            };
         };
+        let damage = self.backup_store.get(&address.join(DAMAGE_NOTE)).await?;
         let noted = self.backup_store.get(&address.join(&format!("{name}{NAME_SUFFIX}"))).await?;
         match Manifest::unseal(&bytes, &address) {
-            Ok((manifest, _)) if noted.is_some() => {
+            Ok((manifest, _)) if noted.is_some() && damage.is_none() => {
                 let manifest = manifest.continued(&*self.backup_store, &address).await?;
                 Ok(Some(Entry { name, address, manifest: Ok(manifest), is_renamed: false }))
             }
@@ -316,8 +321,7 @@ impl Backups {
     async fn open(&self, folder: &Address, name: &str) -> Result<Option<Found>> {
         let address = folder.join(name);
         let listing = self.backup_store.list(&address).await?;
-        let opened =
-            Manifest::read(&*self.backup_store, &address, &listing, manifest::NAME).await?;
+        let opened = self.read_unless_removed(&address, &listing).await?;
         Ok(opened.map(|(manifest, checksum)| Found {
             name: name.to_owned(),
             is_renamed: is_renamed(name, &listing, Some(&manifest)),
@@ -326,9 +330,23 @@ impl Backups {
         }))
     }
 
-    async fn has_tombstone(&self, folder: &Address, name: &str) -> Result<bool> {
-        let tombstones = Tombstone::all_in(&self.backup_store.list(folder).await?);
-        Ok(Name::parse(name).is_some_and(|name| is_covered(&name, &tombstones)))
+    async fn read_unless_removed(
+        &self,
+        backup: &Address,
+        listing: &Listing,
+    ) -> Result<Option<(Manifest, Checksum)>> {
+        match Manifest::read(&*self.backup_store, backup, listing, manifest::NAME).await {
+            // Asked only now, since it may have been removed while it was being read.
+            Err(Error::Refused(_)) if self.has_tombstone(backup).await? => Ok(None),
+            opened => opened,
+        }
+    }
+
+    pub(crate) async fn has_tombstone(&self, backup: &Address) -> Result<bool> {
+        let Some((folder, name)) = backup.parent().zip(Name::parse(backup.name())) else {
+            return Ok(false);
+        };
+        Ok(is_covered(&name, &Tombstone::all_in(&self.backup_store.list(&folder).await?)))
     }
 
     /// The backups in a database's folder whose names are `wanted`, the latest first.

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::archive::{self, Archiver};
+use crate::stalls::Stalls;
+use crate::verify::Plans;
 use crate::{
     Address, ArchivePolicy, BackupStore, Backups, Clock, Error, Order, Placed, Replay, Result,
     Site, Source, set_aside,
@@ -63,6 +65,8 @@ pub(crate) enum Question {
     SetAsideRows { source: SetAsideSource, index: rookery_kv::IndexId, start: Vec<u8> },
     /// `Vec<(PartitionId, u64)>`: the index of each replica's last entry. From format 8 on.
     LogEnds,
+    /// `Vec<(TenantId, String)>`: the backups that have long been waiting for their place, and why. From format 9 on.
+    Stalls,
 }
 
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
@@ -70,6 +74,9 @@ pub(crate) struct Turns {
     busy: Mutex<BTreeSet<PartitionId>>,
     backup_slots: Semaphore,
     restore_slots: Semaphore,
+    pub planning_slots: Semaphore,
+    pub plans: Plans,
+    pub stalls: Stalls,
     /// Held for as long as a chunk is in memory that is far larger than they should be.
     pub oversized: tokio::sync::Mutex<()>,
 }
@@ -85,9 +92,10 @@ impl Backups {
         clock: Clock,
         policy: Box<dyn ArchivePolicy>,
     ) -> Arc<Backups> {
-        let (busy, oversized) = Default::default();
-        let [backup_slots, restore_slots] = [TASKS_MAX; 2].map(Semaphore::new);
-        let turns = Turns { busy, backup_slots, restore_slots, oversized };
+        let (busy, oversized, plans, stalls) = Default::default();
+        let [backup_slots, restore_slots, planning_slots] = [TASKS_MAX; 3].map(Semaphore::new);
+        let turns =
+            Turns { busy, backup_slots, restore_slots, planning_slots, plans, stalls, oversized };
         let backups = Arc::new(Backups {
             cluster: cluster.clone(),
             coordinator,
@@ -212,6 +220,7 @@ impl Service for Services {
                 format::encode(&self.0.set_aside_rows(&source, index, start).await).into()
             }
             Ok(Question::LogEnds) => format::encode(&self.0.cluster.log_ends().await).into(),
+            Ok(Question::Stalls) => format::encode(&self.0.own_stalls()).into(),
             Ok(Question::Site) => format::encode(&self.0.site).into(),
             Err(_) => Bytes::new(),
         }

@@ -5,7 +5,6 @@
 //! the logs of a majority, so if all replicas have applied their whole logs and have that revision,
 //! there has been none since. If any is away or behind, the tenant is woken and its leaders are asked.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,9 +28,6 @@ use crate::{Address, Backups, Error, Placed, Result, Series};
 
 /// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
 const IDS_PER_TERM: u64 = 1 << 24;
-/// A backup that has begun waits this long for one file to be written. Its snapshot stays open meanwhile.
-const OUTAGE_MAX: Duration = Duration::from_secs(15 * 60);
-const RETRY_PAUSES: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(5);
 /// The archive does not continue the latest backup, and would not continue another either.
 const UNCONTINUED: &str =
     "no moment after its backup can be restored until a large transaction has ended";
@@ -193,28 +189,17 @@ impl Backups {
         }
         let (file, sealed) = (folder.join(manifest::NAME), manifest.seal());
         self.put_patiently(&file, sealed).await?; // K1
+        self.note_finished(&folder).await;
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
         Ok(Outcome::Taken)
     }
 
-    /// For a place that has just taken a file, and so is set up as it should be. An operator who names another
-    /// place, or a shorter retention to make room, is not kept waiting.
-    async fn put_patiently(&self, file: &Address, bytes: Bytes) -> Result<()> {
-        let (env, policy) = (self.cluster.env(), &self.archiver.policy);
-        let terms =
-            policy.terms().filter(|(root, _)| file.to_string().starts_with(&format!("{root}/")));
-        let (deadline, mut pause) = (env.now() + OUTAGE_MAX, RETRY_PAUSES.start);
-        loop {
-            match self.backup_store.put(file, bytes.clone()).await {
-                Err(error) if policy.terms() != terms => {
-                    return Err(Error::Interrupted(error.to_string()));
-                }
-                Err(error) if env.now() < deadline => tracing::info!(%error, "a backup waits"),
-                outcome => return outcome,
-            }
-            env.sleep(pause).await;
-            pause = RETRY_PAUSES.end.min(2 * pause);
+    /// The backup is sound without this, and each pruning tries again.
+    pub(crate) async fn note_finished(&self, backup: &Address) {
+        let sign = backup.join(manifest::FINISHED);
+        if self.backup_store.get(&sign).await == Ok(None) {
+            _ = self.backup_store.put(&sign, Bytes::new()).await;
         }
     }
 

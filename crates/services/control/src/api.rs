@@ -269,6 +269,13 @@ pub struct Database {
     pub failure: Option<String>,
 }
 
+/// The error of a partial restore of a fleet that is to be asked for again.
+pub const STILL_READING: &str =
+    "the backups are still being read, to see which are sound; try again";
+/// The failure of a database that a restore of a fleet brings back all the same.
+pub const END_UNCHECKED: &str = "the archive is an earlier release's, and cannot show whether it has lost \
+    its last files, or was left for another place";
+
 pub const DROPS_NOT_KEPT: &str = "a dropped database cannot be kept until `rookery fleet upgrade` has run; \
     run that first, or erase it for good with `rookery db drop --purge`";
 

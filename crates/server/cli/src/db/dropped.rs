@@ -18,7 +18,13 @@ pub fn list(client: &Client) -> Result<Output> {
     let time = |seconds| or_dash(Timestamp::from_second(seconds).ok());
     let row = |it: &DroppedDatabase| {
         let Database { name, id, .. } = it.database.clone();
-        [name, id, size(it.held_bytes), time(it.dropped_unix_seconds), time(it.expires_unix_seconds)]
+        [
+            name,
+            id,
+            size(it.held_bytes),
+            time(it.dropped_unix_seconds),
+            time(it.expires_unix_seconds),
+        ]
     };
     let text = table(["NAME", "ID", "ROWS", "DROPPED", "KEPT UNTIL"], dropped.iter().map(row));
     Ok(Output::new(&dropped, text))

@@ -1,7 +1,9 @@
 //! `rookery fleet restore`.
 
-use anyhow::{Result, bail};
-use rookery_control::api::{FleetRestore, OrderedRestore, RestoreFleet};
+use anyhow::{Result, bail, ensure};
+use rookery_control::api::{
+    END_UNCHECKED, FleetRestore, OrderedRestore, RestoreFleet, STILL_READING,
+};
 
 use crate::backup::await_chore;
 use crate::client::Client;
@@ -12,14 +14,20 @@ pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
     let bar = progress_bar(format!("restoring from {from}"));
     let (mut order, mut all) = (RestoreFleet { from, after: None }, Vec::<OrderedRestore>::new());
     loop {
-        let FleetRestore { count, databases } =
-            client.post_where(&format!("partial={partial}"), &["fleet", "restore"], &order)?;
+        let answer =
+            client.post_where(&format!("partial={partial}"), &["fleet", "restore"], &order);
+        let FleetRestore { count, databases } = match answer {
+            Err(error) if error.to_string() == STILL_READING => continue,
+            answer => answer?,
+        };
         let Some(last) = databases.last() else { break };
         order.after = Some(last.name.clone());
         bar.set_length(2 * count as u64);
         bar.inc(databases.len() as u64);
         all.extend(databases);
     }
+    let unchecked = all.iter_mut().filter_map(|it| it.failure.take_if(|it| it == END_UNCHECKED));
+    let is_unchecked = unchecked.count() > 0;
     for restore in all.iter_mut().filter(|it| it.failure.is_none()) {
         let database = await_chore(client, &restore.name)?;
         if database.restoring {
@@ -40,6 +48,12 @@ pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
             all.len()
         );
     }
+    ensure!(
+        !is_unchecked,
+        "{} database(s) are back with all that the archive has, but later commits and databases may be \
+         missing: {END_UNCHECKED}; --partial accepts that",
+        all.len()
+    );
     Ok(Output::new(
         &all,
         format!("{} database(s) are back, with the users and passwords that they had", all.len()),

@@ -127,7 +127,7 @@ fn a_backup_that_is_damaged_cut_short_or_unfinished_is_refused() {
         ("000000.rows", lose, "000000.rows is missing"),
         ("manifest", flip, "manifest has the wrong checksum"),
         ("manifest", cut, "manifest has the wrong checksum"),
-        ("manifest", lose, "there is no finished backup"),
+        ("manifest", lose, "its manifest is missing"),
     ] {
         let file = place.file(&backup, name);
         let sound = fs::read(&file).unwrap();
@@ -186,6 +186,12 @@ fn a_customer_reaches_only_the_backups_of_databases_that_it_has() {
         (sql(&copy, "TABLE t"), text(&cluster.show("copy")["customer"])),
         ("1".into(), "ann".into())
     );
+
+    cluster.run("db suspend shop");
+    for from in ["shop".into(), format!("shop/{own}"), "shop --at latest".into()] {
+        cluster.refuses(&hers(&format!("db restore again --from {from}")), "is suspended");
+    }
+    cluster.run("db restore again --from shop");
 }
 
 #[test]

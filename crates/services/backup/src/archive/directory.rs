@@ -10,7 +10,7 @@ use crate::manifest::checksum;
 use crate::series::Name;
 use crate::{Address, Backups, Entry, Error, Result};
 
-const FOLDER: &str = "directory";
+pub(super) const FOLDER: &str = "directory";
 /// Of an empty file after a cell's id, which shows that the cell's directory should be there.
 const CELL_SUFFIX: &str = ".cell";
 
@@ -56,6 +56,12 @@ impl Backups {
     pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
         let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
         Ok(files.keys().filter_map(|name| parse(name)).any(|it| it.0 == cell))
+    }
+
+    /// Whether it would show the loss of its last files (ARCHIVE-6). No build before format 8 wrote marks, or signs of cells.
+    pub async fn shows_its_end(&self, archive: &Address) -> Result<bool> {
+        let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
+        Ok(files.keys().any(|it| it.ends_with(CELL_SUFFIX)))
     }
 
     /// The latest of each cell, or why it cannot be had.

@@ -66,7 +66,7 @@ pub(super) struct Name<const N: usize> {
     pub head_bytes: u64,
 }
 
-fn short_checksum(bytes: &[u8]) -> u64 {
+pub(super) fn short_checksum(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*checksum(bytes).first_chunk().expect("it has 32 bytes"))
 }
 

@@ -62,7 +62,7 @@ impl ArchivedLog {
         self.spans.iter().any(|span| span.start > index)
     }
 
-    fn arrange(&mut self) {
+    pub fn arrange(&mut self) {
         self.sections.sort_by_key(|(it, _)| (it.after, it.last));
         for (section, _) in &self.sections {
             match self.spans.last_mut().filter(|span| section.after <= span.end) {

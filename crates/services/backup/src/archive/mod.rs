@@ -22,6 +22,8 @@
 //! ARCHIVE-7. What a node has yet to archive is only in its memory and its log. So the directory keeps holding each
 //!            tenant's reach against its logs, and mends what is short.
 
+mod bodies;
+mod departure;
 mod directory;
 mod file;
 mod index;

@@ -13,6 +13,7 @@ use super::reach::{LOSS_MAX, Shortfall};
 use super::resolved::{Cut, LogStart, behind};
 use super::upload::ROUND;
 use crate::series::Name;
+use crate::verify::Verifier;
 use crate::{Address, Backups, Entry, Error, Manifest, Placed, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +21,7 @@ pub enum Moment {
     At(UnixMicros),
     /// As far as the archive goes, unless that shows that the tenant went further.
     Latest,
-    /// The same, whatever it shows.
+    /// As far as it is sound, whatever else it shows. Planning that reads all of it.
     LastWhole,
 }
 
@@ -126,7 +127,7 @@ impl Index {
 }
 
 /// Rounded to a whole second, up or down.
-fn written(time: UnixMicros, is_rounded_up: bool) -> jiff::Timestamp {
+pub(super) fn written(time: UnixMicros, is_rounded_up: bool) -> jiff::Timestamp {
     let seconds = time.0.div_euclid(1_000_000) + i64::from(is_rounded_up);
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
 }
@@ -275,6 +276,9 @@ impl Backups {
                 && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
         };
         let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
+        if moment == Moment::LastWhole {
+            Verifier::new(self).weed(&mut index, |_| true).await?;
+        }
         let mut outcome = attempt(&mut index);
         // Nobody has been asked for the last entries of the partitions that were just left.
         let is_recent =

@@ -175,6 +175,7 @@ impl Backups {
         from: Option<Origin>,
         ends: &[(PartitionId, u64)],
     ) -> Result<(Reach, usize)> {
+        let is_thorough = from.is_none();
         let from = match from {
             None => {
                 self.read_marker(&series.root).await?;
@@ -187,6 +188,10 @@ impl Backups {
         let is_wanted = |partition, entries| from.start.needs(partition, &entries);
         let (archive, now) = (series.writer.archive(&series.root), self.now().await);
         let index = self.read_index_after(incoming, &archive, series.tenant, is_wanted).await?;
+        if is_thorough {
+            // The tenant is no less whole without them.
+            _ = self.add_marks(&archive, &index, now).await;
+        }
         Ok((index.reach(from, ends, now), index.files_read))
     }
 }

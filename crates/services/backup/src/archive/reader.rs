@@ -8,6 +8,7 @@ use rookery_transaction::{LogEffect, LogRecord, RunId, Timestamp};
 
 use super::file::{Section, body_in};
 use super::index::{Body, Incoming};
+use super::plan::written;
 use crate::{Address, Backups, Error, Result};
 
 /// Gives each record once, though sections overlap. It leaves out the commits after a timestamp.
@@ -22,6 +23,8 @@ struct Records<'a> {
     first_after: u64,
     given: usize,
     file: Option<(Address, Bytes)>,
+    /// Of the last section that was passed over, in the hope that others have its entries too.
+    damage: Option<Error>,
 }
 
 /// Gives what commits wrote. A staged run comes just before the commit that publishes it, or not at all.
@@ -96,14 +99,14 @@ impl<'a> Records<'a> {
             first_after,
             given: 0,
             file: None,
+            damage: None,
         }
     }
 
     async fn next(&mut self) -> Result<Option<LogRecord>> {
         while self.given == self.records.len() {
             let Some((section, body)) = self.sections.split_off_first() else {
-                assert!(self.entries.is_empty(), "ARCHIVE-4: entries are missing from a cut");
-                return Ok(None);
+                return if self.entries.is_empty() { Ok(None) } else { Err(self.gap()) };
             };
             let is_wanted =
                 section.last.index > self.first_after && section.after < self.entries.end;
@@ -115,13 +118,23 @@ impl<'a> Records<'a> {
         Ok(Some(self.records[self.given - 1].clone()))
     }
 
+    fn gap(&mut self) -> Error {
+        self.damage.take().expect("ARCHIVE-4: entries are missing from a cut")
+    }
+
     async fn take_in(&mut self, section: &Section, body: &Body) -> Result<()> {
-        assert!(section.after <= self.entries.start, "ARCHIVE-4: a cut has a gap");
+        if section.after > self.entries.start {
+            return Err(self.gap());
+        }
         let (bytes, packed) =
             (self.backups.body_of(section, body, &mut self.file).await?, section.clone());
         let records = self.backups.cluster.env().offload(move || packed.unpack(&bytes)).await;
-        let mut records =
-            records.ok_or_else(|| damaged(format!("{} has the wrong checksum", body.0)))?;
+        let Some(mut records) = records else {
+            let (file, time) = (&body.0, written(section.applied_by, false));
+            let what = format!("{file} has the wrong checksum, in the commits just before {time}");
+            self.damage = Some(damaged(what));
+            return Ok(());
+        };
         let wanted = self.first_after + 1..=self.entries.end;
         records.retain(|it| wanted.contains(&it.index) && it.timestamp() <= self.timestamp);
 

@@ -10,8 +10,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
+use rookery_transaction::Timestamp;
 
-use super::file::{Draft, Name, body_in};
+use super::file::{Draft, Name, Section, body_in};
+use super::index::Index;
+use super::upload::MARK_DELAY;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Manifest, Placed, Replay, Result};
 
@@ -76,6 +79,12 @@ impl Backups {
     /// Sorts this node's files, and all that were written by a time.
     pub async fn sort(&self, archive: &Address, abandoned_by: UnixMicros) -> Result<()> {
         let (incoming, me) = (archive.join(INCOMING), self.cluster.network().me());
+        // While the place keeps one, more sorting would only add copies.
+        let kept = self.archiver.unremoved.lock().clone();
+        if let Some(kept) = kept.filter(|it| it.parent().as_ref() == Some(&incoming)) {
+            self.backup_store.remove(&kept).await?;
+            *self.archiver.unremoved.lock() = None;
+        }
         let (mut drafts, mut sorted, mut bytes) = (Drafts::new(), Vec::new(), 0);
         for text in self.backup_store.list(&incoming).await?.files.into_keys() {
             let is_ours =
@@ -106,7 +115,8 @@ impl Backups {
             self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
         };
         stream::iter(drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-        self.remove_all(sorted).await
+        let first = sorted.first().cloned();
+        self.remove_all(sorted).await.inspect_err(|_| *self.archiver.unremoved.lock() = first)
     }
 
     async fn remove_all(&self, files: Vec<Address>) -> Result<()> {
@@ -149,6 +159,28 @@ impl Backups {
         draft.head.resolved.push((tenant, present.clone()));
         self.file(&folder, [((tenant, home.0, false), draft)].into(), Vec::new()).await?;
         Ok(present.through)
+    }
+
+    /// ARCHIVE-6, for last commits whose uploader crashed before it marked them, or was an earlier build.
+    pub(super) async fn add_marks(
+        &self,
+        archive: &Address,
+        index: &Index,
+        now: UnixMicros,
+    ) -> Result<()> {
+        let mut drafts = Drafts::new();
+        for log in index.logs.values() {
+            let sections = || log.sections.iter().map(|it| &it.0);
+            let commits = sections().filter(|it| it.timestamp > Timestamp::ZERO);
+            if let Some(last) = commits.max_by_key(|it| it.last.index)
+                && last.applied_by < now - 3 * MARK_DELAY
+                && !sections().any(|it| it.is_mark() && it.last.index >= last.last.index)
+            {
+                let (mark, body) = Section::mark(last.tenant, last.partition, last.last, now);
+                drafts.entry((last.tenant, last.partition, true)).or_default().push(mark, &body);
+            }
+        }
+        self.file(archive, drafts, Vec::new()).await
     }
 
     /// Removes what comes before the `oldest` of a tenant's backups that the archive continues.

@@ -50,7 +50,7 @@ const ROUND_BYTES_MAX: usize = 1 << 20;
 /// So many of their files are in memory at once.
 const BACKLOGS_AT_ONCE: usize = 3;
 /// ARCHIVE-6.
-const MARK_DELAY: Duration = LOSS_MAX.saturating_add(Duration::from_millis(500));
+pub(super) const MARK_DELAY: Duration = LOSS_MAX.saturating_add(Duration::from_millis(500));
 
 pub(crate) struct Archiver {
     pub policy: Box<dyn ArchivePolicy>,
@@ -59,6 +59,8 @@ pub(crate) struct Archiver {
     /// What has been uploaded since the last sorting began.
     pub(super) unsorted_bytes: Mutex<usize>,
     pub(super) uploaded: Notify,
+    /// A file that has been sorted, and could not be removed.
+    pub(super) unremoved: Mutex<Option<Address>>,
     pub(super) unsorted_at_start: Unsorted,
     behind_since: Mutex<Option<Moment>>,
     backlog_slots: Semaphore,
@@ -106,6 +108,7 @@ impl Archiver {
             tracks,
             unsorted_bytes,
             uploaded,
+            unremoved: Mutex::default(),
             unsorted_at_start: Unsorted::default(),
             behind_since,
             backlog_slots: Semaphore::new(BACKLOGS_AT_ONCE),
@@ -231,10 +234,11 @@ fn members_of(logs: &[HeldLog]) -> BTreeMap<PartitionId, Vec<NodeId>> {
 }
 
 impl Backups {
-    /// How long this node has had entries to upload, and has not got them all to the archive.
+    /// How long this node has had entries to upload, or a backup's file, and has not got them all to the place.
     pub fn archive_lag(&self) -> Duration {
         let backlog = self.archiver.tracks.lock().values().filter_map(|it| it.backlog_since).min();
-        let since = backlog.into_iter().chain(*self.archiver.behind_since.lock()).min();
+        let all = [backlog, *self.archiver.behind_since.lock(), self.stalled_since()];
+        let since = all.into_iter().flatten().min();
         since.map_or(Duration::ZERO, |it| self.cluster.env().now() - it)
     }
 

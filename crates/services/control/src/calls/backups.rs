@@ -120,6 +120,7 @@ impl Control {
                 order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
             if let Some(root) = &root {
                 self.backups.claim(root).await?;
+                Box::pin(self.prepare_departure(root)).await?;
             }
             let (period, keep) = (order.every_seconds.map(Duration::from_secs), order.keep);
             let request = Request::Amend(SettingsChange::Backups { root, period, keep });
@@ -139,6 +140,20 @@ impl Control {
         });
         let outcome = FleetBackups { schedule: schedule.unwrap_or_default(), failing };
         Ok(Propagated { outcome, cells_not_told })
+    }
+
+    async fn prepare_departure(&self, to: &Address) -> Result<()> {
+        if self.archive().await?.is_none_or(|it| it.policy.root == *to) {
+            return Ok(());
+        }
+        // A test bed must not say that its original has left.
+        self.learn_branch().await?;
+        let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
+        let (from, to) = (archive.folder(), archive.writer.archive(to));
+        for cell in self.agent.cells() {
+            self.backups.prepare_departure(cell, &from, &to).await?;
+        }
+        Ok(())
     }
 
     /// Returns once the order is recorded. The backup will have every commit from before this call.
@@ -218,6 +233,9 @@ impl Control {
         check_name("database", &name)?;
         self.learn_branch().await?;
         let (series, record) = self.series_meant(scope, &from, &name).await?.unzip();
+        if let Some(record) = record.as_ref().filter(|_| *scope != Scope::Operator) {
+            self.check_not_suspended(record)?;
+        }
         let (place, hold) =
             (self.locate(&from).await?, self.draw_hold(&name, &customer, request_key));
         let (backup, replay) = match moment {

@@ -13,7 +13,9 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format};
 
 use super::CHANGE_PATIENCE;
-use crate::api::{FleetRestore, OrderedRestore, RestoreFleet, RetirePolicy};
+use crate::api::{
+    END_UNCHECKED, FleetRestore, OrderedRestore, RestoreFleet, RetirePolicy, STILL_READING,
+};
 use crate::credentials::Inheritance;
 use crate::directory::{ArchiveRequest, ArchivedDirectory, ArchivedTenant, NewTenant, Request};
 use crate::record::{Change, TenantRecord};
@@ -48,6 +50,14 @@ impl Control {
         let (archive, cells) = self
             .find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?, moment)
             .await?;
+        if moment == Moment::Latest
+            && let Some(place) = self.backups.left_for(&archive).await?
+        {
+            return Err(Error::Refused(format!(
+                "this place may lack commits that the cluster archived at {place}; restore from there, \
+                 or with --partial what there is here"
+            )));
+        }
         if order.after.is_none() {
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
@@ -59,7 +69,15 @@ impl Control {
         let next = tenants.iter().filter(|it| *it.0 > order.after).take(DATABASES_PER_CALL);
         let restores =
             Vec::from_iter(next.map(|(_, tenant)| self.order_restore(&archive, tenant, moment)));
-        Ok(FleetRestore { count, databases: join_all(restores).await })
+        let ordered = join_all(restores).await;
+        if matches!(ordered.first(), Some(None)) {
+            return Err(Error::Unavailable(STILL_READING.into()));
+        }
+        let mut databases = Vec::from_iter(ordered.into_iter().map_while(|it| it));
+        if moment == Moment::Latest && !self.backups.shows_its_end(&archive).await? {
+            databases.iter_mut().for_each(|it| _ = it.failure.get_or_insert(END_UNCHECKED.into()));
+        }
+        Ok(FleetRestore { count, databases })
     }
 
     /// With the directories of its cells, the latest last. This cluster's own archive is not meant.
@@ -121,14 +139,17 @@ impl Control {
         Ok(())
     }
 
+    /// `None` while its files are still being read.
     async fn order_restore(
         &self,
         archive: &Address,
         tenant: &ArchivedTenant,
         moment: Moment,
-    ) -> OrderedRestore {
+    ) -> Option<OrderedRestore> {
         let failure = Box::pin(self.recreate(archive, tenant, moment)).await.err();
-        OrderedRestore { name: tenant.name.clone(), failure: failure.map(|it| it.to_string()) }
+        let failure = failure.map(|it| it.to_string());
+        (failure.as_deref() != Some(STILL_READING))
+            .then(|| OrderedRestore { name: tenant.name.clone(), failure })
     }
 
     async fn recreate(
@@ -149,7 +170,11 @@ impl Control {
                 let Some(lineage) = backups.first().and_then(|it| lineage_id(&it.name)) else {
                     return Err(Error::Refused("it had not been backed up yet".into()));
                 };
-                let (backup, replay) = self.backups.plan(&backups, moment, None).await?;
+                let (backup, replay) = match moment {
+                    Moment::LastWhole => (self.backups.plan_last_whole(backups).await)
+                        .ok_or_else(|| Error::Unavailable(STILL_READING.into()))??,
+                    _ => self.backups.plan(&backups, moment, None).await?,
+                };
                 let (held, manifest) = self
                     .hold_backup(&backup, None, name, self.draw_hold(name, customer, None))
                     .await?;

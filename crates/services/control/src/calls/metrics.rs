@@ -87,7 +87,7 @@ impl Control {
         page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
         page.count("links", "The other nodes that it is connected to", self.agent.linked().len() - 1);
         page.gauge("uptime_seconds", "How long its process has run", self.cluster.env().now().0.as_secs_f64());
-        page.gauge("archive_lag_seconds", "How long it has been trying to archive its logs", self.backups.archive_lag().as_secs_f64());
+        page.gauge("archive_lag_seconds", "How long it has been trying to archive its logs, or to write a backup's file", self.backups.archive_lag().as_secs_f64());
         page.gauge("disk_free_bytes", "How much more its disk can hold", room_bytes as f64);
         page.0.register("cpu_seconds", "The processor time that its process has used", cpu_seconds);
         page.0.register("sessions_retired", "Connections ended so that their pools would connect to the leader", ConstCounter::new(report.connections.retired));

@@ -126,11 +126,8 @@ impl Control {
         let record = self.current_in(scope, name).await?;
         if record.is_restoring() {
             return Err(Error::restoring(name));
-        } else if self.mirror.read().suspended.contains(&record.id) {
-            return Err(Error::Refused(format!(
-                "database {name:?} is suspended; it must be resumed first"
-            )));
         }
+        self.check_not_suspended(&record)?;
         let archive = self.archive().await?.ok_or_else(Error::no_vault)?;
         self.check_dropped(scope, None).await?;
         self.withdrawer().check_fenceable(&record).await?;

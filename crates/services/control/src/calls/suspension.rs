@@ -6,9 +6,20 @@
 use super::summary;
 use crate::api::{Database, Propagated};
 use crate::directory::Request;
-use crate::{Control, Result};
+use crate::record::TenantRecord;
+use crate::{Control, Error, Result};
 
 impl Control {
+    pub(super) fn check_not_suspended(&self, record: &TenantRecord) -> Result<()> {
+        if self.mirror.read().suspended.contains(&record.id) {
+            let name = &record.name;
+            return Err(Error::Refused(format!(
+                "database {name:?} is suspended; it must be resumed first"
+            )));
+        }
+        Ok(())
+    }
+
     /// When it returns, every node that answers has ended the database's sessions and refuses new
     /// ones, or else takes them again. Its partitions refuse those of any node that has not heard.
     pub async fn set_suspended(

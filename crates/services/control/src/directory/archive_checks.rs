@@ -49,6 +49,8 @@ struct Standing {
     checked_thoroughly_at: Moment,
     /// How often in a row it could not be mended.
     strikes: u32,
+    /// It was there at the first sweep of this archive, and has not been found whole since.
+    is_unproven: bool,
 }
 
 #[derive(Clone)]
@@ -103,8 +105,10 @@ impl DirectoryLeader {
         let (backups, env) = (&self.directory.backups, self.cluster().env());
         let (log_ends, mut checks) = (backups.log_ends().await, Vec::new());
         let (mut known, now) = (std::mem::take(standings), env.now());
+        let is_unproven = known.is_empty();
+        let new = || Arc::new(Mutex::new(Standing { is_unproven, ..Standing::default() }));
         for record in self.agent().mirror.served().into_iter().filter(|it| it.can_be_backed_up()) {
-            let (id, standing) = (record.id, known.remove(&record.id).unwrap_or_default());
+            let (id, standing) = (record.id, known.remove(&record.id).unwrap_or_else(new));
             standings.insert(id, standing.clone());
             let ends = record.serving().filter_map(|it| Some((it.id, *log_ends.get(&it.id)?)));
             let earlier = standing.lock().ends.replace(ends.collect());
@@ -125,12 +129,14 @@ impl DirectoryLeader {
             (standing.strikes != 1, standing.checked_at)
         });
         checks.truncate(CHANGED_PER_SWEEP_MAX);
-        if checks.is_empty() {
-            return Ok(());
+        if !checks.is_empty() {
+            *incoming = backups.read_incoming(&archive.folder(), incoming).await?;
         }
-        *incoming = backups.read_incoming(&archive.folder(), incoming).await?;
         let checks = Vec::from_iter(checks.into_iter().map(|it| self.check(archive, incoming, it)));
         let files_read: usize = join_all(checks).await.into_iter().sum::<Result<_>>()?;
+        if standings.values().all(|it| !it.lock().is_unproven) {
+            backups.note_caught_up(&archive.folder(), self.cell()).await?;
+        }
         env.sleep(PAUSE_PER_FILE * files_read as u32).await;
         Ok(())
     }
@@ -172,6 +178,7 @@ impl DirectoryLeader {
         {
             let mut standing = standing.lock();
             (standing.whole, standing.strikes) = (Some((ends, origin)), 0);
+            standing.is_unproven = false;
         }
         if is_short(&record) { self.conclude_chore(&record, None).await } else { Ok(()) }
     }

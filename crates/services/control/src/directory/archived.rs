@@ -18,6 +18,8 @@ use crate::record::{TenantRecord, TokenRecord};
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
 /// So often it sees that its file is still there.
 const ROUNDS_PER_LOOK: u32 = 5;
+const DEPARTURE_POLL: Duration = Duration::from_secs(1);
+const DEPARTURE_RETRY_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize)]
 pub struct ArchivedDirectory {
@@ -70,6 +72,24 @@ impl ArchivedDirectory {
 }
 
 impl DirectoryLeader {
+    /// Runs until the term ends. A former place may hang for good, so nothing else waits for it.
+    pub(super) async fn keep_noting_departures(&self) {
+        let (env, mut looked_at, mut retry_at) = (self.cluster().env(), None, None);
+        loop {
+            env.sleep(DEPARTURE_POLL).await;
+            let archive = super::Archive::of(&self.agent().mirror.read());
+            let Some(folder) = archive.map(|it| it.folder()) else { continue };
+            let has_changed = looked_at.replace(folder.clone()).as_ref() != Some(&folder);
+            if has_changed || retry_at.is_some_and(|it| it <= env.now()) {
+                let noted = self.directory.backups.note_departures(self.cell(), &folder);
+                retry_at = Box::pin(noted).await.err().map(|error| {
+                    tracing::info!(%error, "a former place for backups does not show yet that it was left");
+                    env.now() + DEPARTURE_RETRY_PAUSE
+                });
+            }
+        }
+    }
+
     /// Runs until the term ends.
     pub(super) async fn keep_archived(&self) {
         let (mirror, mut seen, mut saved) = (&self.agent().mirror, None, None);

@@ -38,6 +38,8 @@ const TICK: Duration = Duration::from_millis(500);
 /// The tenants are gone through ten times a period, and at least this often. A scheduled backup that
 /// has failed is tried again then.
 const SWEEP_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// A scheduled backup that failovers or moves interrupt has failed only once that has gone on for this long.
+const INTERRUPTION_MAX: Duration = Duration::from_secs(15);
 
 /// Each is answered with the type that its comment names.
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,7 +55,8 @@ pub enum ArchiveRequest {
     NeedsHold { name: String, hold: Hold },
     /// `()`, once the cell has begun a branch if it has to.
     CheckSites,
-    /// `Vec<Database>`: those whose older backups cannot be removed, with that as their failure. From format 6 on.
+    /// `Vec<Database>`: those whose backup waits for its place, or whose older ones cannot be removed, with that
+    /// as their failure. From format 6 on.
     Unpruned,
     /// `()`, once a backup is ordered, or needless. A late copy only costs a backup. From format 6 on.
     MendGap { name: String, id: TenantId },
@@ -71,11 +74,29 @@ pub struct Calendar {
     /// When each tenant is next due, under the policy that was last seen.
     due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Moment>)>,
     slots: Arc<Semaphore>,
+    /// Since when each tenant's scheduled backups have all been interrupted.
+    interrupted: Mutex<BTreeMap<TenantId, Moment>>,
 }
 
 impl Default for Calendar {
     fn default() -> Calendar {
-        Calendar { due: Mutex::default(), slots: Arc::new(Semaphore::new(SCHEDULED_AT_ONCE_MAX)) }
+        Calendar {
+            due: Mutex::default(),
+            interrupted: Mutex::default(),
+            slots: Arc::new(Semaphore::new(SCHEDULED_AT_ONCE_MAX)),
+        }
+    }
+}
+
+impl Calendar {
+    /// Notes how an attempt has ended, and says whether it is too early to call that a failure.
+    fn may_pass(&self, tenant: TenantId, is_interrupted: bool, began: Moment) -> bool {
+        let mut interrupted = self.interrupted.lock();
+        if !is_interrupted {
+            interrupted.remove(&tenant);
+            return false;
+        }
+        began - *interrupted.entry(tenant).or_insert(began) < INTERRUPTION_MAX
     }
 }
 
@@ -144,8 +165,20 @@ impl DirectoryLeader {
             }
             ArchiveRequest::RestoreOnce(change) => reply(self.restore_once(*change).await),
             ArchiveRequest::HasEnded(login) => reply(self.has_ended(login).await),
-            ArchiveRequest::Unpruned => reply(Ok(unpruned(&self.agent().mirror))),
+            ArchiveRequest::Unpruned => {
+                reply(Ok([self.stalled().await, unpruned(&self.agent().mirror)].concat()))
+            }
         }
+    }
+
+    async fn stalled(&self) -> Vec<Database> {
+        let stalls = self.directory.backups.stalls().await;
+        let describe = |record: Arc<TenantRecord>| {
+            let error = stalls.get(&record.id).filter(|_| record.failure().is_none())?;
+            let failure = format!("its backup waits for the place: {error}");
+            Some(Database { failure: Some(failure), ..summary(&record) })
+        };
+        self.agent().mirror.served().into_iter().filter_map(describe).collect()
     }
 
     async fn order_backup(&self, name: &str, id: TenantId, is_fresh: bool) -> Result<TenantRecord> {
@@ -173,7 +206,7 @@ impl DirectoryLeader {
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
-    async fn mend_gap(&self, name: &str, id: TenantId) -> Result<()> {
+    pub(super) async fn mend_gap(&self, name: &str, id: TenantId) -> Result<()> {
         match self.agent().mirror.tenant(name).filter(|it| it.id == id && it.can_be_backed_up()) {
             Some(_) => self.order_backup(name, id, true).await.map(drop),
             None => Ok(()),
@@ -402,6 +435,8 @@ impl DirectoryLeader {
     /// It also forgets those that have been dropped.
     fn tenants_due(&self, retries: bool) -> Vec<Arc<str>> {
         let (mut tenants, now) = (self.agent().mirror.served(), self.cluster().env().now());
+        let is_served = |id: &TenantId| tenants.iter().any(|it| it.id == *id);
+        self.directory.calendar.interrupted.lock().retain(|id, _| is_served(id));
         let due = &mut self.directory.calendar.due.lock().1;
         due.retain(|_, at| *at > now);
         tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());
@@ -422,8 +457,10 @@ impl DirectoryLeader {
                 began + if let Outcome::NotDue(rest) = *outcome { rest } else { period },
             );
         }
+        let is_interrupted = matches!(outcome, Err(backup::Error::Interrupted(_)));
+        let may_pass = self.directory.calendar.may_pass(seen.id, is_interrupted, began);
         match (outcome, seen.backup_job.as_deref()) {
-            (Err(error), None | Some(BackupJob::FailedPruning(_))) => {
+            (Err(error), None | Some(BackupJob::FailedPruning(_))) if !may_pass => {
                 self.conclude_chore(seen, Some(failed_backup(error))).await
             }
             (

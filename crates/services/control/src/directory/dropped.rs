@@ -404,7 +404,8 @@ impl DirectoryLeader {
         }
         self.erase(rows, record).await?;
         let (name, id) = (seen.given_name(), seen.id);
-        let details = format!("database {name:?}, with the id {id}, is purged a day after it was dropped");
+        let details =
+            format!("database {name:?}, with the id {id}, is purged a day after it was dropped");
         tracing::warn!("{details}");
         self.agent().note_in_audit_log("PURGE", &format!("dropped/{name}"), details).await;
         self.agent().clear_settings(id).await;

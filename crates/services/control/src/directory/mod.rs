@@ -34,6 +34,7 @@ mod root;
 mod root_sync;
 mod roster;
 mod rows;
+mod scrubbing;
 mod split;
 mod watching;
 

@@ -79,8 +79,11 @@ impl DirectoryLeader {
         }
         let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
         let fits = arrival.as_ref().map_or(Ok(()), Arrival::admit);
-        let has_room =
-            crowded.clone().and(self.autopilot().admit(None, asked)).and(fits).map_err(|it| Error::Full(it.to_string()));
+        let has_room = crowded
+            .clone()
+            .and(self.autopilot().admit(None, asked))
+            .and(fits)
+            .map_err(|it| Error::Full(it.to_string()));
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;

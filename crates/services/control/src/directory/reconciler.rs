@@ -129,6 +129,8 @@ impl DirectoryLeader {
                     controller.keep_calendar(),
                     controller.keep_archived(),
                     controller.keep_checking_archives(),
+                    controller.keep_scrubbing(),
+                    controller.keep_noting_departures(),
                     controller.purge_when_due(),
                     controller.remove_archives_when_due(),
                 );

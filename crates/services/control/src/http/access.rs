@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -17,7 +17,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
-use crate::api::{AuditEntry, DropQuery, Failure};
+use crate::api::{AuditEntry, DropQuery, Failure, RestoreFleetQuery};
 use crate::calls::{CHANGE_PATIENCE, CHECK_PATIENCE};
 use crate::{Bearer, Control, Error, Result, Scope};
 
@@ -49,7 +49,7 @@ const FOR_CUSTOMERS: &[(&str, &str)] = &[
     ("DELETE", "/v1/tokens/{id}"),
 ];
 /// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
-const AUDITED_FIELDS: [&str; 15] = [
+const AUDITED_FIELDS: &[&str] = &[
     "name",
     "customer",
     "operator",
@@ -65,6 +65,10 @@ const AUDITED_FIELDS: [&str; 15] = [
     "at",
     "every_seconds",
     "keep",
+    "read_only",
+    "adopted",
+    "force",
+    "retire",
 ];
 /// They name no tenant, and are needed most from a node that is alone.
 const METRICS: &str = "/metrics";
@@ -130,10 +134,7 @@ async fn serve(
             let error = format!("the body was cut short, or has more than {bytes_max} bytes");
             return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
         };
-        entry.details = details(&body);
-        if Query::<DropQuery>::try_from_uri(&head.uri).is_ok_and(|it| it.purge) {
-            entry.details.insert_str(0, "purge=true");
-        }
+        entry.details = details(&head.uri, &body);
         if !control.may_still_change(bearer, CHANGE_PATIENCE).await? {
             return Ok(unauthorized());
         }
@@ -173,13 +174,16 @@ fn unauthorized() -> Response {
     (StatusCode::UNAUTHORIZED, challenge, Json(Failure { error })).into_response()
 }
 
-fn details(body: &[u8]) -> String {
+fn details(uri: &Uri, body: &[u8]) -> String {
+    let purge = Query::<DropQuery>::try_from_uri(uri).is_ok_and(|it| it.purge);
+    let partial = Query::<RestoreFleetQuery>::try_from_uri(uri).is_ok_and(|it| it.partial);
+    let flags = [purge.then(|| "purge=true".into()), partial.then(|| "partial=true".into())];
     let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
     let detail = |&name: &&str| {
         let value = serde_json::from_str::<Option<Value>>(fields.get(name)?.get()).ok()??;
         Some(format!("{name}={}", abridge(&value.to_string())))
     };
-    Vec::from_iter(AUDITED_FIELDS.iter().filter_map(detail)).join(" ")
+    Vec::from_iter(flags.into_iter().chain(AUDITED_FIELDS.iter().map(detail)).flatten()).join(" ")
 }
 
 /// Short, and safe to show on a terminal. A token that was given in place of an id is left out.

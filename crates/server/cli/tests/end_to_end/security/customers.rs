@@ -230,6 +230,11 @@ fn no_spelling_of_a_change_hides_it_from_the_audit_log() {
     assert_eq!(call("POST /v1/tokens", r#"[null, true, false, ""]"#), 400);
     assert_eq!(call("POST /v1/tokens", r#"{"operator": true, "ignored": 1e999}"#), 200);
     assert!(cluster.run("fleet audit tokens").contains("operator=true"));
+    assert_eq!(call("POST /v1/tokens", r#"{"operator": true, "read_only": true}"#), 200);
+    assert!(cluster.run("fleet audit tokens").contains("operator=true read_only=true"));
+    let from = format!(r#"{{"from": "{}"}}"#, cluster.dir.path().join("none").display());
+    assert_eq!(call("POST /v1/fleet/restore?partial=true", &from), 409);
+    assert!(cluster.run("fleet audit restore").contains("partial=true from="));
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub struct Files {
     pub forbids_removals: AtomicBool,
     /// It has no room for rows.
     pub full_place: Mutex<Option<&'static str>>,
+    /// It takes no file at all.
+    pub closed_place: Mutex<Option<&'static str>>,
     /// The folders that have been listed.
     pub listed: Mutex<BTreeSet<String>>,
     /// The files that have been read whole.
@@ -107,8 +109,9 @@ impl SimulatedVault {
 #[async_trait]
 impl BackupStore for SimulatedVault {
     async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
-        let is_full = self.1.full_place.lock().is_some_and(|it| file.to_string().starts_with(it));
-        if is_full && file.name().ends_with(".rows") {
+        let [is_full, is_closed] = [&self.1.full_place, &self.1.closed_place]
+            .map(|place| place.lock().is_some_and(|it| file.to_string().starts_with(it)));
+        if is_closed || is_full && file.name().ends_with(".rows") {
             return Err(Error::BackupStore("the vault is full".into()));
         }
         if let millis @ 1.. =

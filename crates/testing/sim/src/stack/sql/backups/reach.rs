@@ -7,7 +7,7 @@ use super::*;
 use crate::stack::Operator as _;
 
 /// In this time the cluster has found a shortfall, and mended it.
-const MENDING_SECONDS: u64 = 30;
+pub(super) const MENDING_SECONDS: u64 = 30;
 
 #[derive(Clone, Copy, Debug)]
 enum Mishap {
@@ -42,7 +42,7 @@ impl Bank {
     }
 
     /// It writes at every partition, and is counted once it is acknowledged.
-    async fn pay(&self) {
+    pub(super) async fn pay(&self) {
         let script =
             "UPDATE account SET balance = balance + CASE id WHEN 1 THEN -1 WHEN 9 THEN 1 ELSE 0 END
             WHERE id < 30; INSERT INTO entry (teller) VALUES (1)";
@@ -50,7 +50,7 @@ impl Bank {
         self.transfers.fetch_add(1, Relaxed);
     }
 
-    async fn cut_into(&self, partitions: usize) {
+    pub(super) async fn cut_into(&self, partitions: usize) {
         self.split(partitions).await;
         self.settle(0).await;
     }
@@ -174,7 +174,7 @@ impl Bank {
     }
 
     /// Returns why the bank is not restored, if it is not.
-    async fn restore_fleet(&self, is_partial: bool) -> Result<(), String> {
+    pub(super) async fn restore_fleet(&self, is_partial: bool) -> Result<(), String> {
         let order = RestoreFleet { from: "/vault".into(), after: None };
         let restore = async move |it: Arc<Control>| match is_partial {
             true => it.restore_fleet_partly(order).await,
@@ -189,7 +189,7 @@ impl Bank {
 }
 
 /// How many transfers the bank has in a new cluster, or why it is not there.
-fn recovered(remains: Remains, is_partial: bool) -> Result<usize, String> {
+pub(super) fn recovered(remains: Remains, is_partial: bool) -> Result<usize, String> {
     let story = async move |bank: Arc<Bank>| {
         succeed(&bank, remains).await;
         bank.restore_fleet(is_partial).await?;

@@ -13,6 +13,7 @@ use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_memory::Shortage;
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
@@ -98,6 +99,8 @@ pub(crate) struct Open {
     is_local: bool,
     began: Moment,
     last_step: StepId,
+    /// A step that only commits has done its deferred work, so the next has nothing to wait for.
+    has_tried_to_commit: bool,
     /// Unless it leaves the shelf before.
     pub report_idle_at: Moment,
     pub kv: Traced,
@@ -301,7 +304,7 @@ impl Backend {
 
         let is_whole = draft.reply.effects.finished.len() == step.following.len();
         let then = if is_whole { step.then } else { Then::Stay };
-        if let Some(receipt) = self.decide_to_commit(then, step, writes, advisory_locks, draft) {
+        if let Some(receipt) = self.decide_to_commit(then, step, &mut open, advisory_locks, draft) {
             if writes && let Err(error) = self.pass_gate(id, &mut open).await {
                 return Err(Box::pin(self.abort(Some(open), error)).await);
             }
@@ -351,7 +354,7 @@ impl Backend {
         &self,
         then: Then,
         step: &Step<'_>,
-        writes: bool,
+        open: &mut Open,
         advisory_locks: &AdvisoryLocks<'_>,
         draft: &mut Draft,
     ) -> Option<Option<CommitRecord>> {
@@ -361,7 +364,7 @@ impl Backend {
             return None;
         };
         draft.reply.fate = TxnOutcome::Committed;
-        if !writes {
+        if !open.kv.has_writes() {
             // The gateway may have no room for a large reply, and must not fail after a COMMIT.
             let ends_block = matches!(step.following.last(), Some(Work::Nothing));
             return (!ends_block || draft.note().is_some()).then_some(None);
@@ -370,8 +373,11 @@ impl Backend {
         if step.needs_consent == Need::Never {
             return Some(Some(CommitRecord { ticket: ticket?, note: Vec::new() }));
         }
-        let is_slow = !matches!(step.work, Work::Nothing)
-            && self.env.now() - draft.began > COMMITTING_STEP_MAX;
+        // A gateway of a build before format 8 takes a COMMIT that is put off for done.
+        let may_be_put_off = !matches!(step.work, Work::Nothing)
+            || !std::mem::replace(&mut open.has_tried_to_commit, true)
+                && self.coordinator.format() >= Format::EIGHT;
+        let is_slow = may_be_put_off && self.env.now() - draft.began > COMMITTING_STEP_MAX;
         let ticket = ticket.filter(|_| !advisory_locks.has_news() && !is_slow)?;
         Some(Some(CommitRecord { ticket, note: draft.note()? }))
     }
@@ -529,6 +535,7 @@ impl Backend {
             permit: Some(permit),
             savepoints: Vec::new(),
             has_run_statement: false,
+            has_tried_to_commit: false,
             report_idle_at: Moment::default(),
             portals: BTreeMap::new(),
             stream: None,

@@ -500,6 +500,29 @@ fn a_statement_that_outlasts_a_resize_commits_only_within_the_new_size() {
 }
 
 #[test]
+fn a_commit_whose_deferred_work_outlasts_a_resize_is_held_to_the_new_size() {
+    const LINGER: &str = "CREATE TABLE bell (n int);
+        CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON bell INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION linger()";
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            session.run_script(LINGER).await.unwrap();
+            for (size_bytes, state) in [(MB, "53100"), (5 * MB, "ok")] {
+                scene.resize(ann(), 10 * MB).await.unwrap();
+                let script = format!("BEGIN; INSERT INTO bell VALUES (1); {}", add(300));
+                assert_eq!(session.state_after(&script).await, "ok");
+                let resize = async {
+                    scene.fleet.outside.sleep(Duration::from_millis(500)).await;
+                    scene.resize(ann(), size_bytes).await.unwrap();
+                };
+                assert_eq!(join(session.state_after("COMMIT"), resize).await.0, state);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
     for partitions in [1, 2] {
         play(async move |scene| {

@@ -169,7 +169,7 @@ impl Binder<'_> {
 
     /// Under the collation "C", only the letters of ASCII are letters, and have another case.
     pub(super) fn under_collation(&self, call: Call, arguments: &[Expr]) -> Result<Call> {
-        if !Collation::of(arguments).is_c() {
+        if !self.catalog.is_ascii_only(Collation::of(arguments)) {
             return Ok(call);
         }
         let name = match call.name() {

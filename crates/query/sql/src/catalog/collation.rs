@@ -26,7 +26,7 @@ pub struct DefinedCollation {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    /// A language tag. `None` orders by bytes.
+    /// A language tag. `None` orders by bytes, and so does `C`, which the default may have from format 9 on.
     pub locale: Option<String>,
     pub comment: Option<String>,
 }
@@ -58,7 +58,13 @@ impl Catalog {
 
     /// `None` for one that orders by bytes.
     pub fn locale(&self, collation: Oid) -> Option<&str> {
-        self.collation(collation)?.locale.as_deref()
+        self.collation(collation)?.locale.as_deref().filter(|&it| it != "C")
+    }
+
+    /// Whether only the letters of ASCII are letters under it.
+    pub(crate) fn is_ascii_only(&self, collation: Collation) -> bool {
+        let defined = collation.oid().and_then(|it| self.collation(it));
+        collation.is_c() || defined.is_some_and(|it| it.locale.as_deref() == Some("C"))
     }
 
     pub(crate) fn collation_of(&self, column: &Column) -> Collation {

@@ -126,8 +126,11 @@ impl Editor<'_, '_> {
             let message = "a database's locale can be set only while it has no tables";
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        let locale = Some(locale).filter(|it| it != "C");
-        locale.iter().try_for_each(|it| check_locale(it))?;
+        let locale = Some(locale).filter(|it| it != "C.UTF-8");
+        match locale.as_deref() {
+            Some("C") => self.names().require_format(Format::NINE, "the locale C")?,
+            tag => tag.map_or(Ok(()), check_locale)?,
+        }
         let default =
             DefinedCollation::clone(tree::given(self.catalog.collation(Oid::DEFAULT_COLLATION))?);
         self.put_collation(DefinedCollation { locale, ..default });

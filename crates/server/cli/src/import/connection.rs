@@ -24,6 +24,7 @@ const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET T
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
     SET default_transaction_read_only = off; SET check_function_bodies = off";
 
+#[derive(Clone)]
 pub struct Server {
     pub config: Config,
     /// For a command line, which others can see.

@@ -182,9 +182,9 @@ impl<'a, 'b> Follower<'a, 'b> {
     }
 
     /// After this, clients may use the new database. Returns the rows that both sides then have.
-    pub fn take_the_rest(&mut self, server: &Server) -> Result<Checksums> {
+    pub fn take_the_rest(&mut self) -> Result<Checksums> {
         self.source.refuse_writes()?; // IMPORT-4
-        let (schema, end) = (Schema::dump(server)?, self.flush()?);
+        let (schema, end) = (Schema::dump(self.source)?, self.flush()?);
         self.progress.check_schema(&schema)?;
         let faults = self.source.faults()?;
         ensure!(faults.is_empty(), "this would not be imported: {}", faults.join("; "));

@@ -164,8 +164,8 @@ impl Source<'_> {
                  coalesce((SELECT indexrelid::text FROM pg_index WHERE indrelid = c.oid AND indisreplident),
                      CASE relreplident WHEN 'd' THEN 'DEFAULT' ELSE 'NOTHING' END),
                  EXISTS (SELECT FROM {PUBLICATIONS} AND NOT {IS_AN_IMPORTS})
-             FROM {RELATIONS} WHERE relkind = 'r' AND relreplident <> 'f'
-                 AND (relreplident = 'n' OR NOT EXISTS (SELECT FROM {KEY}))"
+             FROM {RELATIONS} WHERE relkind = 'r' AND {}",
+            lacks_identity()
         );
         for row in self.client.query(&keyless, &[])? {
             self.change(&set_identity(row.get(1), "FULL"), |it| {
@@ -315,6 +315,11 @@ impl Source<'_> {
             source.commit(&format!("DROP PUBLICATION IF EXISTS {}", source.slot))
         })
     }
+}
+
+/// A condition on the table `c`.
+pub fn lacks_identity() -> String {
+    format!("relreplident <> 'f' AND (relreplident = 'n' OR NOT EXISTS (SELECT FROM {KEY}))")
 }
 
 /// Its commit waits for no standby, since the table would be locked meanwhile.

@@ -19,6 +19,7 @@ mod changes;
 pub mod connection;
 mod follow;
 mod footprint;
+mod lookout;
 mod pgoutput;
 mod progress;
 mod rows;
@@ -39,6 +40,7 @@ use crate::db::{dropped, parse_size, set_locale};
 use crate::output::{Output, spinner};
 use connection::{Server, is_transient};
 use follow::Follower;
+use lookout::Lookout;
 use progress::{Phase, Progress};
 use rows::Checksums;
 use schema::Schema;
@@ -147,7 +149,7 @@ impl Import {
     ) -> Result<Option<CreatedDatabase>> {
         let (server, created) = (source.server, self.create(api, source, key)?);
         let destination = Server::parse(&created.url)?;
-        let (mut target, schema) = (destination.connect()?, Schema::dump(server)?);
+        let (mut target, schema) = (destination.connect()?, Schema::dump(source)?);
         let progress = match Progress::read(&mut target)? {
             Some(progress) => progress,
             None if source.is_finished()? => return Ok(Some(created)),
@@ -160,6 +162,7 @@ impl Import {
             checksums
         } else {
             source.allow_writes()?;
+            let lookout = Lookout::post(source)?;
             progress.check_schema(&schema)?;
             let tables = source.tables()?;
             source.check_published(&tables)?;
@@ -170,7 +173,8 @@ impl Import {
             if !self.finish {
                 return self.follow(follower).map(|()| None);
             }
-            follower.take_the_rest(server).or_else(|error| {
+            drop(lookout);
+            follower.take_the_rest().or_else(|error| {
                 // Any other error may have hidden the commit of the switch.
                 if !is_transient(&error) {
                     follower.source.allow_writes()?;
@@ -196,7 +200,7 @@ impl Import {
             Err(error) if error.has_status(StatusCode::NOT_FOUND) => {}
             Err(error) => return Err(error.into()),
         }
-        Schema::dump(source.server)?;
+        Schema::dump(source)?;
         let key = source.enter()?;
         self.create(api, source, &key).map(|_| key).or_else(|error| {
             if !is_transient(&error) {
@@ -240,13 +244,15 @@ impl Import {
         dropped::drop_database(api, &self.name).map(drop)
     }
 
-    /// Has the new database order text as the source does. Returns the fault, if it cannot.
+    /// Has the new database order text, and change its case, as the source does. Returns the fault, if it cannot.
     fn adopt_locale(&self, source: &mut Source, url: &str) -> Result<Option<String>> {
-        let Some(Locale { tag, is_icu }) = source.locale()? else { return Ok(None) };
-        if let Err(error) = rookery_function::check_locale(&tag) {
+        let Some(Locale { tag, is_exact }) = source.locale()? else { return Ok(None) };
+        if tag != "C"
+            && let Err(error) = rookery_function::check_locale(&tag)
+        {
             return Ok(Some(format!("locale {tag}: {}", error.message)));
         }
-        if !is_icu {
+        if !is_exact {
             eprintln!(
                 "text will be ordered by ICU's locale {tag}, which differs from the source's in details such as punctuation"
             );
@@ -266,6 +272,14 @@ impl Import {
         let mut faults = Vec::from_iter(self.adopt_locale(source, &created.url)?);
         faults.extend([source.faults()?, schema.faults(target)?].concat());
         if faults.is_empty() {
+            for table in source.tables()? {
+                for column in table.search_vectors {
+                    let name = &table.name;
+                    eprintln!(
+                        "{column} of {name} will be computed anew, so that it has the words that Rookery searches for"
+                    );
+                }
+            }
             match source.publish() {
                 Ok(()) => return Progress::begin(target, schema),
                 Err(error) if is_transient(&error) => return Err(error),
@@ -285,6 +299,7 @@ impl Import {
         );
         let _spinner = spinner(format!("following the source of {name}"));
         while !follower.source.is_wanted_by_another()? {
+            follower.source.check_published(follower.tables)?;
             follower.catch_up()?;
             sleep(FOLLOW_PAUSE);
         }

@@ -37,7 +37,8 @@ pub enum Phase {
 impl Progress {
     /// It also creates the tables.
     pub fn begin(target: &mut Client, schema: &Schema) -> Result<Progress> {
-        let (fingerprint, phase) = (schema.fingerprint(), serde_json::to_string(&Phase::Copying)?);
+        let (fingerprint, phase) =
+            (schema.fingerprint.clone(), serde_json::to_string(&Phase::Copying)?);
         target.batch_execute(&format!(
             "BEGIN; CREATE SCHEMA {SCHEMA};
              CREATE TABLE {SCHEMA}.copied (source bigint PRIMARY KEY, snapshot text);
@@ -106,7 +107,7 @@ impl Progress {
     }
 
     pub fn check_schema(&self, schema: &Schema) -> Result<()> {
-        ensure!(self.fingerprint == schema.fingerprint(), SCHEMA_CHANGED);
+        ensure!(self.fingerprint == schema.fingerprint, SCHEMA_CHANGED);
         Ok(())
     }
 

@@ -93,7 +93,9 @@ fn checksum(client: &mut Client, table: &Table, bar: &ProgressBar) -> Result<u12
         sum = sum.wrapping_add(xxh3_128(row));
         Ok(())
     };
-    each_row(client, &format!("(TABLE {})", table.name), bar, add).map(|()| sum)
+    let columns = table.columns.iter().map(|it| &*it.name).chain(table.compared_generated());
+    let columns = Vec::from_iter(columns).join(", ");
+    each_row(client, &format!("(SELECT {columns} FROM {})", table.name), bar, add).map(|()| sum)
 }
 
 /// By the name of each table.
@@ -124,7 +126,7 @@ pub fn compare(source: &mut Client, target: &mut Client, tables: &[Table]) -> Re
     let (theirs, ours) = (theirs?, ours?);
     if let Some(names) = differing(&theirs, &ours) {
         let suspects = tables.iter().filter(|it| theirs.get(&it.name) != ours.get(&it.name));
-        let generated = Vec::from_iter(suspects.flat_map(|it| it.generated.clone())).join(", ");
+        let generated = Vec::from_iter(suspects.flat_map(Table::compared_generated)).join(", ");
         let caveat = if generated.is_empty() {
             generated
         } else {

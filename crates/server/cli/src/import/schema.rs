@@ -8,14 +8,19 @@ use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use rookery_auth::{hash, hex};
 
-use super::connection::{Server, is_transient};
+use super::connection::is_transient;
 use super::progress::SCHEMA;
+use super::source::Source;
 use crate::output::spinner;
 
 /// What `pg_dump` writes before each object.
 const HEADING: &str = "\n--\n-- Name: ";
 
-pub struct Schema(Vec<Object>);
+pub struct Schema {
+    objects: Vec<Object>,
+    /// It does not depend on which materialized views are populated.
+    pub fingerprint: String,
+}
 
 struct Object {
     /// Such as `table public.account`.
@@ -38,8 +43,13 @@ impl Object {
     /// For a materialized view, whose rows are not replicated.
     fn filling(&self) -> Option<Object> {
         let name = self.sql.strip_prefix("CREATE MATERIALIZED VIEW ")?.lines().next()?;
-        let sql = format!("REFRESH MATERIALIZED VIEW {}", name.strip_suffix(" AS").unwrap_or(name));
-        Some(Object { title: self.title.clone(), sql, stage: Stage::Last, validation: None })
+        Some(Object::refresh(name.strip_suffix(" AS").unwrap_or(name)))
+    }
+
+    fn refresh(name: &str) -> Object {
+        let (title, sql) =
+            (format!("materialized view {name}"), format!("REFRESH MATERIALIZED VIEW {name}"));
+        Object { title, sql, stage: Stage::Last, validation: None }
     }
 
     fn parse(text: &str) -> Option<Object> {
@@ -82,7 +92,7 @@ impl Object {
 }
 
 impl Schema {
-    pub fn dump(source: &Server) -> Result<Schema> {
+    pub fn dump(source: &mut Source) -> Result<Schema> {
         let mut command = Command::new("pg_dump");
         command.args([
             "--schema-only",
@@ -97,10 +107,12 @@ impl Schema {
             "--no-password",
             "--encoding=UTF8",
         ]);
-        command.envs(source.config.get_password().map(|it| ("PGPASSWORD", OsStr::from_bytes(it))));
+        command.envs(
+            source.server.config.get_password().map(|it| ("PGPASSWORD", OsStr::from_bytes(it))),
+        );
         let options = std::env::var("PGOPTIONS").unwrap_or_default();
         command.env("PGOPTIONS", options + " -c standard_conforming_strings=on");
-        let dumped = command.arg("--dbname").arg(&source.url_without_password).output();
+        let dumped = command.arg("--dbname").arg(&source.server.url_without_password).output();
         let dumped = dumped.context("cannot run pg_dump; install PostgreSQL's client programs")?;
         ensure!(dumped.status.success(), "{}", String::from_utf8_lossy(&dumped.stderr));
         let text = String::from_utf8(dumped.stdout)?;
@@ -115,18 +127,23 @@ impl Schema {
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
         objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
         objects.sort_by_key(|it| it.stage);
-        Ok(Schema(objects))
-    }
-
-    pub fn fingerprint(&self) -> String {
-        hex(&hash(String::from_iter(self.0.iter().map(|it| &*it.sql)).as_bytes()))
+        let fingerprint =
+            hex(&hash(String::from_iter(objects.iter().map(|it| &*it.sql)).as_bytes()));
+        for (name, is_needed) in source.unpopulated_views()? {
+            let refresh = Object::refresh(&name);
+            match is_needed {
+                true => objects.push(Object { sql: refresh.sql + " WITH NO DATA", ..refresh }),
+                false => objects.retain(|it| it.sql != refresh.sql),
+            }
+        }
+        Ok(Schema { objects, fingerprint })
     }
 
     /// Tries all of it, and keeps none.
     pub fn faults(&self, target: &mut Client) -> Result<Vec<String>> {
         let (_spinner, mut faults) = (spinner("trying the schema".into()), Vec::new());
         let mut trial = target.transaction()?;
-        for object in &self.0 {
+        for object in &self.objects {
             let mut step = trial.transaction()?;
             match step.batch_execute(&object.sql).map_err(anyhow::Error::from) {
                 Ok(()) => step.commit()?,
@@ -145,7 +162,7 @@ impl Schema {
     }
 
     pub fn create(&self, stage: Stage, target: &mut Client) -> Result<()> {
-        for object in self.0.iter().filter(|it| it.stage == stage) {
+        for object in self.objects.iter().filter(|it| it.stage == stage) {
             target.batch_execute(&object.sql).with_context(|| object.title.clone())?;
         }
         Ok(())
@@ -155,7 +172,9 @@ impl Schema {
     pub fn create_indexes(&self, target: &mut Client) -> Result<()> {
         let done: i32 =
             target.query_one(&format!("SELECT indexes FROM {SCHEMA}.progress"), &[])?.get(0);
-        for object in self.0.iter().filter(|it| it.stage == Stage::AfterRows).skip(done as usize) {
+        for object in
+            self.objects.iter().filter(|it| it.stage == Stage::AfterRows).skip(done as usize)
+        {
             let _spinner = spinner(format!("building {}", object.title));
             let script =
                 format!("{};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1", object.sql);
@@ -167,7 +186,7 @@ impl Schema {
     pub fn validate_foreign_keys(&self, target: &mut Client) -> Result<()> {
         let _spinner = spinner("checking foreign keys".into());
         Ok(self
-            .0
+            .objects
             .iter()
             .flat_map(|it| &it.validation)
             .try_for_each(|it| target.batch_execute(it))?)

@@ -33,6 +33,8 @@ pub struct Table {
     /// Without those that are generated.
     pub columns: Vec<Column>,
     pub generated: Vec<String>,
+    /// Those of them that are a `tsvector`. They must have Rookery's words, or its queries would miss them.
+    pub search_vectors: Vec<String>,
     pub estimated_rows: u64,
     /// Whether no two rows have the same values in the columns that identify them.
     pub has_key: bool,
@@ -50,8 +52,8 @@ pub struct Column {
 
 pub struct Locale {
     pub tag: String,
-    /// Only then does the tag say all about the order.
-    pub is_icu: bool,
+    /// The tag says all about the order.
+    pub is_exact: bool,
 }
 
 /// The transactions that a snapshot has.
@@ -64,6 +66,11 @@ pub struct Snapshot {
 }
 
 impl Table {
+    /// The generated columns that must have the same values on both sides.
+    pub fn compared_generated(&self) -> impl Iterator<Item = &str> {
+        self.generated.iter().filter(|it| !self.search_vectors.contains(it)).map(String::as_str)
+    }
+
     /// The list of columns for a COPY of what can be written.
     pub fn written_columns(&self) -> String {
         let columns = Vec::from_iter(self.columns.iter().map(|it| &*it.name)).join(", ");
@@ -171,16 +178,32 @@ impl Source<'_> {
         ))
     }
 
-    /// As a language tag, unless it orders text by its bytes.
+    /// As a language tag or `C`, unless it orders text by its bytes and knows the case of all letters.
     pub fn locale(&mut self) -> Result<Option<Locale>> {
         // These columns come and go with the version.
         let query = "SELECT coalesce(d ->> 'datlocale', d ->> 'daticulocale', d ->> 'datcollate'),
-                d ->> 'datlocprovider' IS NOT DISTINCT FROM 'i' AND d ->> 'daticurules' IS NULL
+                d ->> 'datlocprovider' IS NOT DISTINCT FROM 'i' AND d ->> 'daticurules' IS NULL,
+                coalesce(d ->> 'datlocale', d ->> 'datctype') IN ('C', 'POSIX')
             FROM pg_database, to_jsonb(pg_database) d WHERE datname = current_database()";
         let row = self.client.query_one(query, &[])?;
         let name = row.get::<_, &str>(0).split('.').next().unwrap_or_default();
         let is_by_bytes = ["C", "POSIX", "PG_UNICODE_FAST"].contains(&name);
-        Ok((!is_by_bytes).then(|| Locale { tag: name.replace('_', "-"), is_icu: row.get(1) }))
+        Ok(match is_by_bytes {
+            true => row.get::<_, bool>(2).then(|| Locale { tag: "C".into(), is_exact: true }),
+            false => Some(Locale { tag: name.replace('_', "-"), is_exact: row.get(1) }),
+        })
+    }
+
+    /// The materialized views that are not populated, and whether one that is reads each.
+    pub fn unpopulated_views(&mut self) -> Result<Vec<(String, bool)>> {
+        let query = format!(
+            "WITH RECURSIVE needed AS (
+                 SELECT oid FROM pg_class WHERE relkind = 'm' AND relispopulated
+                 UNION SELECT refobjid FROM needed JOIN pg_rewrite r ON ev_class = needed.oid
+                     JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass))
+             SELECT {NAME}, c.oid IN (TABLE needed) FROM {RELATIONS} WHERE NOT relispopulated"
+        );
+        Ok(self.client.query(&query, &[])?.iter().map(|row| (row.get(0), row.get(1))).collect())
     }
 
     /// The largest comes first.
@@ -188,7 +211,9 @@ impl Source<'_> {
         let query = format!(
             "SELECT c.oid, {NAME}, reltuples,
                  EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND NOT indimmediate),
-                 array(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+                 array(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' ORDER BY attnum),
+                 array(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''
+                     AND atttypid = 'tsvector'::regtype)
              FROM {RELATIONS} WHERE relkind = 'r' ORDER BY relpages DESC"
         );
         let columns = &format!(
@@ -208,12 +233,16 @@ impl Source<'_> {
             let (oid, name, estimated_rows) = (row.get(0), row.get(1), row.get::<_, f32>(2) as u64);
             let columns =
                 Vec::from_iter(self.client.query(columns, &[&oid])?.into_iter().map(column));
+            let names = |at: usize| {
+                row.get::<_, Vec<&str>>(at).into_iter().map(escape_identifier).collect()
+            };
             tables.push(Table {
                 oid,
                 name,
                 has_key: columns.iter().any(|it| it.is_key),
                 columns,
-                generated: row.get::<_, Vec<&str>>(4).into_iter().map(escape_identifier).collect(),
+                generated: names(4),
+                search_vectors: names(5),
                 estimated_rows,
                 has_deferrable_constraint: row.get(3),
             });

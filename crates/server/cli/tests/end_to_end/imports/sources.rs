@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use super::{LEFT_BEHIND, allow_replication, follow_once, source};
+use super::{LEFT_BEHIND, allow_replication, follow, follow_once, source};
 use crate::harness::{Cluster, connect, eventually, open_write, sql, try_sql};
 use crate::reference::Postgres;
 
@@ -89,6 +89,62 @@ fn the_new_database_has_the_locale_of_its_source() {
     );
     let new = cluster.run(&format!("db import shop --from {old} --finish"));
     assert_eq!(sql(&new, "TABLE t ORDER BY 1"), "adam\nBob\ncy");
+}
+
+#[test]
+fn letters_have_the_case_that_they_had_at_the_source() {
+    let (cluster, postgres, ..) = start("");
+    for (name, locale) in [("ascii", "C"), ("posix", "POSIX"), ("unicode", "C.UTF-8")] {
+        let create =
+            format!("CREATE DATABASE {name} OWNER tenant LC_CTYPE '{locale}' TEMPLATE template0");
+        sql(&postgres.url("postgres", "postgres"), &create);
+        let old = postgres.url("tenant", name);
+        sql(
+            &old,
+            "CREATE TABLE t (a text, b text GENERATED ALWAYS AS (lower(a)) STORED,
+                 words tsvector GENERATED ALWAYS AS (to_tsvector('english', a)) STORED);
+             CREATE INDEX ON t (upper(a)); INSERT INTO t VALUES ('Été added');
+             CREATE FUNCTION folded(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'",
+        );
+        let new = cluster.run(&format!("db import {name} --from {old} --finish"));
+        let query = r"SELECT b, lower('É'), upper(a), initcap(a), folded(a), a ILIKE 'é%', a ~* '^é', a ~ '^\w',
+            regexp_replace(a, '\W', '', 'g'), words @@ plainto_tsquery('english', a) FROM t WHERE upper(a) = upper('Été added')";
+        assert_eq!(sql(&new, query), sql(&old, query), "{locale}");
+    }
+}
+
+#[test]
+fn a_materialized_view_that_is_not_populated_stays_so() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE TABLE t AS SELECT 0 AS n;
+         CREATE MATERIALIZED VIEW \"Fails\" AS SELECT 1 / n FROM t WITH NO DATA;
+         CREATE MATERIALIZED VIEW late AS TABLE t WITH NO DATA;
+         CREATE MATERIALIZED VIEW emptied AS TABLE t; CREATE VIEW plain AS TABLE emptied;
+         CREATE MATERIALIZED VIEW upon AS TABLE plain; REFRESH MATERIALIZED VIEW emptied WITH NO DATA",
+    );
+    follow_once(&cluster, &import);
+    sql(&old, "REFRESH MATERIALIZED VIEW late");
+    let new = cluster.run(&format!("{import} --finish"));
+    let query = "SELECT relname, relispopulated FROM pg_class WHERE relkind = 'm' ORDER BY 1; TABLE upon; TABLE late";
+    assert_eq!(sql(&new, query), sql(&old, query));
+}
+
+#[test]
+fn a_table_that_loses_its_key_is_let_go_and_takes_updates_again() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int NOT NULL);
+         CREATE UNIQUE INDEX u ON c (id); ALTER TABLE c REPLICA IDENTITY USING INDEX u",
+    );
+    let follower = follow(&cluster, &import);
+    sql(&old, "ALTER TABLE a DROP CONSTRAINT a_pkey");
+    eventually("an update", || try_sql(&old, "UPDATE a SET id = 1").ok());
+    let said = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("schema has changed"), "{said}");
+    sql(&old, "ALTER TABLE b REPLICA IDENTITY NOTHING; DROP INDEX u");
+    cluster.refuses(&import, "schema has changed");
+    sql(&old, "UPDATE b SET id = 1; DELETE FROM c");
+    cluster.run(&format!("{import} --cancel"));
+    assert_eq!(sql(&old, LEFT_BEHIND), "0");
 }
 
 #[test]

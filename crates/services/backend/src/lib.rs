@@ -28,6 +28,7 @@ mod consent;
 mod contention;
 mod cutting;
 mod declared;
+mod heritage;
 pub mod hint;
 mod leftovers;
 pub mod logins;
@@ -63,6 +64,7 @@ use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
+pub use heritage::hand_down;
 pub use leftovers::discard_leftovers;
 use open_txns::OpenTransactions;
 pub use owners::Owners;
@@ -209,15 +211,13 @@ impl LeaderService for Backend {
                     reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
                 }
                 Action::FindLogin { role, owner } => {
-                    let mut found = Box::pin(logins::answer(
-                        &leader,
-                        account,
-                        &role,
-                        &owner,
-                        self.env.wall_clock(),
-                    ));
+                    let now = self.env.wall_clock();
+                    let mut found = Box::pin(logins::answer(&leader, account, &role, &owner, now));
                     reply =
                         format::encode(&self.examine(account, found.as_mut()).await.ok().flatten());
+                }
+                Action::Heritage(it) => {
+                    reply = Box::pin(self.answer_rewind(&leader, &caller, account, it)).await
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

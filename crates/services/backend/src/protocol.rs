@@ -78,6 +78,8 @@ pub enum Action<S> {
         role: String,
         owner: String,
     },
+    /// From format 9: see [`crate::hand_down`].
+    Heritage(crate::heritage::HeritageAction),
 }
 
 /// A transaction goes by the id of its first step.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rookery_kv::{IndexId, Pair};
 use rookery_runtime::format;
+use rookery_transaction::TRANSACTIONS;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -69,8 +70,8 @@ impl Chunk {
         let encoded = lz4_flex::decompress_size_prepended(&file).ok()?;
         drop(file);
         let pages: Vec<Page> = format::decode(&encoded).ok()?;
-        let is_sound =
-            pages.len() as u64 == self.pages && pages.iter().all(|it| it.index.is_content());
+        let is_sound = pages.len() as u64 == self.pages
+            && pages.iter().all(|it| it.index.is_content() || it.index == TRANSACTIONS);
         is_sound.then_some(pages)
     }
 }

@@ -15,7 +15,7 @@ use rookery_kv::{IndexId, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId, Quota};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, TRANSACTIONS};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
@@ -211,7 +211,8 @@ impl Backups {
         folder: &Address,
         manifest: &mut Manifest,
     ) -> Result<()> {
-        let (env, mut reader) = (self.cluster.env(), Reader::new(export, inventories).await?);
+        let (env, mut reader) =
+            (self.cluster.env(), Reader::new(export, inventories, manifest.format).await?);
         if let Some(bookmark) = self.resume(unfinished, folder, manifest).await {
             reader.skip_to(bookmark);
         }
@@ -273,7 +274,11 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    async fn new(export: &'a Export, inventories: &[(PartitionId, Inventory)]) -> Result<Self> {
+    async fn new(
+        export: &'a Export,
+        inventories: &[(PartitionId, Inventory)],
+        format: Format,
+    ) -> Result<Self> {
         let (home, mut catalog, mut rest) = (export.layout.home(), Vec::new(), KeyRange::ALL);
         while !rest.is_empty() {
             catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
@@ -283,7 +288,9 @@ impl<'a> Reader<'a> {
         passed_over.insert(IndexId::CATALOG);
         let mut stretches = Vec::new();
         for (part, (partition, inventory)) in inventories.iter().enumerate() {
-            let homes_own = IndexId::TENANTS_OWN.iter().filter(|_| *partition == home);
+            let outcomes = (format >= Format::NINE).then_some(&TRANSACTIONS);
+            let homes_own =
+                IndexId::TENANTS_OWN.iter().chain(outcomes).filter(|_| *partition == home);
             for &index in homes_own
                 .chain(&inventory.indexes)
                 .filter(|it| !passed_over.contains(&it.without_overflow()))

@@ -67,16 +67,22 @@ impl Withdrawer<'_> {
         self.tell_the_living(record, Revocations::default()).await
     }
 
-    /// It passes over a partition all of whose disks have been forgotten or replaced.
+    /// Unless all of its disks have been forgotten or replaced.
+    pub async fn is_living(&self, partition: &PartitionRecord) -> bool {
+        for node in partition.holders() {
+            let bar = self.agent.cluster.durable_bar(node).await;
+            if bar.is_none_or(|it| it == Quarantine::Lifted) {
+                return true;
+            }
+        }
+        false
+    }
+
     async fn tell_the_living(&self, record: &TenantRecord, more: Revocations) -> Result<()> {
         let mut tellings = Vec::new();
         for partition in record.serving() {
-            for node in partition.holders() {
-                let bar = self.agent.cluster.durable_bar(node).await;
-                if bar.is_none_or(|it| it == Quarantine::Lifted) {
-                    tellings.push(self.tell(record, partition, more.clone()));
-                    break;
-                }
+            if self.is_living(partition).await {
+                tellings.push(self.tell(record, partition, more.clone()));
             }
         }
         try_join_all(tellings).await.map(drop)

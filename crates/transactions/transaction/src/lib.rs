@@ -46,7 +46,7 @@ mod writing;
 
 pub use commit::anchor_guard::AnchorGuard;
 pub use commit::capture::SnapshotStep;
-pub use commit::outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution};
+pub use commit::outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution, TRANSACTIONS};
 pub use commit::prepared::{Standing, is_half_moved};
 pub use contention::idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
 pub use contention::soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWait};

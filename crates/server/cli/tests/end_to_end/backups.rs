@@ -87,7 +87,7 @@ fn another_cluster_restores_all_that_a_database_had_and_goes_on_from_there() {
         let size = |cluster: &Cluster| cluster.show(name)["partitions"].as_array().unwrap().len();
         assert_eq!(size(&new), size(&old));
         assert_eq!(sql(&copy, "SELECT count(*) FROM pg_class WHERE relname = 'scratch'"), "0");
-        assert_eq!(sql(&copy, &format!("SELECT pg_xact_status('{id}')")), "NULL");
+        assert_eq!(sql(&copy, &format!("SELECT pg_xact_status('{id}')")), "committed");
         assert_eq!(state(try_sql(&copy, once)), "RK001");
         for round in 1..=2 {
             sql(&copy, "INSERT INTO heap SELECT generate_series(1, 3000)");

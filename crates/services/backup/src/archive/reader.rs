@@ -140,7 +140,9 @@ impl<'a> Records<'a> {
 
         // Replicas that went on from old disks have logged other commits at the same indexes.
         let shared = section.after + 1..=section.last.index.min(self.entries.start);
-        let is_shared = |it: &&LogRecord| shared.contains(&it.index);
+        let is_shared = |it: &&LogRecord| {
+            shared.contains(&it.index) && !matches!(it.effect, LogEffect::Outcome(_))
+        };
         if !records.iter().filter(is_shared).eq(self.records.iter().filter(is_shared)) {
             return Err(Error::Refused(
                 "the archive has two histories of that time, since the database went on from older \
@@ -190,6 +192,7 @@ impl<'a> Commits<'a> {
                     self.staged.entry(*run).or_insert(record.index - 1..record.index).end =
                         record.index
                 }
+                LogEffect::Outcome(_) => return Ok(Some(record)),
                 LogEffect::Commit { runs, .. } => {
                     for run in runs {
                         let entries = self.staged.remove(run);

@@ -98,6 +98,7 @@ struct Due {
     log: HeldLog,
     tenant: TenantId,
     after: u64,
+    format: Format,
 }
 
 impl Archiver {
@@ -179,11 +180,19 @@ impl Due {
         let Some(&Entry { term, index, .. }) = entries.last() else { return Ok(false) };
         let (mut records, mut handovers, mut timestamp) = (Vec::new(), Vec::new(), Timestamp::ZERO);
         for entry in &entries {
-            let Some((record, layout)) = LogRecord::of(entry)? else { continue };
-            let (index, own) = (record.index, record.timestamp());
-            handovers.extend(layout.map(|layout| LoggedLayout { index, timestamp: own, layout }));
-            timestamp = timestamp.max(own);
-            records.push(record);
+            if let Some((record, layout)) = LogRecord::of(entry)? {
+                let (index, own) = (record.index, record.timestamp());
+                handovers.extend(layout.map(|layout| LoggedLayout {
+                    index,
+                    timestamp: own,
+                    layout,
+                }));
+                timestamp = timestamp.max(own);
+                records.push(record);
+            }
+            if self.format >= Format::NINE {
+                records.extend(LogRecord::outcome_of(entry)?);
+            }
         }
         let body = pack(&records);
         let section = Section {
@@ -395,7 +404,8 @@ impl Backups {
 
     /// The smallest comes last, and is uploaded first.
     fn choose_due(&self, logs: Vec<HeldLog>) -> Vec<Due> {
-        let (now, policy) = (self.cluster.env().now(), &self.archiver.policy);
+        let (now, policy, format) =
+            (self.cluster.env().now(), &self.archiver.policy, self.cluster.format());
         let (mut tracks, mut due, mut released) = (self.archiver.tracks.lock(), vec![], vec![]);
         for (partition, track) in tracks.iter_mut() {
             track.backlog_since.take_if(|_| logs.iter().all(|it| it.partition != *partition));
@@ -406,7 +416,7 @@ impl Backups {
             let is_due = track.is_due(&log, now);
             released.push((log.partition, track.archived.end));
             if is_due {
-                due.push(Due { log, tenant: TenantId(home.0), after: track.archived.end });
+                due.push(Due { log, tenant: TenantId(home.0), after: track.archived.end, format });
             }
         }
         self.cluster.note_archived(released);

@@ -8,8 +8,10 @@
 //! REWIND-4. The former state is fenced before that commit (WITHDRAW-3), since its leaders may not hear of it.
 //!           While one of its partitions cannot be reached, the rewind waits.
 //! REWIND-5. A purge of the database also erases what its rewind has restored.
+//! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
 
 use rookery_layout::TenantId;
+use rookery_runtime::format::Format;
 
 use super::DirectoryLeader;
 use super::rows::Rows;
@@ -70,6 +72,19 @@ impl DirectoryLeader {
         Ok(())
     }
 
+    /// REWIND-6. A state whose disks are lost or old knows nothing of the present.
+    async fn hand_down(&self, former: &TenantRecord, heir: &TenantRecord) -> Result<()> {
+        if self.cluster().format() < Format::NINE
+            || former.lacks_archived_commits()
+            || !self.withdrawer().is_living(former.home()).await
+        {
+            return Ok(());
+        }
+        let [from, to] = [former, heir].map(|it| (it.account(), it.home().placed()));
+        let done = rookery_backend::hand_down(self.cluster(), from, to, former.user().to_string());
+        done.await.ok_or_else(|| Error::Unavailable("the rewound database is not answering".into()))
+    }
+
     /// REWIND-2. `rows` has `restored` locked.
     pub(super) async fn replace(
         &self,
@@ -96,6 +111,7 @@ impl DirectoryLeader {
             return Err(Error::busy(name));
         }
         self.withdrawer().fence(&former, present).await?; // REWIND-4
+        self.hand_down(&former, &restored).await?;
         let rewound = TenantRecord {
             name: former.name.clone(),
             quota: former.quota,

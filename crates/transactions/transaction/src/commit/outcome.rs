@@ -27,7 +27,8 @@ use crate::writing::buffer::Pending;
 use crate::{Leader, LocalTransaction};
 
 pub(crate) const LANES: IndexId = IndexId(1);
-pub(crate) const TRANSACTIONS: IndexId = IndexId(2);
+/// From format 9 on, backups and the archive have it too.
+pub const TRANSACTIONS: IndexId = IndexId(2);
 pub(crate) const IDEMPOTENCY_KEYS: IndexId = IndexId::IDEMPOTENCY_KEYS;
 
 pub const NOTE_BYTES_MAX: usize = 4 << 10;

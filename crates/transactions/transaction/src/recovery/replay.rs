@@ -9,13 +9,13 @@ use rookery_kv::{
     cells,
 };
 use rookery_layout::Layout;
-use rookery_multiraft::{Command, RunId, Timestamp, Write};
+use rookery_multiraft::{Change, Command, RunId, Timestamp, Write};
 use rookery_runtime::format;
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::commit::outcome::decode;
+use crate::commit::outcome::{TRANSACTIONS, decode};
 use crate::commit::prepared::layout_written;
 use crate::leader::COUNT_BITS;
 use crate::reading::read::Reader;
@@ -42,6 +42,9 @@ pub enum LogEffect {
     Stage(RunId),
     /// The runs come before its own writes, and the discards after them.
     Commit { timestamp: Timestamp, runs: Vec<RunId>, discards: Vec<IndexId> },
+    /// Its one write shows that a transaction with an id has committed. It is no commit of rows, and follows
+    /// its entry's other record if there is one. From format 9 on.
+    Outcome(Timestamp),
 }
 
 /// Writes that one commit is to repeat, with one for each key, and the indexes that it then discards.
@@ -86,11 +89,26 @@ impl LogRecord {
         Ok(Some((record, layout.map(Arc::unwrap_or_clone))))
     }
 
+    /// The [`LogEffect::Outcome`] of an entry, if it has one.
+    pub fn outcome_of(entry: &Entry) -> kv::Result<Option<LogRecord>> {
+        let command = Command::of(entry).map_err(malformed)?;
+        let writes = command.as_ref().and_then(Command::commit).map_or(&[][..], |it| &it.writes);
+        let is_outcome =
+            |it: &&Write| it.index == TRANSACTIONS && matches!(it.change, Change::Put(_));
+        let outcome =
+            writes.iter().find(is_outcome).filter(|_| writes.iter().all(|it| it.index != RESTORED));
+        Ok(outcome.zip(Command::timestamp(&entry.data)).map(|(write, timestamp)| LogRecord {
+            index: entry.index,
+            effect: LogEffect::Outcome(timestamp),
+            writes: format::encode(&vec![write]).into(),
+        }))
+    }
+
     /// Zero for one that only stages.
     pub fn timestamp(&self) -> Timestamp {
         match self.effect {
             LogEffect::Stage(_) => Timestamp::ZERO,
-            LogEffect::Commit { timestamp, .. } => timestamp,
+            LogEffect::Commit { timestamp, .. } | LogEffect::Outcome(timestamp) => timestamp,
         }
     }
 

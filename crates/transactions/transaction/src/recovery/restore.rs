@@ -80,11 +80,12 @@ impl Leader {
         transaction.commit(None).await
     }
 
-    /// From now on, gives out only ids beyond any that the leader who drew `id` could have. The
-    /// outcomes of earlier transactions count as expired, since they were not brought along.
+    /// From now on, gives out only ids beyond any that the leader who drew `id` could have. An
+    /// earlier transaction counts as expired, unless its commit was brought along.
     pub async fn skip_ids_through(self: &Arc<Self>, id: u64) -> kv::Result<()> {
         let (terms, mut transaction) = ((id >> COUNT_BITS) + 1, self.begin(None)?);
-        if transaction.lock_record::<u64>(RESTORED, TERMS).await?.is_none() {
+        let skipped = transaction.lock_record::<u64>(RESTORED, TERMS).await?.unwrap_or(0);
+        if skipped < terms {
             let mut horizon: Horizon =
                 transaction.lock_record(HORIZON, &[]).await?.unwrap_or_default();
             horizon.expire_below(terms << COUNT_BITS);
@@ -92,7 +93,7 @@ impl Leader {
             transaction.put_record(RESTORED, TERMS, &terms);
         }
         transaction.commit(None).await?;
-        self.terms_skipped.store(terms, Ordering::SeqCst);
+        self.terms_skipped.fetch_max(terms.max(skipped), Ordering::SeqCst);
         Ok(())
     }
 

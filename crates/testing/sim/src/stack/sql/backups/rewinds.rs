@@ -213,3 +213,77 @@ fn a_state_that_cannot_be_fenced_is_not_purged_while_another_could_take_its_url(
     };
     play_on(9, 0, story, |_, _| {});
 }
+
+#[test]
+fn a_rewind_brings_back_no_login_of_a_role_that_has_been_ended() {
+    const ENDINGS: [(&str, &str, [bool; 2]); 8] = [
+        ("kept", "SELECT", [true, false]),
+        ("changed", "ALTER ROLE changed PASSWORD 'new'", [false, true]),
+        ("cleared", "ALTER ROLE cleared PASSWORD NULL", [false, false]),
+        ("barred", "ALTER ROLE barred NOLOGIN", [false, false]),
+        ("expired", "ALTER ROLE expired VALID UNTIL '1960-01-01'", [false, false]),
+        ("dropped", "DROP ROLE dropped", [false, false]),
+        ("renamed", "ALTER ROLE renamed RENAME TO other", [false, false]),
+        ("remade", "DROP ROLE remade; CREATE USER remade PASSWORD 'new'", [false, true]),
+    ];
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        for (role, ..) in ENDINGS {
+            bank.run(&format!("CREATE USER {role} PASSWORD 'old'")).await;
+        }
+        let moment = bank.quiet_moment().await;
+        for (_, ending, _) in ENDINGS {
+            bank.run(ending).await;
+        }
+        bank.rewind(&moment).await;
+        for (role, _, expected) in ENDINGS {
+            for (password, opens) in ["old", "new"].into_iter().zip(expected) {
+                let mut login = bank.stack.listing.credentials(0);
+                let login = login.user(role).password(password);
+                let session = bank.stack.listing.log_in(&bank.fleet, login, 0).await;
+                assert_eq!(session.is_ok(), opens, "{role} with the {password} password");
+            }
+        }
+    };
+    for partitions in [1, 3] {
+        play(0, |bank| story(bank, partitions), |_, _| {});
+    }
+}
+
+#[test]
+fn after_a_rewind_just_the_transactions_that_it_has_kept_are_called_committed() {
+    async fn commit(bank: &Bank) -> String {
+        let write = "WITH w AS (UPDATE account SET note = note || 'x' WHERE id < 30) SELECT pg_current_xact_id()";
+        bank.read(0, write).await.concat().concat()
+    }
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open_lightly(partitions).await;
+        let backed_up = commit(&bank).await;
+        bank.archive().await;
+        let archived = commit(&bank).await;
+        let moment = bank.quiet_moment().await;
+        let mut undone = vec![commit(&bank).await];
+        bank.wait(10).await;
+        // The archive learns nothing of these terms.
+        bank.schedule(0).await;
+        for _ in 0..8 {
+            bank.crash(vec![bank.home_leader().map_or(0, |it| it.0)]);
+            bank.wait(5).await;
+            undone.push(commit(&bank).await);
+        }
+        bank.rewind(&moment).await;
+        let status = async |id: &str| bank.read(0, &format!("SELECT pg_xact_status('{id}')")).await;
+        let next = commit(&bank).await;
+        for id in undone {
+            assert!(id.parse::<u64>().unwrap() < next.parse().unwrap());
+            assert_eq!(status(&id).await, [[""]]);
+        }
+        for id in [backed_up, archived, next] {
+            assert_eq!(status(&id).await, [["committed"]]);
+        }
+    };
+    for partitions in [1, 3] {
+        play(0, |bank| story(bank, partitions), |_, _| {});
+    }
+}

@@ -71,6 +71,10 @@ impl Branches {
         self.ids.last().copied()
     }
 
+    pub(crate) fn all(&self) -> impl Iterator<Item = Option<u32>> {
+        [None].into_iter().chain(self.ids.iter().copied().map(Some))
+    }
+
     /// Greater for a later branch, and `None` for one that is another cluster's.
     pub(crate) fn rank(&self, branch: Option<u32>) -> Option<usize> {
         branch.map_or(Some(0), |id| Some(1 + self.ids.iter().position(|&it| it == id)?))

@@ -82,7 +82,7 @@ pub(crate) struct Name<'a> {
     time: DateTime,
     /// The cluster, the branch and the tenant.
     pub lineage: &'a str,
-    cluster: u32,
+    pub cluster: u32,
     branch: Option<u32>,
     pub tenant: TenantId,
     pub id: u64,
@@ -129,8 +129,13 @@ impl Name<'_> {
 
 /// It is the same for the backups of one tenant on one branch of one cluster. `None` if that is no backup's name.
 pub fn lineage_id(backup: &str) -> Option<u64> {
-    let digest = manifest::checksum(Name::parse(backup)?.lineage.as_bytes());
-    digest.first_chunk().copied().map(u64::from_be_bytes)
+    Some(id_of_lineage(Name::parse(backup)?.lineage))
+}
+
+fn id_of_lineage(lineage: &str) -> u64 {
+    u64::from_be_bytes(
+        *manifest::checksum(lineage.as_bytes()).first_chunk().expect("it has 32 bytes"),
+    )
 }
 
 impl Found {
@@ -175,7 +180,16 @@ impl Series {
 
     /// Of the branch that is written to.
     pub(crate) fn lineage(&self) -> String {
-        let branch = self.writer.branches.last().map(|id| format!(".{id:08x}"));
+        self.lineage_on(self.writer.branches.last())
+    }
+
+    /// The [`lineage_id`] of its backups on each of its branches, the latest last.
+    pub fn lineage_ids(&self) -> Vec<u64> {
+        self.writer.branches.all().map(|it| id_of_lineage(&self.lineage_on(it))).collect()
+    }
+
+    fn lineage_on(&self, branch: Option<u32>) -> String {
+        let branch = branch.map(|id| format!(".{id:08x}"));
         format!("{:08x}{}-{}", self.writer.cluster, branch.unwrap_or_default(), self.tenant)
     }
 

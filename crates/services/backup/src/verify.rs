@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::chunk::Chunk;
 use crate::manifest::{Checksum, checksum, damaged};
-use crate::{Address, Backups, Entry, Error, Manifest, Moment, Replay, Result, Series};
+use crate::{Address, Backups, Entry, Error, Manifest, Moment, Plan, Result, Series};
 
 /// In the folder of a backup in which a scrub has found damage. That one then counts for nothing.
 pub(crate) const DAMAGE_NOTE: &str = "damaged";
@@ -22,9 +22,8 @@ const SCRUB_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const PLAN_PATIENCE: Duration = Duration::from_secs(10);
 const PLAN_LIFETIME: Duration = Duration::from_secs(60);
 
-type Plan = Result<(Address, Option<Replay>)>;
 /// Those that this node is making, by the latest of their backups.
-pub(crate) type Plans = Mutex<BTreeMap<Address, watch::Receiver<Option<Plan>>>>;
+pub(crate) type Plans = Mutex<BTreeMap<Address, watch::Receiver<Option<Result<Plan>>>>>;
 
 pub(crate) struct Verifier<'a> {
     pub backups: &'a Backups,
@@ -104,7 +103,7 @@ impl Backups {
 
     /// Like [`Backups::plan`], for the last moment whose files are all sound. `None` while those are still being
     /// read, which goes on for the next call.
-    pub async fn plan_last_whole(self: &Arc<Self>, backups: Vec<Entry>) -> Option<Plan> {
+    pub async fn plan_last_whole(self: &Arc<Self>, backups: Vec<Entry>) -> Option<Result<Plan>> {
         let (env, key) = (self.cluster.env(), backups[0].address.clone());
         let begin = || {
             let (this, key, (sender, receiver)) = (self.clone(), key.clone(), watch::channel(None));
@@ -126,7 +125,7 @@ impl Backups {
         plan
     }
 
-    async fn find_last_whole(&self, mut backups: Vec<Entry>) -> Plan {
+    async fn find_last_whole(&self, mut backups: Vec<Entry>) -> Result<Plan> {
         let (_slot, mut damage) = (self.turns.planning_slots.acquire().await, None);
         loop {
             let (address, replay) = match self.plan(&backups, Moment::LastWhole, None).await {

@@ -27,6 +27,7 @@ mod departure;
 mod directory;
 mod file;
 mod index;
+mod interval;
 mod plan;
 mod reach;
 mod reader;
@@ -40,7 +41,7 @@ use async_trait::async_trait;
 use rookery_layout::{PartitionId, TenantId};
 
 pub use index::Incoming;
-pub use plan::{Moment, Reachable, Replay};
+pub use plan::{Moment, Plan, Reachable, Replay};
 pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
 pub(crate) use upload::Archiver;

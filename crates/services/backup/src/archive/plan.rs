@@ -25,6 +25,9 @@ pub enum Moment {
     LastWhole,
 }
 
+/// The backup to restore, and what to lay over it.
+pub type Plan = (Address, Option<Replay>);
+
 /// What is to be laid over a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replay {
@@ -137,11 +140,11 @@ fn archive_of(backup: &Entry) -> Option<Address> {
 }
 
 /// A backup that an archive continues.
-struct Base<'a> {
-    entry: &'a Entry,
-    manifest: &'a Manifest,
-    start: &'a LogStart,
-    archive: Address,
+pub(super) struct Base<'a> {
+    pub entry: &'a Entry,
+    pub manifest: &'a Manifest,
+    pub start: &'a LogStart,
+    pub archive: Address,
     /// The first moment that it serves.
     earliest: UnixMicros,
     named_at: UnixMicros,
@@ -213,7 +216,7 @@ impl Backups {
         backups: &[Entry],
         moment: Moment,
         tenant: Option<Reachable>,
-    ) -> Result<(Address, Option<Replay>)> {
+    ) -> Result<Plan> {
         let bases = Base::all_of(backups);
         if let Some((entry, manifest)) = moment.uncontinued(backups)? {
             let is_continued =
@@ -252,7 +255,7 @@ impl Backups {
         bases: &[Base<'_>],
         moment: Moment,
         tenant: Option<Reachable>,
-    ) -> Result<(Address, Option<Replay>)> {
+    ) -> Result<Plan> {
         let (later, base) = choose(bases, moment)?;
         let home = base.manifest.layout.home();
         let ended_at = tenant.as_ref().and_then(|it| it.ended_at);
@@ -290,6 +293,13 @@ impl Backups {
             let is_wanted = |partition, entries| base.start.needs(partition, &entries);
             index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
             outcome = attempt(&mut index);
+        }
+        if let (Err((_, None)), Moment::At(time)) = (&outcome, moment)
+            && let Some(next) = later.last().filter(|it| it.archive != base.archive)
+            && let Ok(replay) = replay_to(&index, base, Moment::Latest, None)
+            && let Some(plan) = self.plan_in_interval((base, replay), next, time.into()).await
+        {
+            return Ok(plan);
         }
         let is_last = !later.iter().any(|it| it.is_of_same_log(base));
         match (outcome, present) {

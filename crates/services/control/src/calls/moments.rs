@@ -1,7 +1,7 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Entry, Moment, Need, Reachable, Replay, Series, lineage_id};
+use rookery_backup::{Address, Entry, Moment, Need, Plan, Reachable, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
@@ -9,7 +9,7 @@ use rookery_runtime::format::Format;
 use super::{CHANGE_PATIENCE, summary};
 use crate::api::{Database, RetirePolicy, RewindDatabase};
 use crate::credentials::Inheritance;
-use crate::directory::{NewTenant, Request, Restore, rewinding_name};
+use crate::directory::{Archive, NewTenant, Request, Restore, rewinding_name};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
 
@@ -30,6 +30,11 @@ pub(super) fn parse_moment(text: &str) -> Result<Moment> {
     Err(Error::Invalid(fault))
 }
 
+fn is_lost_clusters(record: &TenantRecord, backup: &str) -> bool {
+    let lineage = lineage_id(backup).map(TenantId);
+    record.inherited(Inheritance::Lineage).any(|it| Some(it) == lineage)
+}
+
 impl Control {
     /// The backup to restore, and what to lay over it. `record` is of the database that `place` belongs to,
     /// if this cluster has that.
@@ -38,7 +43,7 @@ impl Control {
         place: &Address,
         record: Option<&TenantRecord>,
         moment: Moment,
-    ) -> Result<(Address, Option<Replay>)> {
+    ) -> Result<Plan> {
         if self.format_in_force().await? < Format::SIX {
             return Err(Error::Refused(
                 "logs are archived only from `rookery fleet upgrade` on".into(),
@@ -50,24 +55,11 @@ impl Control {
             return Err(Error::Invalid(format!("that moment is yet to come; it is {now} now")));
         }
         let archive = self.archive().await?;
-        let writer = archive.as_ref().map(|it| &it.writer);
-        let own = archive.as_ref().zip(record);
-        let backups = match own.map(|(archive, record)| (archive.series(record), record)) {
-            Some((series, record)) if series.folder() == *place => {
-                let earlier =
-                    record.inherited(Inheritance::History).filter(|_| moment != Moment::Latest);
-                let all = Vec::from_iter(
-                    earlier.chain([record.id]).map(|tenant| Series { tenant, ..series.clone() }),
-                );
-                let lost =
-                    record.inherited(Inheritance::Lineage).filter(|_| moment != Moment::Latest);
-                let lost = Vec::from_iter(lost.map(|it| Some(it.0)));
-                let is_its = |name: &str| {
-                    all.iter().any(|it| it.has(name)) || lost.contains(&lineage_id(name))
-                };
-                self.backups.list(place, writer, is_its).await?
+        let backups = match archive.as_ref().zip(record) {
+            Some((archive, record)) if archive.series(record).folder() == *place => {
+                self.backups_for(archive, record, moment).await?
             }
-            _ => self.backups.list_like_latest(place, writer).await?,
+            _ => Box::pin(self.backups_like_latest(place, archive.as_ref(), moment)).await?,
         };
         let reach = |record: &TenantRecord, ended_at| {
             let archive = archive.as_ref().filter(|_| !record.lacks_archived_commits())?.folder();
@@ -88,11 +80,65 @@ impl Control {
                 .await
                 .map(|it| it.and_then(|(record, dropped_at)| reach(&record, dropped_at))),
         };
-        match tenant {
-            Ok(tenant) => Ok(self.backups.plan(&backups, moment, tenant).await?),
+        let plan = match tenant {
+            Ok(tenant) => self.backups.plan(&backups, moment, tenant).await.map_err(Error::from),
             // A cell that is away matters only if the archive lacks the moment.
             Err(silence) => self.backups.plan(&backups, moment, None).await.map_err(|_| silence),
+        };
+        match (plan, moment, record) {
+            (Err(refusal), Moment::At(time), Some(record)) => {
+                Box::pin(self.plan_until_restore(record, backups, time)).await.ok_or(refusal)
+            }
+            (plan, ..) => plan,
         }
+    }
+
+    /// A lost cluster's last state stands for the database until that was restored here.
+    async fn plan_until_restore(
+        &self,
+        record: &TenantRecord,
+        mut backups: Vec<Entry>,
+        time: UnixMicros,
+    ) -> Option<Plan> {
+        record.inherited(Inheritance::Loss).find(|restored_at| time.0 <= restored_at.0 as i64)?;
+        backups.retain(|it| is_lost_clusters(record, &it.name));
+        self.backups.plan_end_by(&backups, time).await
+    }
+
+    /// Those of a database's present state, and unless the latest moment is meant, those of its earlier ones.
+    async fn backups_for(
+        &self,
+        archive: &Archive,
+        record: &TenantRecord,
+        moment: Moment,
+    ) -> Result<Vec<Entry>> {
+        let series = |state| archive.series_of(record.given_name(), state);
+        let (own, earlier) =
+            (series(record.id), Vec::from_iter(record.inherited(Inheritance::History).map(series)));
+        let is_earlier =
+            |name: &str| earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name);
+        let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);
+        Ok(self.backups.list(&own.folder(), Some(&archive.writer), is_its).await?)
+    }
+
+    /// The same for whichever database the latest at `place` is of. Only one that is still kept knows its earlier states.
+    async fn backups_like_latest(
+        &self,
+        place: &Address,
+        archive: Option<&Archive>,
+        moment: Moment,
+    ) -> Result<Vec<Entry>> {
+        let backups = self.backups.list_like_latest(place, archive.map(|it| &it.writer)).await?;
+        if let Some(archive) = archive.filter(|_| moment != Moment::Latest)
+            && let Ok(id) = Moment::Latest.tenant_among(&backups)
+            && let Ok(Some((record, _))) = self.find_tenant(&backups, id).await
+            && let series = archive.series_of(record.given_name(), id)
+            && series.folder() == *place
+            && series.has(&backups[0].name)
+        {
+            return self.backups_for(archive, &record, moment).await;
+        }
+        Ok(backups)
     }
 
     /// The tenant that some of `backups` are of, if this cluster has it, and when it was dropped.

@@ -9,7 +9,7 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format};
 use serde::{Deserialize, Serialize};
 
-use super::DirectoryLeader;
+use super::{Archive, DirectoryLeader};
 use crate::api::{RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
@@ -18,6 +18,8 @@ use crate::record::{TenantRecord, TokenRecord};
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
 /// So often it sees that its file is still there.
 const ROUNDS_PER_LOOK: u32 = 5;
+/// The moments of earlier ones are restored by the address of a backup.
+const LINEAGES_MAX: usize = 128;
 const DEPARTURE_POLL: Duration = Duration::from_secs(1);
 const DEPARTURE_RETRY_PAUSE: Duration = Duration::from_secs(8);
 
@@ -44,8 +46,19 @@ pub struct ArchivedTenant {
     pub retire_policy: RetirePolicy,
 }
 
+/// Notes of its backups from before its last rewind or branch, and from clusters that were lost.
+fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
+    let states = record.inherited(Inheritance::History).chain([record.id]);
+    let own = states.flat_map(|it| archive.series_of(&record.name, it).lineage_ids());
+    let all = Vec::from_iter(record.inherited(Inheritance::Lineage).chain(own.map(TenantId)));
+    let earlier = &all[all.len().saturating_sub(LINEAGES_MAX)..all.len() - 1];
+    earlier.iter().map(|&it| record.verifier.noting(Inheritance::Lineage, it)).collect()
+}
+
 impl ArchivedDirectory {
     fn of(mirror: &Mirror) -> ArchivedDirectory {
+        let is_in_force = mirror.read().fleet_settings.format >= Format::EIGHT;
+        let archive = Archive::of(&mirror.read()).filter(|_| is_in_force);
         let describe = |it: Arc<TenantRecord>| {
             let login = it.verifier.noting(Inheritance::Login, it.login_id());
             ArchivedTenant {
@@ -56,6 +69,7 @@ impl ArchivedDirectory {
                 verifier: it.verifier.clone(),
                 former_verifiers: [login]
                     .into_iter()
+                    .chain(archive.iter().flat_map(|archive| earlier_lineages(archive, &it)))
                     .chain(it.former_passwords().cloned())
                     .collect(),
                 retire_policy: mirror.retire_policy(it.id),
@@ -77,7 +91,7 @@ impl DirectoryLeader {
         let (env, mut looked_at, mut retry_at) = (self.cluster().env(), None, None);
         loop {
             env.sleep(DEPARTURE_POLL).await;
-            let archive = super::Archive::of(&self.agent().mirror.read());
+            let archive = Archive::of(&self.agent().mirror.read());
             let Some(folder) = archive.map(|it| it.folder()) else { continue };
             let has_changed = looked_at.replace(folder.clone()).as_ref() != Some(&folder);
             if has_changed || retry_at.is_some_and(|it| it <= env.now()) {
@@ -108,10 +122,8 @@ impl DirectoryLeader {
             {
                 continue;
             }
-            let (mut directory, folder) = (
-                ArchivedDirectory::of(mirror),
-                super::Archive::of(&mirror.read()).map(|it| it.folder()),
-            );
+            let (mut directory, folder) =
+                (ArchivedDirectory::of(mirror), Archive::of(&mirror.read()).map(|it| it.folder()));
             let digest =
                 Some((hash(&format::encode(&directory)), folder, settings.archives_logs()));
             if digest != saved {

@@ -5,6 +5,7 @@
 //! `make test` tries a sample, and `make crash-points` every step and many seeds.
 
 mod damage;
+mod former_lives;
 mod moments;
 mod reach;
 mod rewinds;

@@ -1,0 +1,92 @@
+//! The moments from before a new branch, a rewind or the loss of a cluster are restored by the database's name.
+
+use super::moments::{lose, succeed};
+use super::*;
+
+impl Bank {
+    /// Each node starts at another site, with all that it had.
+    async fn begin_branch(self: &Arc<Self>) {
+        *self.stack.listing.place.lock() = "elsewhere";
+        self.crash(self.fleet.machines().collect());
+        self.wait(10).await;
+    }
+
+    async fn entries_at(&self, moment: &str) -> usize {
+        self.entries(self.restore_at(moment).await.unwrap()).await
+    }
+
+    /// One that no mark or cut of the last commit reaches.
+    async fn idle_moment(&self) -> String {
+        self.wait(30).await;
+        self.quiet_moment().await
+    }
+}
+
+#[test]
+fn an_idle_moment_before_a_branch_is_no_gap() {
+    let story = async |bank: Arc<Bank>, partitions, goes_on_at_once: bool| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        bank.pay().await;
+        let before = bank.idle_moment().await;
+        *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+        bank.begin_branch().await;
+        if goes_on_at_once {
+            bank.pay().await;
+        }
+        let after = bank.quiet_moment().await;
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.back_up_anew().await;
+        bank.wait(5).await;
+        assert_eq!(bank.entries_at(&before).await, 1);
+        assert_eq!(bank.entries_at(&after).await, 1 + usize::from(goes_on_at_once));
+    };
+    for (partitions, goes_on_at_once) in [(1, false), (1, true), (3, false), (3, true)] {
+        play(0, |bank| story(bank, partitions, goes_on_at_once), |_, _| {});
+    }
+}
+
+#[test]
+fn the_moments_before_a_rewind_and_a_branch_outlast_a_drop_and_the_loss_of_the_cluster() {
+    let first_life = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let (start, mut moments) = (bank.quiet_moment().await, Vec::new());
+        for _ in 0..3 {
+            bank.pay().await;
+        }
+        moments.push((bank.quiet_moment().await, 3));
+        bank.rewind(&start).await;
+        bank.pay().await;
+        moments.push((bank.idle_moment().await, 1));
+        bank.begin_branch().await;
+        bank.back_up_anew().await;
+        bank.pay().await;
+        moments.push((bank.idle_moment().await, 2));
+        let remains = lose(&bank);
+        bank.drop_bank().await;
+        for (moment, entries) in &moments {
+            assert_eq!(bank.entries_at(moment).await, *entries);
+        }
+        (remains, moments)
+    };
+    let (mut remains, moments) = play(0, first_life, |_, _| {});
+    // So that the later branch need not be named.
+    remains.0.retain(|it| {
+        it.0.split_once("/directory/").is_none_or(|it| it.0.matches('.').count() == 2)
+    });
+    let second_life = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.wait(300).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.pay().await;
+        let unarchived = bank.quiet_moment().await;
+        bank.pay().await;
+        bank.archive().await;
+        for (moment, entries) in &moments {
+            assert_eq!(bank.entries_at(moment).await, *entries);
+        }
+        assert!(bank.restore_at(&unarchived).await.unwrap_err().contains("gap"));
+    };
+    play(1, second_life, |_, _| {});
+}

@@ -122,6 +122,15 @@ impl Name<'_> {
         writer.is_some_and(|it| it.cluster == self.cluster) && self.rank(writer).is_none()
     }
 
+    /// The later backups of other tenants on its branch. Those have had the database's name since.
+    fn successors<'a>(&self, names: &'a [String]) -> impl Iterator<Item = Name<'a>> {
+        names.iter().filter_map(|it| Name::parse(it)).filter(|it| {
+            (it.cluster, it.branch) == (self.cluster, self.branch)
+                && it.tenant != self.tenant
+                && it.time > self.time
+        })
+    }
+
     fn is_on_last_branch(&self, writer: &Writer) -> bool {
         (self.cluster, self.branch) == (writer.cluster, writer.branches.last())
     }
@@ -412,6 +421,21 @@ impl Backups {
         self.list(&latest.parent().unwrap_or(at.clone()), writer, is_meant).await
     }
 
+    /// Refuses a time at which the tenant that `backups` are of had given its name up to another.
+    pub async fn check_had_name(&self, backups: &[Entry], time: UnixMicros) -> Result<()> {
+        let own = backups.iter().filter_map(|it| Name::parse(&it.name).zip(it.address.parent()));
+        let last = own.filter(|it| it.0.unix_time() <= time).max_by_key(|it| it.0.time);
+        let Some((last, folder)) = last else { return Ok(()) };
+        match last.successors(&self.names(&folder, None).await?).find(|it| it.unix_time() <= time) {
+            Some(other) => Err(Error::Refused(format!(
+                "at that moment another database or state had this name, with the id {}; give the address \
+                 of one of its backups at {folder}",
+                other.tenant
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// K8. Whether a folder that was passed over may have held the latest backup when this look began.
     async fn must_look_again(&self, folder: &Address, search: &mut Search) -> Result<bool> {
         if search.passed_over.is_empty() {
@@ -568,15 +592,16 @@ impl Backups {
     }
 
     /// Its id, and its manifest unless another is to be taken: because it is damaged, or is on an earlier
-    /// branch, from which another cluster may remove it.
+    /// branch, from which another cluster may remove it, or because another tenant has had the name since.
     pub(crate) async fn latest(&self, series: &Series) -> Result<(u64, Option<Manifest>)> {
         let names = self.names(&series.folder(), Some(&series.writer)).await?;
-        for name in names.into_iter().filter(|name| series.has(name)) {
-            let entry = self.entry(&series.folder(), name).await?;
+        for name in names.iter().filter(|name| series.has(name)) {
+            let entry = self.entry(&series.folder(), name.clone()).await?;
             if let Some(entry) = entry.filter(|it| !it.is_renamed) {
                 let name = Name::parse(&entry.name).expect("it is of the series");
-                let manifest =
-                    entry.manifest.ok().filter(|_| name.is_on_last_branch(&series.writer));
+                let is_last = name.is_on_last_branch(&series.writer)
+                    && name.successors(&names).next().is_none();
+                let manifest = entry.manifest.ok().filter(|_| is_last);
                 return Ok((name.id, manifest));
             }
         }

@@ -76,7 +76,7 @@ impl Control {
         let tenant = match record.filter(|it| it.id == id) {
             Some(record) => Ok(reach(record, None)),
             None => self
-                .find_tenant(&backups, id)
+                .find_tenant(&backups, |it| it == id)
                 .await
                 .map(|it| it.and_then(|(record, dropped_at)| reach(&record, dropped_at))),
         };
@@ -121,7 +121,7 @@ impl Control {
         Ok(self.backups.list(&own.folder(), Some(&archive.writer), is_its).await?)
     }
 
-    /// The same for whichever database the latest at `place` is of. Only one that is still kept knows its earlier states.
+    /// The same for the database that had the name at `place` last. Only one that is still kept knows its earlier states.
     async fn backups_like_latest(
         &self,
         place: &Address,
@@ -129,33 +129,44 @@ impl Control {
         moment: Moment,
     ) -> Result<Vec<Entry>> {
         let backups = self.backups.list_like_latest(place, archive.map(|it| &it.writer)).await?;
-        if let Some(archive) = archive.filter(|_| moment != Moment::Latest)
-            && let Ok(id) = Moment::Latest.tenant_among(&backups)
-            && let Ok(Some((record, _))) = self.find_tenant(&backups, id).await
-            && let series = archive.series_of(record.given_name(), id)
+        let Some(latest) = backups.first().filter(|it| it.address != *place) else {
+            return Ok(backups);
+        };
+        if let (Some(archive), Ok(manifest)) = (archive, &latest.manifest)
+            && let series = archive.series_of(place.name(), TenantId(manifest.layout.home().0))
             && series.folder() == *place
-            && series.has(&backups[0].name)
+            && series.has(&latest.name)
+            && let Ok(Some((record, dropped_at))) = self.find_tenant(&backups, |_| true).await
+            // One that was brought back may have no backup since.
+            && (record.id == series.tenant || dropped_at.is_none_or(|it| it > manifest.taken_at))
+            && let own = self.backups_for(archive, &record, moment).await?
+            && !own.is_empty()
         {
-            return self.backups_for(archive, &record, moment).await;
+            return Ok(own);
+        }
+        if let Moment::At(time) = moment {
+            self.backups.check_had_name(&backups, time).await?;
         }
         Ok(backups)
     }
 
-    /// The tenant that some of `backups` are of, if this cluster has it, and when it was dropped.
+    /// The last tenant of this cluster that is meant and has had the name of `backups`, and when it was dropped.
     async fn find_tenant(
         &self,
         backups: &[Entry],
-        id: TenantId,
+        is_meant: impl Fn(TenantId) -> bool,
     ) -> Result<Option<(TenantRecord, Option<UnixMicros>)>> {
         let mut manifests = backups.iter().flat_map(|it| &it.manifest);
         let Some(name) = manifests.next().map(|it| &*it.database) else { return Ok(None) };
         let seen = self.tenants.search(name, None, CHANGE_PATIENCE).await?;
-        if let Some(seen) = seen.filter(|it| it.record.id == id) {
+        if let Some(seen) = seen.filter(|it| is_meant(it.record.id)) {
             seen.nodes.iter().for_each(|it| self.cluster.network().introduce(it));
             return Ok(Some((seen.record.clone(), None)));
         }
         let mut dropped = self.dropped(&Scope::Operator, Some(name)).await?.into_iter();
-        Ok(dropped.find(|it| it.1.record.id == id).map(|(_, it)| (it.record, Some(it.dropped_at))))
+        Ok(dropped
+            .rfind(|it| is_meant(it.1.record.id))
+            .map(|(_, it)| (it.record, Some(it.dropped_at))))
     }
 
     /// Returns the restore that will take the database's place, once that is recorded. The rewind is done

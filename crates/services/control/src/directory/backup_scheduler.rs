@@ -89,6 +89,10 @@ impl Default for Calendar {
 }
 
 impl Calendar {
+    pub fn make_due(&self, tenant: TenantId) {
+        self.due.lock().1.remove(&tenant);
+    }
+
     /// Notes how an attempt has ended, and says whether it is too early to call that a failure.
     fn may_pass(&self, tenant: TenantId, is_interrupted: bool, began: Moment) -> bool {
         let mut interrupted = self.interrupted.lock();

@@ -216,6 +216,7 @@ impl DirectoryLeader {
         let former = std::mem::replace(&mut record.name, name.into());
         rows.remove_retention(id).await?;
         // Among the backups, only a new one shows that this state is the database again.
+        self.directory.calendar.make_due(id);
         if record.inherited(Inheritance::History).next().is_some() && record.backup_job.is_none() {
             record.backup_job =
                 Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: true }));

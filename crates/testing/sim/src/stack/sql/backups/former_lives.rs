@@ -90,3 +90,41 @@ fn the_moments_before_a_rewind_and_a_branch_outlast_a_drop_and_the_loss_of_the_c
     };
     play(1, second_life, |_, _| {});
 }
+
+#[test]
+fn a_database_that_is_brought_back_is_the_latest_again_and_lacks_the_moments_in_between() {
+    let story = async |bank: Arc<Bank>, is_rewound: bool| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let (id, start) = (bank.show(0).await.id, bank.quiet_moment().await);
+        bank.pay().await;
+        if is_rewound {
+            bank.rewind(&start).await;
+        } else {
+            bank.drop_bank().await;
+            let order =
+                || CreateDatabase { name: name(0), size_bytes: 1 << 20, tps: 1, customer: None };
+            bank.call(
+                "create",
+                |it| async move { it.create_database(&Operator, order(), None).await },
+            )
+            .await;
+        }
+        let between = bank.idle_moment().await;
+        bank.purge_bank().await;
+        *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+        let undrop = async |it: Arc<Control>| it.undrop_database(&Operator, &name(0)).await;
+        assert_eq!(bank.call("undrop", undrop).await.id, id);
+        bank.wait(5).await;
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.wait(30).await;
+        bank.pay().await;
+        let since = bank.quiet_moment().await;
+        bank.purge_bank().await;
+        assert_eq!([bank.entries_at("latest").await, bank.entries_at(&since).await], [2, 2]);
+        assert!(bank.restore_at(&between).await.unwrap_err().contains("had this name"));
+    };
+    for is_rewound in [false, true] {
+        play(0, |bank| story(bank, is_rewound), |_, _| {});
+    }
+}

@@ -102,10 +102,15 @@ impl<'a, 'b> Follower<'a, 'b> {
         Ok((last, count >= MESSAGES_PER_COMMIT))
     }
 
+    fn begin(&mut self) -> Result<()> {
+        let begin = format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.source.usual_path);
+        Ok(self.target.batch_execute(&begin)?)
+    }
+
     /// Applies every commit before `end`.
     fn advance_to(&mut self, end: u64) -> Result<()> {
         while self.slot_lsn < end {
-            self.target.batch_execute("BEGIN; SET CONSTRAINTS ALL DEFERRED")?;
+            self.begin()?;
             // It waits for an earlier attempt's commit, whose outcome may not have been known.
             let claim =
                 format!("UPDATE {SCHEMA}.progress SET lsn = lsn WHERE lsn = {}", self.progress.lsn);
@@ -172,8 +177,9 @@ impl<'a, 'b> Follower<'a, 'b> {
             self.catch_up()?;
             let mut reader = server.connect()?;
             let (snapshot, end) = (Snapshot::take(self.tables, &mut reader)?, self.flush()?);
-            self.target.batch_execute("BEGIN; SET CONSTRAINTS ALL DEFERRED")?;
+            self.begin()?;
             self.apply(end, Some(&snapshot))?;
+            self.target.batch_execute("SET LOCAL search_path = ''")?;
             compare(&mut reader, self.target, self.tables)?;
             self.target.batch_execute("ROLLBACK; BEGIN")?;
             self.progress.advance(self.target, Phase::Following)?;

@@ -166,8 +166,8 @@ impl Import {
             progress.check_schema(&schema)?;
             let tables = source.tables()?;
             source.check_published(&tables)?;
-            rows::copy((server, &destination), &tables, &progress)?;
-            schema.create_indexes(&mut target)?;
+            rows::copy((server, &destination), &source.usual_path, &tables, &progress)?;
+            schema.create_indexes(&mut target, &source.usual_path)?;
             let mut follower = Follower::new(source, &mut target, &tables)?;
             follower.catch_up_and_compare(server)?;
             if !self.finish {

@@ -15,6 +15,8 @@ use crate::output::spinner;
 
 /// What `pg_dump` writes before each object.
 const HEADING: &str = "\n--\n-- Name: ";
+/// Stands for the end of a line within quotes, so that what follows is not taken for a line of `pg_dump`'s own.
+const QUOTED_BREAK: &str = "\0";
 
 pub struct Schema {
     objects: Vec<Object>,
@@ -91,6 +93,15 @@ impl Object {
     }
 }
 
+fn hide_quoted_breaks(dump: &str) -> Result<String> {
+    let mut hidden = dump.to_owned();
+    for token in pg_query::scan_tokens(dump)? {
+        let range = token.start as usize..token.end as usize;
+        hidden.replace_range(range.clone(), &dump[range].replace('\n', QUOTED_BREAK));
+    }
+    Ok(hidden)
+}
+
 impl Schema {
     pub fn dump(source: &mut Source) -> Result<Schema> {
         let mut command = Command::new("pg_dump");
@@ -123,10 +134,16 @@ impl Schema {
         let text = text
             .rsplit_once("\n--\n-- PostgreSQL database dump complete")
             .map_or(&*text, |it| it.0);
+        // What comes before the first object has a command of psql's, which is no SQL.
+        let text = text.find(HEADING).map_or("", |start| &text[start..]);
+        let text = hide_quoted_breaks(text).context("cannot follow what pg_dump wrote")?;
         let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
         objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
         objects.sort_by_key(|it| it.stage);
+        for sql in objects.iter_mut().flat_map(|it| it.validation.iter_mut().chain([&mut it.sql])) {
+            *sql = sql.replace(QUOTED_BREAK, "\n");
+        }
         let fingerprint =
             hex(&hash(String::from_iter(objects.iter().map(|it| &*it.sql)).as_bytes()));
         for (name, is_needed) in source.unpopulated_views()? {
@@ -135,6 +152,11 @@ impl Schema {
                 true => objects.push(Object { sql: refresh.sql + " WITH NO DATA", ..refresh }),
                 false => objects.retain(|it| it.sql != refresh.sql),
             }
+        }
+        if let Some(first) = objects.iter().position(|it| it.sql.starts_with("REFRESH ")) {
+            let (title, sql) =
+                ("the settings for materialized views".into(), source.usual_settings()?);
+            objects.insert(first, Object { title, sql, stage: Stage::Last, validation: None });
         }
         Ok(Schema { objects, fingerprint })
     }
@@ -169,15 +191,17 @@ impl Schema {
     }
 
     /// Those that are not there yet, each in a transaction of its own.
-    pub fn create_indexes(&self, target: &mut Client) -> Result<()> {
+    pub fn create_indexes(&self, target: &mut Client, usual_path: &str) -> Result<()> {
         let done: i32 =
             target.query_one(&format!("SELECT indexes FROM {SCHEMA}.progress"), &[])?.get(0);
         for object in
             self.objects.iter().filter(|it| it.stage == Stage::AfterRows).skip(done as usize)
         {
             let _spinner = spinner(format!("building {}", object.title));
-            let script =
-                format!("{};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1", object.sql);
+            let script = format!(
+                "{usual_path}; {};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1",
+                object.sql
+            );
             target.batch_execute(&script).with_context(|| object.title.clone())?;
         }
         Ok(())

@@ -24,6 +24,9 @@ pub struct Source<'a> {
     pub client: Client,
     /// Of its replication slot, and of its publication.
     pub slot: String,
+    /// It gives a transaction the search path that the source's sessions have. Whatever writes rows or builds
+    /// an index needs it, since functions may rely on it.
+    pub usual_path: String,
 }
 
 /// Names are as they are written in SQL.
@@ -105,6 +108,10 @@ impl Snapshot {
     }
 }
 
+fn set_locally(name: &str, value: &str) -> String {
+    format!("SELECT pg_catalog.set_config('{name}', {}, true)", escape_literal(value))
+}
+
 impl Source<'_> {
     /// It waits until no other command works on this import.
     pub fn open<'a>(server: &'a Server, name: &str) -> Result<Source<'a>> {
@@ -120,7 +127,22 @@ impl Source<'_> {
             eprintln!("waiting for another command that works on this import");
             client.execute("SELECT pg_advisory_lock(hashtext($1))", &[&slot])?;
         }
-        Ok(Source { server, client, slot })
+        let mut reading = client.transaction()?;
+        reading.batch_execute("SET LOCAL search_path TO DEFAULT")?;
+        let schemas: Vec<String> =
+            reading.query_one("SELECT pg_catalog.current_schemas(false)", &[])?.get(0);
+        reading.rollback()?;
+        let path = Vec::from_iter(schemas.iter().map(|it| escape_identifier(it))).join(", ");
+        Ok(Source { server, client, slot, usual_path: set_locally("search_path", &path) })
+    }
+
+    /// Like `usual_path`, with all else that decides what a query gives.
+    pub fn usual_settings(&mut self) -> Result<String> {
+        let query = "SELECT name, reset_val FROM pg_settings
+            WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output')";
+        let rows = self.client.query(query, &[])?;
+        let others = rows.iter().map(|row| set_locally(row.get(0), row.get(1)));
+        Ok(Vec::from_iter(others.chain([self.usual_path.clone()])).join("; "))
     }
 
     pub fn is_wanted_by_another(&mut self) -> Result<bool> {

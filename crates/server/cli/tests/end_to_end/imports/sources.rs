@@ -148,6 +148,34 @@ fn a_table_that_loses_its_key_is_let_go_and_takes_updates_again() {
 }
 
 #[test]
+fn functions_and_views_are_run_with_the_search_path_and_the_zone_of_the_source() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE FUNCTION g(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+         CREATE FUNCTION f(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN g($1); END';
+         CREATE TABLE t (v text CHECK (f(v) <> ''), at timestamptz DEFAULT '2026-12-31 21:00-05');
+         CREATE INDEX ON t (f(v)); CREATE MATERIALIZED VIEW daily AS SELECT at::date, at::text AS written, f(v) FROM t;
+         INSERT INTO t VALUES ('A'); ALTER DATABASE old SET TimeZone = 'America/New_York'",
+    );
+    follow_once(&cluster, &import);
+    sql(&old, "INSERT INTO t VALUES ('B')");
+    let new = cluster.run(&format!("{import} --finish"));
+    let expected = sql(&old, "SELECT at::date, at::text, f(v) FROM t ORDER BY 3");
+    assert_eq!(sql(&new, "TABLE daily ORDER BY 3"), expected);
+}
+
+#[test]
+fn no_quoted_text_is_taken_for_a_line_of_the_dump() {
+    let text = "x\nALTER TABLE ONLY t REPLICA IDENTITY FULL;\n--\n-- Name: f\n--\n\nSET default_tablespace = 1;\n";
+    let (cluster, _postgres, old, import) = start(&format!(
+        "CREATE FUNCTION f() RETURNS text LANGUAGE sql AS $$SELECT '{text}'$$;
+         CREATE VIEW v AS SELECT '{text}' AS a; COMMENT ON VIEW v IS '{text}'"
+    ));
+    let new = cluster.run(&format!("{import} --finish"));
+    let query = "SELECT f(), a, obj_description('v'::regclass, 'pg_class') FROM v";
+    assert_eq!(sql(&new, query), sql(&old, query));
+}
+
+#[test]
 fn forced_row_security_is_carried_over_by_a_role_that_sees_all_rows() {
     let (cluster, postgres, old, import) = start(
         "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); INSERT INTO t VALUES (1, 2), (2, 1);

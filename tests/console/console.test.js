@@ -2,48 +2,26 @@
 // its tenants at work. The steps share one tab, and run in order.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import {
+  complaints,
+  dialog,
+  figureComesTo,
+  open,
+  page,
+  photograph,
+  press,
+  region,
+  requests,
+  rookery,
+  run,
+  search,
+  sees,
+  signIn,
+} from "./page.js";
 
-const { ROOKERY, ROOKERY_API, ROOKERY_TOKEN, CLUSTER_DIR, SCREENSHOTS, DWELL_SECONDS } =
-  process.env;
-
-const run = (program, ...words) =>
-  execFileSync(program, words, { encoding: "utf8", maxBuffer: 1 << 26 }).trim();
-const rookery = (words) => JSON.parse(run(ROOKERY, ...words.split(" "), "--json"));
-
-const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
-const page = await browser.newPage({
-  viewport: { width: 1368, height: 800 },
-  permissions: ["clipboard-read", "clipboard-write"],
-});
-page.setDefaultTimeout(120_000);
-after(() => browser.close());
-
-const [requests, complaints] = [[], []];
-page.on("request", (request) => requests.push(request.url()));
-page.on("pageerror", (error) => complaints.push(error.stack));
-page.on("console", (it) => /Content Security Policy/.test(it.text()) && complaints.push(it.text()));
-
-const region = (name) => page.getByRole("region", { name, exact: true });
-const sees = (text, within = page) => within.getByText(text).first().waitFor();
-const press = (name, within = page) => within.getByRole("button", { name, exact: true }).click();
-const open = (name) => page.getByRole("link", { name, exact: true }).first().click();
-const dialog = page.getByRole("dialog");
-const search = page.getByRole("searchbox");
-const photograph = (name) =>
-  page.screenshot({ path: `${SCREENSHOTS}/${name}.png`, fullPage: true });
-
-async function figureComesTo(name, isWanted) {
-  const read = async () =>
-    parseFloat((await region(name).locator("strong").innerText()).replaceAll(",", ""));
-  for (let tries = 0; !isWanted(await read()); tries++) {
-    assert.ok(tries < 240, `${name} stays at ${await read()}`);
-    await sleep(500);
-  }
-}
+const { ROOKERY_API, ROOKERY_TOKEN, CLUSTER_DIR, DWELL_SECONDS } = process.env;
 
 async function copyWorkingUrl() {
   await press("Copy", dialog);
@@ -51,11 +29,6 @@ async function copyWorkingUrl() {
   const url = await page.evaluate(() => navigator.clipboard.readText());
   assert.equal(run("psql", "-XAt", url, "-c", "SELECT 6 * 7"), "42");
   return url;
-}
-
-async function signIn(token) {
-  await page.getByLabel("Token").fill(token);
-  await press("Sign in");
 }
 
 test("nothing is shown without the right token", async () => {

@@ -22,7 +22,7 @@ export function DatabasesPage({ search }) {
     <h1>Databases <small>${found && summary(found)}</small></h1>
     <${Failure} error=${error ?? gap(found?.cells_not_heard)} />
     ${found?.count === 0 && html`<section class="card"><${Quiet}>${absence}<//></section>`}
-    ${found?.count > 0 && html`<${List} glances=${found.databases} />`}
+    ${found?.count > 0 && html`<${List} ...${found} />`}
     <${Dropped} search=${search} />`;
 }
 
@@ -39,7 +39,7 @@ function summary({ count: all, databases }) {
 }
 
 /** The busiest come first, but rows do not trade places under the pointer. */
-function List({ glances }) {
+function List({ databases: glances, suspended }) {
   const [card, order] = [useRef(), useRef([])];
   const place = ({ database }) => order.current.indexOf(database.name) + 1 || Number.MAX_VALUE;
   const isAimedAt = card.current?.matches(":hover");
@@ -47,18 +47,19 @@ function List({ glances }) {
   order.current = shown.map(({ database }) => database.name);
   return html`
     <section class="card" ref=${card}>
-      <${Table} headings=${HEADINGS}>${shown.map(row)}<//>
+      <${Table} headings=${HEADINGS}>${shown.map((it) => row(it, suspended))}<//>
     </section>`;
 }
 
-function row({ database, traffic, used_bytes, partitions }) {
+function row({ database, traffic, used_bytes, partitions }, suspended) {
   const against = (used, limit, format) => html`
     <div class="against">
       <${Gauge} share=${used / limit} />${format(used)} of ${format(limit)}
     </div>`;
   return html`
     <tr key=${database.name}>
-      <td><${DatabaseLink} name=${database.name} /> <${Doings} database=${database} /></td>
+      <td><${DatabaseLink} name=${database.name} /> <${Doings} database=${database} />
+        ${suspended.includes(database.id) && html`<${Badge} tone="bad">suspended<//>`}</td>
       <td>${database.customer}</td>
       <td>${against(traffic?.tps ?? 0, database.tps, number)}</td>
       <td>${duration(traffic?.p99_seconds)}</td>

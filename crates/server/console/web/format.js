@@ -16,6 +16,13 @@ export const time = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeSt
 export const dateAndTime = orDash((seconds) => new Date(seconds * 1000).toLocaleString("sv"));
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
+/** The API names moments in UTC, and people choose them in their own zone. */
+export const withLocalTimes = (text) =>
+  text.replace(
+    /(\d{4}-\d\d-\d\dT[\d:]{8})(\.\d+)?Z/g,
+    (_, whole, fraction = "") => dateAndTime(Date.parse(`${whole}Z`) / 1000) + fraction,
+  );
+
 export const size = orDash((bytes) => {
   const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), UNITS.length - 1);
   return `${digits(bytes / 1000 ** power, 3)} ${UNITS[power]}`;

@@ -1,6 +1,6 @@
 // The pieces that every page is made of.
 
-import { sentence, time } from "./format.js";
+import { sentence, time, withLocalTimes } from "./format.js";
 import { html, useRef, useState } from "./libraries.js";
 
 const COPIED_MILLISECONDS = 1500;
@@ -24,7 +24,7 @@ export function Doings({ database: { moves_running, backing_up, restoring, failu
 }
 
 export const Failure = ({ error }) =>
-  error && html`<p class="failure" role="alert">${sentence(error.message)}</p>`;
+  error && html`<p class="failure" role="alert">${sentence(withLocalTimes(error.message))}</p>`;
 
 export const Stale = ({ since }) =>
   since && html`<p class="failure" role="status">These figures are from ${time(since / 1000)}</p>`;

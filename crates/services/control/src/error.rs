@@ -134,11 +134,7 @@ impl Error {
     }
 
     pub(crate) fn no_directory() -> Error {
-        Error::Unavailable(
-            "the directory does not answer: see `rookery fleet status`, or run `rookery init` if \
-             this cluster is new"
-                .into(),
-        )
+        Error::Unavailable("the directory does not answer; see `rookery fleet status`".into())
     }
 }
 

@@ -106,6 +106,14 @@ pub struct Found {
     pub cells_not_heard: Vec<u16>,
 }
 
+#[derive(Clone, Debug, Serialize, JsonSchema)]
+pub struct SearchAnswer {
+    #[serde(flatten)]
+    pub found: Found,
+    /// The ids of those that are suspended.
+    pub suspended: Vec<String>,
+}
+
 /// A database as it was last measured.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Glance {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
-use crate::api::{Activity, Found, Overview, UsageReport};
+use crate::api::{Activity, Found, Overview, SearchAnswer, UsageReport};
 use crate::directory::{self, Question, Request};
 use crate::{Control, Error, Result, Scope};
 
@@ -18,7 +18,11 @@ impl Control {
     }
 
     /// In every cell that answers, so that trouble in one hides no database of another.
-    pub async fn search_databases(&self, scope: Scope, part_of_name: String) -> Result<Found> {
+    pub async fn search_databases(
+        &self,
+        scope: Scope,
+        part_of_name: String,
+    ) -> Result<SearchAnswer> {
         let request = Request::Watch(Question::Search(scope, part_of_name.clone()));
         let (mut databases, mut count, mut cells_not_heard) = (Vec::new(), 0, Vec::new());
         let ask = async |cell| {
@@ -34,7 +38,11 @@ impl Control {
                 Err(_) => cells_not_heard.push(cell.0),
             }
         }
-        Ok(Found { cells_not_heard, ..Found::best(databases, count, &part_of_name) })
+        let found = Found { cells_not_heard, ..Found::best(databases, count, &part_of_name) };
+        let mut suspended =
+            Vec::from_iter(self.mirror.read().suspended.iter().map(ToString::to_string));
+        suspended.retain(|id| found.databases.iter().any(|it| it.database.id == *id));
+        Ok(SearchAnswer { found, suspended })
     }
 
     pub async fn activity(&self, scope: Scope, name: &str) -> Result<Activity> {

@@ -431,7 +431,7 @@ async fn search(
     State(control): Shared,
     Extension(scope): Within,
     Query(search): Query<Search>,
-) -> Answer<Found> {
+) -> Answer<SearchAnswer> {
     control.search_databases(scope, search.name).await.map(Json)
 }
 

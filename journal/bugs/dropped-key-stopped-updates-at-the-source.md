@@ -1,0 +1,15 @@
+# Dropping a key during an import stopped updates at the source
+
+**Found by.** An independent test of imports.
+
+**How it showed.** After `DROP CONSTRAINT` of a primary key, the source refused every UPDATE and DELETE of that table until the import was cancelled.
+
+**Cause.** PostgreSQL refuses them for a published table without a replica identity.
+
+**Fix.** The command looks five times a second, and as it starts, and takes such a table out of its publication. While no command runs, nothing can.
+`REPLICA IDENTITY FULL` for every table would close that, but locks each of them twice and multiplies the log of every import, and an event trigger
+needs a superuser.
+
+**Test.** `a_table_that_loses_its_key_is_let_go_and_takes_updates_again`.
+
+**Cost.** One more connection to the source.

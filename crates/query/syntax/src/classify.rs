@@ -1,5 +1,7 @@
 //! From a tree to its [`Class`].
 
+use rookery_value::{Error, SqlState};
+
 use crate::ast::{self, NodeEnum, a_const};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::{
@@ -10,7 +12,24 @@ use crate::{
 const CURSOR_BINARY: i32 = 0x01;
 const CURSOR_SCROLL: i32 = 0x02;
 const CURSOR_NO_SCROLL: i32 = 0x04;
+const CURSOR_INSENSITIVE: i32 = 0x08;
+const CURSOR_ASENSITIVE: i32 = 0x10;
 const CURSOR_HOLD: i32 = 0x20;
+
+pub(crate) fn refuse_contradictions(tree: &NodeEnum) -> Result<(), Error> {
+    let NodeEnum::DeclareCursorStmt(declare) = tree else { return Ok(()) };
+    let pairs = [
+        (CURSOR_SCROLL | CURSOR_NO_SCROLL, "SCROLL and NO SCROLL"),
+        (CURSOR_ASENSITIVE | CURSOR_INSENSITIVE, "ASENSITIVE and INSENSITIVE"),
+    ];
+    match pairs.iter().find(|it| declare.options & it.0 == it.0) {
+        Some((_, words)) => Err(Error::new(
+            SqlState::INVALID_CURSOR_DEFINITION,
+            format!("cannot specify both {words}"),
+        )),
+        None => Ok(()),
+    }
+}
 
 pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
     match tree {

@@ -101,7 +101,15 @@ pub fn unquoted_body(create: &str) -> Option<String> {
         if brackets == 0 && pair[0].is_word("return") {
             Some(format!("SELECT {}", create.get(pair[1].start..last.end())?))
         } else if pair[0].is_word("begin") && pair[1].is_word("atomic") {
-            create.get(pair[1].end()..last.start).map(String::from)
+            let start = pair[1].end();
+            let mut body = create.get(start..last.start)?.to_owned();
+            let begins = |it: &&[Token<'_>]| it[0].end() == start || it[0].kind == Kind::Semicolon;
+            for word in
+                tokens.windows(2).filter(begins).map(|it| &it[1]).filter(|it| it.is_word("return"))
+            {
+                body.replace_range(word.start - start..word.end() - start, "SELECT");
+            }
+            Some(body)
         } else {
             None
         }

@@ -43,6 +43,7 @@ impl Statement {
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
         let tree = trees.pop();
+        tree.iter().try_for_each(crate::classify::refuse_contradictions)?;
         let class = tree.as_ref().map_or(Class::Empty, |tree| classify(tree, text));
         // A name is two nodes, in vectors with room for four; a keyword is none.
         let footprint_bytes = measure.bytes + measure.tokens * 4 * size_of::<ast::Node>();

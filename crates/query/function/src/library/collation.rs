@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use icu_casemap::CaseMapper;
+use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::{Collator, CollatorBorrowed};
 use icu_locale_core::Locale;
@@ -13,6 +13,7 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, Type, Value};
+use unicode_segmentation::UnicodeSegmentation;
 
 use super::invalid_parameter;
 use crate::argument::{mistyped, pure};
@@ -72,6 +73,36 @@ pub fn register(r: &mut Registry) {
             Value::text(CaseMapper::new().uppercase_to_string(bounded(text)?, &parse(locale)?.id))
         }),
     );
+}
+
+pub fn register_later(r: &mut Registry) {
+    r.function(
+        "_pg_icu_initcap(text, text) -> text",
+        pure!(|text: &str, locale: &str| capitalize(bounded(text)?, &parse(locale)?)),
+    );
+    for signature in ["_pg_uncollated(asgiven) -> text", "_pg_uncollated(asgiven, asgiven) -> bool"]
+    {
+        r.function(signature, |_, _, _| Err(indeterminate_collation()));
+    }
+}
+
+pub fn indeterminate_collation() -> Error {
+    let message = "could not determine which collation to use for string comparison";
+    Error::new(rookery_value::SqlState::INDETERMINATE_COLLATION, message)
+        .with_hint("Use the COLLATE clause to set the collation explicitly.")
+}
+
+/// Words are Unicode's, but that for ICU a colon ends one.
+fn capitalize(text: &str, locale: &Locale) -> String {
+    let words = text
+        .split_inclusive(':')
+        .flat_map(str::split_word_bounds)
+        .inspect(|_| rookery_budget::checkpoint());
+    words
+        .map(|word| {
+            TitlecaseMapper::new().titlecase_segment_to_string(word, &locale.id, Default::default())
+        })
+        .collect()
 }
 
 pub fn check_locale(locale: &str) -> Result<()> {

@@ -12,6 +12,7 @@ mod hstore;
 mod json;
 mod network;
 mod number;
+mod order_key;
 mod pgp;
 mod range;
 mod search;
@@ -27,7 +28,7 @@ use crate::Rows;
 use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
-pub use collation::{SORT_KEY_VERSION, check_locale};
+pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
 pub use string::quote_identifier;
 pub use trigram::{trigrams, trigrams_of_pattern};
 
@@ -56,6 +57,9 @@ pub fn register(r: &mut Registry) {
     collation::register(r);
     pgp::register(r);
     range::register(r);
+    r.first_format = 9;
+    collation::register_later(r);
+    order_key::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

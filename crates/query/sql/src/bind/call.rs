@@ -4,11 +4,14 @@
 use rookery_function::{
     Call, Kind, Volatility, choose, is_ordered_set, resolve_named, variadic_parameters,
 };
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
 use rookery_value::cast::{self, CastContext};
+use rookery_value::hstore::Hstore;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::fit;
+use super::collation::has_own_order;
 use super::scope::Scope;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
@@ -96,8 +99,18 @@ impl Binder<'_> {
         names: &[&str],
     ) -> Result<Expr> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
-        if name == "pg_typeof" && arguments.iter().any(super::domain::is_of_domain) {
-            return Err(Error::unsupported("pg_typeof of a domain"));
+        if let ("pg_typeof", [value @ Expr { declared: Some(declared), .. }]) =
+            (name, &arguments[..])
+        {
+            if value.as_slot().is_none() && value.domain().is_some() {
+                self.require_format_to_store(Format::NINE, "pg_typeof of a domain")?;
+            }
+            // The value is still computed, and may fail.
+            let (test, ty) = (
+                Expr::apply(Op::IsNull, vec![value.clone()], Type::Bool),
+                Expr::constant((*declared).into(), Type::Regtype),
+            );
+            return Ok(Expr::apply(Op::Case, vec![test, ty.clone(), ty], Type::Regtype));
         }
         // PostgreSQL has versions of these that ignore case.
         let minds_case = name.starts_with("regexp_")
@@ -135,10 +148,19 @@ impl Binder<'_> {
             }
             (function, ..) => function?,
         };
+        self.chosen_call(name, function, arguments)
+    }
+
+    fn chosen_call(&mut self, name: &str, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
+        let first_type = arguments.first().map(Expr::row_type);
         let (function, mut arguments) = self.fitted(function, arguments)?;
-        if matches!(name, "lower" | "upper")
-            && let Some(locale) = self.locale_of(&arguments)?
-        {
+        // Indexes hold what `initcap` computes without a locale, so one of them serves no query that has one.
+        let is_localized = matches!(name, "lower" | "upper")
+            || name == "initcap" && self.scope().clause != Clause::Index;
+        if is_localized && function.result == Type::Text && self.lacks_collation(&arguments) {
+            return super::collation::uncollated(arguments);
+        }
+        if is_localized && let Some(locale) = self.locale_of(&arguments)? {
             return super::collation::localized(
                 &format!("_pg_icu_{name}"),
                 arguments.remove(0),
@@ -162,6 +184,17 @@ impl Binder<'_> {
             Kind::Set => {
                 let collation = Collation::of(&arguments);
                 Ok(self.set_call(function, arguments)?.collated(collation))
+            }
+            // A row that is NULL still has its keys.
+            _ if let ("hstore", Some(row)) = (name, first_type)
+                && let Some(fields) = self.catalog.fields(row) =>
+            {
+                let keys = Hstore::from_iter(fields.into_iter().map(|it| (it.name, None)));
+                let either = vec![
+                    Expr::apply(function.into(), arguments, ty),
+                    Expr::constant(keys.into(), ty),
+                ];
+                Ok(Expr::among(Op::Coalesce, either))
             }
             _ => Ok(Expr::apply(function.into(), arguments, ty)),
         }
@@ -358,7 +391,9 @@ impl Binder<'_> {
             && order.is_empty()
             && aggregate.name() != "count"
             && (self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
-                || arguments.first().is_some_and(|it| self.has_collated_fields(it)))
+                || arguments
+                    .first()
+                    .is_some_and(|it| self.has_collated_fields(it) || has_own_order(it.ty)))
         {
             order.push(crate::plan::SortKey {
                 expr: arguments[0].clone(),

@@ -1,6 +1,7 @@
 //! Casts, written and implied. It is here that a literal or a parameter gets its type.
 
 use rookery_function::{Call, absent};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum, TypeCast, TypeName, a_const};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{
@@ -8,7 +9,7 @@ use rookery_value::{
     Value, text,
 };
 
-use super::{Binder, Located, fault};
+use super::{Binder, Clause, Located, fault};
 use crate::catalog::{Column, Oid};
 use crate::expr::{Collation, Expr, Kind, Op, has_settable_text};
 use crate::system::{self, Field, is_named};
@@ -71,7 +72,7 @@ impl Binder<'_> {
     }
 
     pub fn admit_type(&self, ty: Type) -> Result<()> {
-        match rookery_runtime::format::Format(ty.first_format()) {
+        match Format(ty.first_format()) {
             format if format > self.format => {
                 self.all_names().require_format(format, &format!("the type {ty}"))
             }
@@ -107,7 +108,8 @@ impl Binder<'_> {
         let (ty, typmod) =
             domain.map_or_else(|| self.type_name(name), |it| Ok((it.value.ty, it.value.typmod)))?;
         let expr = self.cast_to(cast, ty, typmod)?;
-        self.in_domain(expr, domain.map(|it| it.oid))
+        let domain = domain.map(|it| it.oid);
+        Ok(self.in_domain(expr, domain)?.declared_as(domain))
     }
 
     fn cast_to(&mut self, cast: &TypeCast, ty: Type, typmod: Typmod) -> Result<Expr> {
@@ -266,6 +268,9 @@ impl Binder<'_> {
                 let expr = self.convert_fields(expr, to, CastContext::Assignment)?;
                 self.cast_names(expr, to)
             }
+            _ if is_textual(to) && self.hides_names(&expr) => {
+                Expr::apply(Op::Cast { from, to }, vec![self.with_inner_names(expr)], to)
+            }
             _ if is_named(from) && is_textual(to) || is_textual(from) && is_named(to) => {
                 self.cast_names(expr, to)
             }
@@ -306,6 +311,12 @@ impl Binder<'_> {
             value => (value?, false),
         };
         if to.relation().is_some() {
+            if self.hides_names(&Expr::null(to)) {
+                self.require_format_to_store(
+                    Format::NINE,
+                    "a definition with a name in the literal of a row",
+                )?;
+            }
             // A field may depend on the session, so it is only checked now.
             self.catalog.complete(value, to, &Settings::default())?;
             return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));
@@ -430,7 +441,7 @@ impl Binder<'_> {
         function: &mut Call,
         arguments: Vec<Expr>,
     ) -> Result<Vec<Expr>> {
-        let format = rookery_runtime::format::Format(function.first_format());
+        let format = Format(function.first_format());
         if format > self.format {
             self.all_names().require_format(format, &format!("this use of {}", function.name()))?;
         }
@@ -457,8 +468,33 @@ impl Binder<'_> {
                 let fields = fields.iter().map(|field| self.with_names(field.clone()));
                 Ok(Expr::named_row(fields.collect::<Result<_>>()?, names.clone()))
             }
+            _ if self.hides_names(&expr) => Ok(self.with_inner_names(expr)),
             _ => Ok(expr),
         }
+    }
+
+    /// Whether it is a row, or an array of rows, that is known to have a `regclass` or the like within it. An index keeps their numbers.
+    fn hides_names(&self, expr: &Expr) -> bool {
+        let has_names = |it: &Expr| is_named(it.ty) || self.hides_names(it);
+        let of_type = |oid: Oid| self.catalog.fields(Type::Row(oid.0)).unwrap_or_default();
+        let of_slot =
+            || expr.as_slot().and_then(|it| self.fields.get(&it)).into_iter().flatten().cloned();
+        expr.ty.element().unwrap_or(expr.ty).is_row()
+            && self.scope().clause != Clause::Index
+            && (expr.as_apply().is_some_and(|it| it.1.iter().any(has_names))
+                || self
+                    .catalog
+                    .types_within(expr.row_type())
+                    .into_iter()
+                    .flat_map(of_type)
+                    .chain(of_slot())
+                    .any(|it| is_named(it.ty)))
+    }
+
+    fn with_inner_names(&mut self, rows: Expr) -> Expr {
+        self.rely_on_catalog_if(true);
+        let ty = rows.ty;
+        Expr::apply(Op::CastNames { from: ty, to: ty, is_immutable: false }, vec![rows], ty)
     }
 }
 

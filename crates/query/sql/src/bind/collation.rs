@@ -45,12 +45,15 @@ impl<'a> Binder<'a> {
                 SqlState::COLLATION_MISMATCH,
                 "collation mismatch between explicit collations",
             )),
-            None => Err(Error::new(
-                SqlState::INDETERMINATE_COLLATION,
-                "could not determine which collation to use for string comparison",
-            )
-            .with_hint("Use the COLLATE clause to set the collation explicitly.")),
+            None => Err(rookery_function::indeterminate_collation()),
         }
+    }
+
+    /// Whether these are texts whose collations conflict. As in PostgreSQL, that is an error only once some are compared.
+    pub(super) fn lacks_collation(&self, exprs: &[Expr]) -> bool {
+        Collation::of(exprs) == Collation::UNKNOWN
+            && exprs.iter().all(|it| it.ty.is_string())
+            && self.format >= Format::NINE
     }
 
     /// What the parameters and variables of a tenant's own function take.
@@ -80,6 +83,9 @@ impl<'a> Binder<'a> {
     fn sort_keys(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return self.rows_of_sort_keys(exprs);
+        }
+        if exprs.iter().any(|it| has_own_order(it.ty)) {
+            return exprs.into_iter().map(|it| internal_call("_pg_order_key", vec![it])).collect();
         }
         match self.locale_of(&exprs)? {
             Some(locale) => {
@@ -137,6 +143,7 @@ impl<'a> Binder<'a> {
         let differs = |field: &Expr| {
             field.collation.oid().is_none_or(|it| self.catalog.locale(it) != usual)
                 || self.has_collated_fields(field)
+                || has_own_order(field.ty) && self.scope().clause != Clause::Index
         };
         match self.parts(expr).or_else(|| self.parts(&Expr::null(ty))) {
             Some(fields) => fields.iter().any(differs),
@@ -144,30 +151,36 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The operands of an operator, as it must take them.
-    pub(super) fn collated_operands(&self, call: &Call, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+    /// An operator, with its operands as it must take them.
+    pub(super) fn collated_operation(&self, call: Call, mut operands: Vec<Expr>) -> Result<Expr> {
         let orders =
             !matches!(call.comparison(), None | Some(Comparison::Equal | Comparison::NotEqual))
                 && !call.name().contains(['~', '*']);
-        // These are held as text, whose order is not PostgreSQL's.
-        if orders
-            && matches!(call.arguments[0], Type::Tsquery | Type::Tsvector | Type::Hstore)
-            && self.view.is_none()
-            && !self.names().is_of_stored_text()
-        {
-            return Err(Error::unsupported(format!(
-                "{} of {}",
-                call.name(),
-                call.arguments[0].name()
-            )));
+        // What earlier builds stored compares their text.
+        if orders && has_own_order(call.arguments[0]) {
+            if self.view.is_none() && !self.names().is_of_stored_text() {
+                return Err(Error::unsupported(format!(
+                    "{} of {}",
+                    call.name(),
+                    call.arguments[0].name()
+                )));
+            }
+        } else if orders && self.lacks_collation(&operands) {
+            return uncollated(operands);
+        } else if orders {
+            operands = self.sort_keys(operands)?;
         }
-        if orders { self.sort_keys(operands) } else { Ok(operands) }
+        let ty = call.result;
+        Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
 
     /// For picking the least or the greatest. If it has replaced them by keys, it gives what [`Binder::untagged`] needs.
     pub(super) fn tag(&self, exprs: &mut [Expr]) -> Result<Option<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
+        }
+        if has_own_order(exprs[0].ty) && !self.names().is_of_stored_text() {
+            return Err(Error::unsupported(format!("the least or the greatest {}", exprs[0].ty)));
         }
         let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let like = Expr::null_like(exprs);
@@ -205,10 +218,23 @@ impl<'a> Binder<'a> {
 }
 
 pub(super) fn localized(function: &str, expr: Expr, locale: &str) -> Result<Expr> {
-    let call = resolve_named(function, &[expr.ty, Type::Text], &[])?;
-    let (ty, location) = (call.result, expr.location);
-    Ok(Expr::apply(Op::Call(call), vec![expr, Expr::constant(locale.into(), Type::Text)], ty)
-        .at(location))
+    internal_call(function, vec![expr, Expr::constant(locale.into(), Type::Text)])
+}
+
+/// What fails for want of a collation, unless an operand is NULL.
+pub(super) fn uncollated(operands: Vec<Expr>) -> Result<Expr> {
+    internal_call("_pg_uncollated", operands)
+}
+
+fn internal_call(function: &str, operands: Vec<Expr>) -> Result<Expr> {
+    let call = resolve_named(function, &Vec::from_iter(operands.iter().map(|it| it.ty)), &[])?;
+    let (ty, location) = (call.result, operands[0].location);
+    Ok(Expr::apply(Op::Call(call), operands, ty).at(location))
+}
+
+/// Whether it is held as text, whose order is not the type's.
+pub(super) fn has_own_order(ty: Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Tsquery | Type::Tsvector | Type::Hstore)
 }
 
 pub(super) fn unordered_rows() -> Error {

@@ -155,8 +155,7 @@ impl Binder<'_> {
             .map(|extension| extension.name)
             .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }));
         self.note_applied(extension);
-        let operands = self.collated_operands(&call, operands)?;
-        Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
+        self.collated_operation(call, operands)
     }
 
     /// The seconds from 1970 to a date or a local time, a scale on which all of them fit.

@@ -29,6 +29,7 @@ impl<'a> Binder<'a> {
 
     /// `expr`, which fails unless its value is of the domain.
     pub fn in_domain(&mut self, expr: Expr, domain: Option<Oid>) -> Result<Expr> {
+        let domain = domain.filter(|_| expr.declared != domain);
         let Some(domain) = domain.and_then(|it| self.catalog.domain(it)) else { return Ok(expr) };
         let mut inner = Binder::new(Names::of_stored_text(self.catalog, &[]), &[]);
         // A check may cast to a domain, even to its own.
@@ -55,7 +56,9 @@ impl<'a> Binder<'a> {
         self.work = inner.work;
         let (ty, typmod, collation) =
             (expr.ty, expr.typmod, self.catalog.collation_of(&domain.value));
-        let checked = Expr::apply(Op::Domain(rules.into()), vec![expr], ty).with_typmod(typmod);
+        let checked = Expr::apply(Op::Domain(rules.into()), vec![expr], ty)
+            .with_typmod(typmod)
+            .declared_as(Some(domain.oid));
         Ok(if domain.value.collation.is_some() { checked.collated(collation) } else { checked })
     }
 
@@ -82,7 +85,7 @@ impl<'a> Binder<'a> {
         let ty = row.ty.element().unwrap_or(row.ty);
         let (whole, mut checks) = (Expr::slot(Slot(0), ty), Vec::new());
         for (at, field) in self.catalog.fields(ty).iter().flatten().enumerate() {
-            let value = field.of(&whole, at);
+            let value = field.of(&whole, at).declared_as(None);
             self.rely_on(field.domain);
             checks.extend(match field.domain {
                 None if field.ty.relation().is_none() => None,
@@ -105,17 +108,9 @@ impl<'a> Binder<'a> {
 
 /// PREPARE keeps only the type beneath a domain, so EXECUTE could not check an argument.
 pub fn refuse_domain_parameters(outputs: &[Output]) -> Result<()> {
-    if outputs.iter().any(|it| it.name == Class::PARAMETER_COLUMN && is_of_domain(&it.expr)) {
+    if outputs.iter().any(|it| it.name == Class::PARAMETER_COLUMN && it.expr.domain().is_some()) {
         return Err(Error::unsupported("a domain as the type of a parameter of PREPARE")
             .with_hint("Declare the type beneath it, and cast the parameter to the domain in the statement."));
     }
     Ok(())
-}
-
-pub(super) fn is_of_domain(expr: &Expr) -> bool {
-    match expr.as_apply() {
-        Some((Op::Domain(_), _)) => !expr.ty.is_row(),
-        Some((Op::Coalesce, all)) => all.iter().all(is_of_domain),
-        _ => false,
-    }
 }

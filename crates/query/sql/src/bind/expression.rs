@@ -228,8 +228,7 @@ impl Binder<'_> {
             let mut results = binder.unify("CASE", results)?;
             let (like, otherwise) = (Expr::null_like(&results), results.remove(0));
             let arms = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from);
-            Ok(Expr::apply(Op::Case, arms.chain([otherwise]).collect(), like.ty)
-                .with_typmod(like.typmod))
+            Ok(Expr::apply(Op::Case, arms.chain([otherwise]).collect(), like.ty).typed_like(&like))
         };
         let expr = match subject {
             Some(subject) => {
@@ -252,8 +251,7 @@ impl Binder<'_> {
         }
         let slot = self.new_slot();
         let body = build(self, value.in_slot(slot))?;
-        let (ty, typmod) = (body.ty, body.typmod);
-        Ok(Expr::apply(Op::Let(slot), vec![value, body], ty).with_typmod(typmod))
+        Ok(Expr::apply(Op::Let(slot), vec![value, body.clone()], body.ty).typed_like(&body))
     }
 
     fn pick(&mut self, op: Op, title: &str, nodes: &[Node]) -> Result<Expr> {
@@ -261,6 +259,16 @@ impl Binder<'_> {
         let mut branches = self.unify(title, branches)?;
         if op == Op::Coalesce {
             return self.refuse_sets(Expr::among(op, branches), title);
+        }
+        if self.lacks_collation(&branches) {
+            let operands = vec![
+                self.function("num_nonnulls", branches.clone(), &[])?,
+                Expr::constant(1.into(), Type::Int4),
+            ];
+            let (compares, first) =
+                (self.operator(">", operands, -1)?, Expr::among(Op::Coalesce, branches));
+            let (ty, failure) = (first.ty, super::collation::uncollated(vec![first.clone()])?);
+            return Ok(Expr::apply(Op::Case, vec![compares, failure, first], ty));
         }
         let like = self.tag(&mut branches)?;
         self.untagged(Expr::among(op, branches), like)
@@ -324,7 +332,12 @@ impl Binder<'_> {
             expr = match &step.node {
                 Some(NodeEnum::AIndices(indices)) => self.subscript(expr, indices)?,
                 Some(NodeEnum::String(name)) => {
-                    self.mention_selection(&path.arg, |binder| binder.field(expr, &name.sval))?
+                    let ty = expr.ty;
+                    let field =
+                        self.mention_selection(&path.arg, |binder| binder.field(expr, &name.sval));
+                    field.or_else(|error| {
+                        self.refuse_call_as_field(&name.sval, ty).and(Err(error))
+                    })?
                 }
                 _ => return Err(Error::unsupported("selecting every field of a row")),
             };

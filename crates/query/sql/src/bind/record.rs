@@ -2,6 +2,7 @@
 //! sets. The first stands only in FROM, where the text says what its columns are. An hstore's `#=` is of the same kind.
 
 use rookery_function::{Call, resolve_function};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, RangeFunction};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -84,6 +85,7 @@ impl Binder<'_> {
 
     /// `row #= hstore`.
     pub(super) fn with_hstore_fields(&mut self, row: Expr, fields: Expr) -> Result<Expr> {
+        self.require_format_to_store(Format::EIGHT, "a definition with #=")?;
         let (columns, fields) =
             (self.columns_of_model(&row)?, self.demand(fields, Type::Hstore, "#=")?);
         self.computed_once(row, |binder, row| {
@@ -93,7 +95,8 @@ impl Binder<'_> {
                 }
                 // Such a row is never NULL, and only its form says what fields it has.
                 let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
-                Ok(Expr::named_row(binder.populate(&row, &columns, &fields)?, Some(names.into())))
+                Ok(Expr::named_row(binder.populate(&row, &columns, &fields)?, Some(names.into()))
+                    .typed_like(&row))
             })
         })
     }
@@ -192,7 +195,7 @@ impl Binder<'_> {
                 let operands = vec![is_absent, former, value];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
             }
-            if let Some(domain) = self.domain_of_field(model.ty, position) {
+            if let Some(domain) = self.domain_of_field(model.row_type(), position) {
                 let is_absent = Expr::apply(Op::IsNull, vec![object.clone()], Type::Bool);
                 let operands = vec![is_absent, value.clone(), self.in_domain(value, Some(domain))?];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rookery_function::{
     Choice, Signature, Volatility, choose_named, extension, instantiate, signatures_named,
 };
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{CallStmt, FuncCall};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type};
@@ -74,6 +75,16 @@ impl Binder<'_> {
         })?;
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
         refuse_aggregate_syntax(&name, node)?;
+        let is_polymorphic =
+            |&at: &usize| routine.arguments().nth(at).is_some_and(|it| it.ty.is_polymorphic());
+        if choice.overload.as_ref().default_element.is_some()
+            && !choice.positions.iter().any(is_polymorphic)
+        {
+            self.require_format_to_store(
+                Format::EIGHT,
+                "a definition that uses a polymorphic default",
+            )?;
+        }
         if routine.is_procedure != is_procedure {
             let (fault, word) = if is_procedure { ("is not", "SELECT") } else { ("is", "CALL") };
             let message =
@@ -96,6 +107,22 @@ impl Binder<'_> {
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;
         self.invocation(routine, &choice, arguments, !node.func_variadic).map(Some)
+    }
+
+    /// `value.name` is another way to write `name(value)`, if the value has no such field.
+    pub(super) fn refuse_call_as_field(&self, name: &str, ty: Type) -> Result<()> {
+        let fits = |it: &&Arc<Routine>| {
+            it.arguments()
+                .next()
+                .is_some_and(|it| it.ty.concrete().is_none_or(|it| it.is_row() == ty.is_row()))
+        };
+        if self.all_names().routines_at(&[name]).iter().any(fits)
+            || rookery_function::resolve_function(name, &[ty]).is_ok()
+        {
+            return Err(Error::unsupported(format!("calling {name} as if it were a field"))
+                .with_hint(format!("Write {name}(...).")));
+        }
+        Ok(())
     }
 
     fn default_element(&mut self, routine: &Routine) -> Result<Option<Type>> {

@@ -286,6 +286,9 @@ impl Binder<'_> {
                 [.., "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"] => {
                     Err(Error::unsupported(format!("the system column {}", names.join("."))))
                 }
+                [_, .., name] if let Err(error) = self.refuse_call_as_field(name, Type::Record) => {
+                    Err(error)
+                }
                 [name] => fault(
                     SqlState::UNDEFINED_COLUMN,
                     -1,
@@ -407,10 +410,15 @@ impl Binder<'_> {
             }
         };
         let item = self.item(qualifier).ok();
+        let declared = match item.map(|item| &item.row_type) {
+            Some(RowType::Declared(row)) => row.origins.first().map(|it| it.0),
+            _ => row.declared,
+        };
         let expr = match item.and_then(|item| item.presence.clone()) {
             Some(presence) => row.unless_null(presence),
             None => row,
-        };
+        }
+        .declared_as(declared);
         Ok(Output {
             name: qualifier.last().copied().unwrap_or_default().to_owned(),
             expr,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{Node, NodeEnum, SubLink, SubLinkType};
 use rookery_value::{Error, Result, SqlState, Type};
 
@@ -45,10 +46,10 @@ impl Binder<'_> {
                 "subquery must return only one column",
             );
         };
-        let (ty, typmod) = (output.ty, output.typmod);
+        let Expr { ty, typmod, declared, .. } = output;
         let expr = match kind {
             SubLinkType::ArraySublink => self.subquery(inner, Yield::Array(output), array_of(ty)?),
-            _ => self.subquery(inner, Yield::Scalar(output), ty),
+            _ => self.subquery(inner, Yield::Scalar(output), ty).declared_as(declared),
         };
         Ok(expr.with_typmod(typmod))
     }
@@ -67,6 +68,7 @@ impl Binder<'_> {
                     let row = vec![Expr::slot(slot, Type::Record)];
                     Expr::apply(Op::Field(position), row, output.ty)
                         .collated(output.collation)
+                        .declared_as(output.declared)
                         .at(link.location)
                 };
                 let fields = inner.outputs.iter().enumerate().map(field).collect();
@@ -97,6 +99,16 @@ impl Binder<'_> {
             })?;
         self.has_nested_mention |= self.writes_read.len() > mentions;
         self.resolve_outputs(&mut outputs, hints)?;
+        if outputs.iter().any(|it| it.expr.collation.is_explicit)
+            && (link.testexpr.is_some() || outputs.len() > 1)
+        {
+            self.require_format_to_store(
+                Format::NINE,
+                "a definition that compares with a subquery's COLLATE",
+            )?;
+        }
+        // Like the columns of a subquery in FROM.
+        outputs.iter_mut().for_each(|output| output.expr.collation.is_explicit = false);
         let outputs = outputs.into_iter().map(|output| output.expr).collect();
         let meaning = |location| Some(format!("{:?}", self.referents.as_ref()?.get(&location)?));
         let outline = may_be_key.then(|| tree::resolved_outline(link, meaning)).transpose()?;
@@ -121,9 +133,7 @@ impl Binder<'_> {
             Some(outline) => *self.scope_mut().subqueries.entry(outline).or_insert(cache),
             None => cache,
         };
-        let mut collation = output.map(|output| output.collation).unwrap_or_default();
-        // Like a column of a subquery in FROM.
-        collation.is_explicit = false;
+        let collation = output.map(|output| output.collation).unwrap_or_default();
         let subquery = Subquery { plan, yields, free, volatile, cache, original, relation };
         Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty).collated(collation)
     }

@@ -302,12 +302,6 @@ impl<'a> Binder<'a> {
         Ok(self.plan_select(select).0)
     }
 
-    /// Of each of its columns, unless that is its type's.
-    pub fn view_collations(mut self, view: &View) -> Result<Vec<Option<&'a str>>> {
-        let outputs = self.view_outputs(view)?;
-        Ok(outputs.iter().map(|output| output.expr.own_collation(self.catalog)).collect())
-    }
-
     pub fn view_outputs(&mut self, view: &View) -> Result<Vec<Output>> {
         let mut select = self.nested(1, 1, |binder| binder.view_text(view))?;
         select.outputs.truncate(view.columns.len());
@@ -358,7 +352,10 @@ fn ctid(row: &TableRow) -> Output {
 fn column_expr(catalog: &Catalog, row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
     let collation = catalog.collation_of(column);
-    Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
+    Expr::slot(row.slot(position), column.ty)
+        .with_typmod(column.typmod)
+        .collated(collation)
+        .declared_as(column.domain)
 }
 
 fn declared(item: Item, now: Vec<Output>) -> Item {

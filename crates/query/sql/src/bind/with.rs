@@ -229,7 +229,11 @@ impl Binder<'_> {
             ));
         }
         let initial = arms[0].outputs.clone();
-        let outputs = self.unify_arms("UNION", &mut arms)?;
+        let mut outputs = self.unify_arms("UNION", &mut arms)?;
+        // The later arm was bound as if all rows had the domains of the first's.
+        if initial.iter().zip(&outputs).any(|it| it.0.expr.declared != it.1.expr.declared) {
+            outputs.iter_mut().for_each(|it| it.expr.declared = None);
+        }
         for ((first, overall), number) in initial.iter().zip(&outputs).zip(1..) {
             let [first_type, overall_type] =
                 [first, overall].map(|o| o.expr.ty.format(o.expr.typmod));

@@ -50,7 +50,8 @@ pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, pri
 pub use stored_sql::{Form, StoredSql};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, Exclusion, ForeignKey, Formula, Index,
-    IndexPart, KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing, Tuning,
+    IndexPart, InertClauses, KeyConstraint, Materialized, Method, OnCommit, PartSource,
+    ReplicaIdentity, Table, Timing, Tuning,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.

@@ -38,6 +38,8 @@ enum Extension {
     VerifiedIndex(Oid),
     /// That of a routine.
     BoundBody(super::BoundBody),
+    // Since format 9.
+    Clauses(super::InertClauses),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -74,6 +76,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
                 Extension::BoundBody(_) => {}
+                Extension::Clauses(clauses) => table.clauses = clauses,
             }
         }
     }
@@ -115,6 +118,7 @@ impl Extension {
                 Format::SEVEN
             }
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
+            Clauses(_) => Format::NINE,
         }
     }
 }
@@ -140,6 +144,10 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(
             table.indexes.iter().filter_map(|it| Some(Extension::Exclusion(it.oid, it.exclusion?))),
         )
+        .chain(
+            (table.clauses != Default::default())
+                .then(|| Extension::Clauses(table.clauses.clone())),
+        )
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -160,6 +168,7 @@ mod tests {
             let index = |oid| Index { oid: Oid(oid), ..Index::new("i", Vec::new()) };
             let entry = Entry::Table(Arc::new(Table {
                 forces_row_security: false,
+                clauses: Default::default(),
                 policies: Vec::new(),
                 oid: Oid::FIRST_USER,
                 schema: Oid::PUBLIC,

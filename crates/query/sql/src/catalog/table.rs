@@ -41,6 +41,28 @@ pub struct Table {
     /// By name.
     #[serde(skip)]
     pub policies: Vec<super::RowPolicy>,
+    #[serde(skip)]
+    pub clauses: InertClauses,
+}
+
+/// What a table says that only PostgreSQL would act on. From format 9 it is kept, to be shown again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InertClauses {
+    pub is_unlogged: bool,
+    pub replica_identity: ReplicaIdentity,
+    pub clustered_on: Option<Oid>,
+    /// The checks that are NO INHERIT.
+    pub uninherited: Vec<Oid>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaIdentity {
+    #[default]
+    Default,
+    Nothing,
+    Full,
+    /// As in PostgreSQL, it outlasts the index.
+    Index(Oid),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -309,6 +331,7 @@ impl Table {
             triggers,
             has_row_security: false,
             forces_row_security: false,
+            clauses: InertClauses::default(),
             policies,
         }
     }

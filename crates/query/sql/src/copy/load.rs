@@ -223,7 +223,7 @@ impl CopyIn {
         if writer.has_triggers() && !writer.before_row(context, INSERT, None, Some(row)).await? {
             return Ok(());
         }
-        writer.complete(context, row)?;
+        writer.complete(context, row, &[])?;
         // A trigger or a function would notice rows that are held back.
         if frame.snapshot.is_some() {
             Box::pin(writer.insert(context, frame.row(&load.target), &mut self.buffers)).await?;

@@ -18,7 +18,7 @@ use super::storage_options::{
     admit_column_options, admit_reset, admit_storage_options, replace_options,
 };
 use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Index, Method, Oid, Relation, Table, Timing, Tuning};
+use crate::catalog::{ColumnDefault, Oid, Relation, Table, Tuning};
 use crate::execute::Frame;
 use crate::tree::{self, each};
 use crate::write::default_of;
@@ -49,12 +49,18 @@ impl Editor<'_, '_> {
             if self.switch_triggers(oid, command)?
                 || self.switch_row_security(oid, command.subtype())?
                 || self.tune(oid, command)?
+                || self.set_inert_clause(oid, command)?
             {
                 continue;
             }
             match self.relation(oid) {
                 Relation::Table(table) if table.materialized.is_none() => match command.subtype() {
-                    Kind::AtAlterColumnType => self.retype(oid, group)?,
+                    Kind::AtAlterColumnType => {
+                        let keys =
+                            table.foreign_keys.len() + self.catalog.references_to(oid).count();
+                        self.reserve_ids(self.catalog.ids_left() + keys as u32).await?;
+                        self.retype(oid, group)?
+                    }
                     _ => self.alter_once(oid, command).await?,
                 },
                 other if is_for(command.subtype(), other) => {
@@ -96,13 +102,6 @@ impl Editor<'_, '_> {
                     _ => {}
                 }
             }
-            (Kind::AtReplicaIdentity, Some(NodeEnum::ReplicaIdentityStmt(identity)))
-                if !identity.name.is_empty() =>
-            {
-                let (table, index) = self.index_of(oid, &identity.name)?;
-                admit_replica_identity(table, index)?
-            }
-            (Kind::AtClusterOn, _) => admit_clustering(self.index_of(oid, &command.name)?.1)?,
             (kind @ (Kind::AtSetOptions | Kind::AtResetOptions), Some(NodeEnum::List(list))) => {
                 let position = match self.relation(oid) {
                     Relation::Table(table) => table.require(&command.name)?,
@@ -116,14 +115,7 @@ impl Editor<'_, '_> {
                     replace_options(&mut it.options, &list.items, new)
                 });
             }
-            (
-                Kind::AtSetLogged
-                | Kind::AtSetUnLogged
-                | Kind::AtDropOids
-                | Kind::AtReplicaIdentity
-                | Kind::AtDropCluster,
-                _,
-            ) => {}
+            (Kind::AtDropOids, _) => {}
             _ => return Ok(false),
         }
         Ok(true)
@@ -133,21 +125,6 @@ impl Editor<'_, '_> {
     fn tune_column(&mut self, table: Oid, position: usize, change: impl FnOnce(&mut Tuning)) {
         if self.context.session.format() >= Format::FIVE {
             self.change_table(table, |table| change(&mut table.columns[position].tuning));
-        }
-    }
-
-    fn index_of(&self, table: Oid, name: &str) -> Result<(&Table, &Index)> {
-        let relation = self.relation(table);
-        match self.relation_in(relation.schema(), name) {
-            Some(Relation::Index(owner, index)) if owner.oid == table => Ok((owner, index)),
-            Some(other) => {
-                Err(other.is_not(&format!("an index for table \"{}\"", relation.name())))
-            }
-            None => {
-                let message =
-                    format!("index \"{name}\" for table \"{}\" does not exist", relation.name());
-                Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
-            }
         }
     }
 
@@ -368,13 +345,6 @@ fn is_for(kind: Kind, relation: Relation<'_>) -> bool {
     }
 }
 
-fn admit_clustering(index: &Index) -> Result<()> {
-    if index.method != Method::Btree || index.predicate.is_some() {
-        return Err(Error::unsupported("clustering on this kind of index"));
-    }
-    Ok(())
-}
-
 fn unsupported(kind: Kind, noun: &str) -> Error {
     let name = kind.as_str_name().trim_start_matches("AT_");
     Error::unsupported(format!("the {name} form of ALTER {}", noun.to_uppercase()))
@@ -399,25 +369,6 @@ fn refuse_changed_inputs(commands: &[&ast::AlterTableCmd]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn admit_replica_identity(table: &Table, index: &Index) -> Result<()> {
-    let is_total = index.predicate.is_none() && index.timing() == Timing::NotDeferrable;
-    match index.plain_columns().filter(|_| is_total) {
-        Some(columns) if index.unique && columns.iter().all(|&id| table.column(id).not_null) => {
-            Ok(())
-        }
-        None if index.unique => {
-            Err(Error::unsupported("a partial, deferrable or expression index as replica identity"))
-        }
-        _ => {
-            let message = format!(
-                "index \"{}\" cannot be a replica identity: it must be unique, and its columns NOT NULL",
-                index.name
-            );
-            Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
-        }
-    }
 }
 
 /// As in PostgreSQL, drops come first and constraints last, whatever the order in the text.

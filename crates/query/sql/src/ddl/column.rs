@@ -54,10 +54,14 @@ impl Editor<'_, '_> {
             |what: &str| Error::new(SqlState::SYNTAX_ERROR, format!("{what} for {of_table}"));
         let mut rest =
             Rest { position, source: serial.map(|_| Source::Serial), constraints: vec![] };
+        admit_timing(&definition.constraints)?;
         let (mut null, mut not_null) = (false, serial.is_some());
         for clause in each!(Constraint in definition.constraints) {
             match clause.contype() {
                 ConstrType::ConstrNull => null = true,
+                ConstrType::ConstrNotnull if clause.is_no_inherit => {
+                    return Err(conflict("NOT NULL cannot be NO INHERIT"));
+                }
                 ConstrType::ConstrNotnull => not_null = true,
                 kind @ (ConstrType::ConstrDefault
                 | ConstrType::ConstrIdentity
@@ -223,6 +227,7 @@ pub fn append_for(editor: &mut Editor<'_, '_>, table: Oid, name: &str, expr: &Ex
     editor.change_table(table, |table| {
         let position = append(table, name, expr.ty, expr.typmod)?;
         table.columns[position].collation = collation;
+        table.columns[position].domain = expr.domain();
         Ok(())
     })
 }
@@ -350,6 +355,27 @@ fn gather(
             return Err(Error::unsupported("ENFORCED or NOT ENFORCED"));
         }
         _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "misplaced DEFERRABLE clause")),
+    }
+    Ok(())
+}
+
+/// Each constraint of a column may say once whether it is deferrable, and once how it starts.
+fn admit_timing(clauses: &[Node]) -> Result<()> {
+    use ConstrType::*;
+    let kinds = Vec::from_iter(each!(Constraint in clauses).map(|it| it.contype()));
+    let pairs = [
+        [ConstrAttrDeferrable, ConstrAttrNotDeferrable],
+        [ConstrAttrDeferred, ConstrAttrImmediate],
+        [ConstrAttrNotDeferrable, ConstrAttrDeferred],
+    ];
+    let mut runs = kinds.split(|it| !pairs.as_flattened().contains(it));
+    if runs
+        .any(|run| pairs.iter().any(|pair| run.iter().filter(|it| pair.contains(it)).count() > 1))
+    {
+        return Err(Error::new(
+            SqlState::SYNTAX_ERROR,
+            "conflicting or repeated DEFERRABLE or INITIALLY clauses",
+        ));
     }
     Ok(())
 }

@@ -68,6 +68,10 @@ impl Editor<'_, '_> {
         };
         self.jobs
             .extend(check.validated.then_some(Job { table: oid, task: Task::Check(check.oid) }));
+        self.change_clauses(oid, |it| {
+            it.uninherited.retain(|&oid| table.checks.iter().any(|it| it.oid == oid));
+            it.uninherited.extend(constraint.is_no_inherit.then_some(check.oid));
+        });
         self.change_table(oid, |table| {
             table.checks.push(check);
             table.checks.sort_by(|a, b| a.name.cmp(&b.name));
@@ -94,6 +98,7 @@ impl Editor<'_, '_> {
         let part = |id| IndexPart::ascending(PartSource::Column(id));
         let index = Index {
             include: columns_named(&table, &constraint.including, "named in key")?,
+            options: super::storage_options::admit_storage_options(&constraint.options)?,
             unique: true,
             nulls_distinct: !constraint.nulls_not_distinct,
             constraint: key,

@@ -31,6 +31,17 @@ impl Editor<'_, '_> {
             column::collation_of(&mut self.binder(), create.coll_clause.as_deref(), ty)?;
         let value = Column { collation, ..table.columns.remove(0) };
         let mut domain = Domain { oid, schema, name, value, checks: Vec::new(), comment: None };
+        let count = |kind| {
+            each!(Constraint in create.constraints).filter(|it| it.contype() == kind).count()
+        };
+        if count(ConstrType::ConstrDefault) > 1
+            || count(ConstrType::ConstrNull) * count(ConstrType::ConstrNotnull) > 0
+        {
+            return Err(Error::new(
+                SqlState::SYNTAX_ERROR,
+                "conflicting defaults or NULL/NOT NULL constraints",
+            ));
+        }
         each!(Constraint in create.constraints)
             .try_for_each(|it| self.constrain_domain(&mut domain, it))?;
         self.put_domain(domain);
@@ -43,6 +54,10 @@ impl Editor<'_, '_> {
         constraint: &ast::Constraint,
     ) -> Result<()> {
         match constraint.contype() {
+            _ if constraint.is_no_inherit => {
+                let message = "constraints for domains cannot be marked NO INHERIT";
+                return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+            }
             ConstrType::ConstrNull if !domain.value.not_null => {}
             ConstrType::ConstrNotnull => domain.value.not_null = true,
             ConstrType::ConstrDefault => {

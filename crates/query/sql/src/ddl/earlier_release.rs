@@ -12,7 +12,7 @@ use super::formula::{as_json, last_name};
 use crate::catalog::{Catalog, Entry, Oid};
 use crate::system::Class;
 
-/// The release of this format reads any SQL that this build stores.
+/// The release of this format has all of this build's syntax and functions. The binder refuses the few forms that it has learnt since.
 const READS_ALL: Format = Format::SEVEN;
 
 /// What the release of format 4 is known to read: these nodes of the parse tree,

@@ -239,6 +239,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             self.context.refuse_if_restricted("create or change a temporary object")?;
         }
         self.admit_reshaped(before, changed)?;
+        self.admit_inert_clauses(changed)?;
         if self.names().format < Format::EIGHT
             && let Some(index) = self.catalog.index_with_other_overloads(before)
         {

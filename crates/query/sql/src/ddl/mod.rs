@@ -27,6 +27,7 @@ mod former_table;
 pub mod formula;
 mod grant;
 mod index;
+mod inert_clauses;
 mod inversion;
 mod job;
 mod maintenance;

@@ -19,7 +19,7 @@ use super::formula::parse_expression;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
 use crate::bind::{Clause, require_collatable};
-use crate::catalog::{Column, ColumnDefault, Formula, Index, Oid, PartSource, Table};
+use crate::catalog::{Column, ColumnDefault, ForeignKey, Formula, Index, Oid, PartSource, Table};
 use crate::expr::Expr;
 use crate::system::{admit_class, spelling};
 use crate::tree;
@@ -78,6 +78,7 @@ impl Editor<'_, '_> {
         }
         let changed: BTreeSet<_> = changes.iter().map(|change| change.1.id).collect();
         self.redefine_rules(&old, &changed)?;
+        self.renew_foreign_keys(oid, &changed)?;
         if rewritten.is_empty() {
             let is_affected = |index: &&Index| index.inputs().any(|id| changed.contains(&id));
             for index in old.buildable().filter(|index| !index.is_valid).filter(is_affected) {
@@ -175,6 +176,28 @@ impl Editor<'_, '_> {
             index.inputs().any(|id| columns.contains(&id)).then_some(index.constraint.is_none())
         });
         self.change_table(old.oid, |table| *table = new);
+        Ok(())
+    }
+
+    /// PostgreSQL makes those on these columns anew, and keys act by their age.
+    fn renew_foreign_keys(&mut self, oid: Oid, columns: &BTreeSet<ColumnId>) -> Result<()> {
+        let is_affected =
+            |table, ids: &[ColumnId]| table == oid && ids.iter().any(|id| columns.contains(id));
+        let all = self
+            .catalog
+            .tables()
+            .flat_map(|table| table.foreign_keys.iter().map(|key| (key, table.oid)));
+        let affected = all.filter(|(key, child)| {
+            is_affected(*child, &key.columns) || is_affected(key.parent, &key.parent_columns)
+        });
+        for (old, child) in BTreeSet::from_iter(affected.map(|it| (it.0.oid, it.1))) {
+            let new = self.catalog.new_oid()?;
+            self.permitted.insert(child);
+            self.change_table(child, |table| {
+                let key = table.foreign_keys.extract_if(.., |it| it.oid == old).next();
+                table.foreign_keys.extend(key.map(|key| ForeignKey { oid: new, ..key }));
+            });
+        }
         Ok(())
     }
 

@@ -15,10 +15,12 @@ use super::{Arguments, column};
 use crate::bind::{Binder, Bound};
 use crate::catalog::{Catalog, privilege};
 use crate::catalog::{
-    Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Relation, Sequence, Table, View,
+    Check, Column, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Relation, Sequence,
+    Table, ViewColumn,
 };
 use crate::error::KvResult;
 use crate::execute::{Footprint, Frame};
+use crate::expr::Expr;
 use crate::plan::Query;
 use crate::tree::{self, each};
 use crate::write::Buffers;
@@ -91,6 +93,7 @@ impl Editor<'_, '_> {
             ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
+        self.change_clauses(oid, |it| it.is_unlogged = name.relpersistence == "u");
         Ok(Some(oid))
     }
 
@@ -102,7 +105,20 @@ impl Editor<'_, '_> {
         let mut model = match model {
             Relation::Table(table) => Table::clone(table),
             Relation::View(view) => {
-                return self.imitate_view(oid, &view.clone(), includes(LIKE_COMMENTS));
+                return self.imitate_fields(
+                    oid,
+                    view.oid,
+                    view.columns.clone(),
+                    includes(LIKE_COMMENTS),
+                );
+            }
+            Relation::Composite(own) => {
+                return self.imitate_fields(
+                    oid,
+                    own.oid,
+                    own.columns.clone(),
+                    includes(LIKE_COMMENTS),
+                );
             }
             other => return Err(other.is_not("a table or view")),
         };
@@ -114,37 +130,20 @@ impl Editor<'_, '_> {
 
         model.texts_mut().0.flat_map(|formula| &mut formula.columns).for_each(renumber);
         for original in model.columns {
-            let (ty, typmod) = (original.ty, original.typmod);
-            let position =
-                self.change_table(oid, |t| column::append(t, &original.name, ty, typmod))?;
-            let default = match original.default {
-                Some(ColumnDefault::Identity { sequence, always }) if includes(LIKE_IDENTITY) => {
-                    let rule = self.catalog.sequence(sequence).rule;
-                    let sequence = self.own_sequence(oid, position, &[])?;
-                    self.change_sequence(sequence, |sequence| sequence.rule = rule);
-                    Some(ColumnDefault::Identity { sequence, always })
-                }
-                Some(ColumnDefault::Identity { .. }) => None,
-                Some(ColumnDefault::Generated(_)) => {
-                    original.default.filter(|_| includes(LIKE_GENERATED))
-                }
-                other => other.filter(|_| includes(LIKE_DEFAULTS)),
-            };
-            self.change_table(oid, |table| {
-                let column = &mut table.columns[position];
-                (column.not_null, column.default) = (original.not_null, default);
-                (column.collation, column.domain) = (original.collation, original.domain);
-                column.comment = comment(original.comment);
-            });
+            self.imitate_column(oid, original, includes)?;
         }
         for check in model.checks.into_iter().filter(|_| includes(LIKE_CONSTRAINTS)) {
             admit_one_more(self.catalog.table(oid))?;
+            let is_uninherited = model.clauses.uninherited.contains(&check.oid);
             let check = Check {
                 oid: self.catalog.new_oid()?,
                 validated: true,
                 comment: comment(check.comment),
                 ..check
             };
+            self.change_clauses(oid, |it| {
+                it.uninherited.extend(is_uninherited.then_some(check.oid))
+            });
             self.change_table(oid, |table| table.checks.push(check));
         }
         for mut index in model
@@ -167,14 +166,52 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn imitate_view(&mut self, oid: Oid, view: &View, with_comments: bool) -> Result<()> {
-        self.sources.push(view.oid);
-        self.change_table(oid, |table| {
-            for original in &view.columns {
-                let position = column::append(table, &original.name, original.ty, original.typmod)?;
-                table.columns[position].comment =
-                    original.comment.clone().filter(|_| with_comments);
+    fn imitate_column(
+        &mut self,
+        oid: Oid,
+        original: Column,
+        includes: impl Fn(u32) -> bool,
+    ) -> Result<()> {
+        let (ty, typmod) = (original.ty, original.typmod);
+        let position = self.change_table(oid, |t| column::append(t, &original.name, ty, typmod))?;
+        let default = match original.default {
+            Some(ColumnDefault::Identity { sequence, always }) if includes(LIKE_IDENTITY) => {
+                let rule = self.catalog.sequence(sequence).rule;
+                let sequence = self.own_sequence(oid, position, &[])?;
+                self.change_sequence(sequence, |sequence| sequence.rule = rule);
+                Some(ColumnDefault::Identity { sequence, always })
             }
+            Some(ColumnDefault::Identity { .. }) => None,
+            Some(ColumnDefault::Generated(_)) => {
+                original.default.filter(|_| includes(LIKE_GENERATED))
+            }
+            other => other.filter(|_| includes(LIKE_DEFAULTS)),
+        };
+        self.change_table(oid, |table| {
+            let column = &mut table.columns[position];
+            (column.not_null, column.default) = (original.not_null, default);
+            (column.collation, column.domain) = (original.collation, original.domain);
+            column.comment = original.comment.filter(|_| includes(LIKE_COMMENTS));
+        });
+        Ok(())
+    }
+
+    fn imitate_fields(
+        &mut self,
+        oid: Oid,
+        model: Oid,
+        columns: Vec<ViewColumn>,
+        with_comments: bool,
+    ) -> Result<()> {
+        self.sources.push(model);
+        let row = Expr::null(Type::Row(model.0));
+        let fields = tree::given(self.catalog.fields(row.ty))?;
+        fields.iter().zip(columns).enumerate().try_for_each(|(at, (field, original))| {
+            column::append_for(self, oid, &field.name, &field.of(&row, at))?;
+            let comment = original.comment.filter(|_| with_comments);
+            self.change_table(oid, |table| {
+                table.columns.last_mut().expect("it was just added").comment = comment
+            });
             Ok(())
         })
     }

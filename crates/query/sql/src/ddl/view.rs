@@ -25,6 +25,9 @@ impl Editor<'_, '_> {
             return Err(Error::unsupported("a view WITH CHECK OPTION"));
         }
         let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
+        if name.relpersistence == "u" {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "views cannot be unlogged"));
+        }
         let (query, bound) = self.bind_view(select)?;
         let schema = match self.reads_temporary(&bound) {
             true => self.temporary_schema(&name.schemaname)?,
@@ -95,6 +98,9 @@ impl Editor<'_, '_> {
     ) -> Result<Option<u64>> {
         admit_destination(into)?;
         let ((query, bound), name) = (self.bind_view(select)?, tree::given(into.rel.as_ref())?);
+        if name.relpersistence == "u" {
+            return Err(Error::unsupported("an unlogged materialized view"));
+        }
         if self.reads_temporary(&bound) {
             return Err(Error::unsupported("a materialized view of a temporary relation"));
         }

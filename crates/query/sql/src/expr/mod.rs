@@ -43,6 +43,8 @@ pub struct Expr {
     pub ty: Type,
     pub typmod: Typmod,
     pub collation: Collation,
+    /// The type that it has in PostgreSQL, if that is a domain over `ty`, or the row type of a whole row.
+    pub declared: Option<Oid>,
     /// Where it starts in the statement's text, in bytes, or negative.
     pub location: i32,
 }
@@ -67,7 +69,14 @@ pub struct Application {
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Expr {
         checkpoint();
-        Expr { kind, ty, typmod: Typmod::NONE, collation: Collation::of_type(ty), location: -1 }
+        Expr {
+            kind,
+            ty,
+            typmod: Typmod::NONE,
+            collation: Collation::of_type(ty),
+            declared: None,
+            location: -1,
+        }
     }
 
     pub fn constant(value: Value, ty: Type) -> Expr {
@@ -128,16 +137,17 @@ impl Expr {
 
     /// A NULL of the type of `branches`, which are at least one, and of their modifier if they agree.
     pub fn null_like(branches: &[Expr]) -> Expr {
-        let Expr { ty, typmod, location, .. } = branches[0];
+        let Expr { ty, typmod, location, declared, .. } = branches[0];
+        let declared = declared.filter(|_| branches.iter().all(|it| it.declared == declared));
         let agree = branches.iter().all(|branch| branch.typmod == typmod);
-        let null = Expr::null(ty).collated(Collation::of(branches));
+        let null = Expr::null(ty).collated(Collation::of(branches)).declared_as(declared);
         null.with_typmod(if agree { typmod } else { Typmod::NONE }).at(location)
     }
 
     /// An op that picks one of `branches`.
     pub fn among(op: Op, branches: Vec<Expr>) -> Expr {
-        let Expr { ty, typmod, .. } = Expr::null_like(&branches);
-        Expr::apply(op, branches, ty).with_typmod(typmod)
+        let like = Expr::null_like(&branches);
+        Expr::apply(op, branches, like.ty).typed_like(&like)
     }
 
     pub fn negated_if(self, negate: bool) -> Expr {
@@ -156,6 +166,28 @@ impl Expr {
 
     pub fn at(self, location: i32) -> Expr {
         Expr { location, ..self }
+    }
+
+    pub fn declared_as(self, declared: Option<Oid>) -> Expr {
+        Expr { declared, ..self }
+    }
+
+    /// With the modifier and the declared type of one whose value it gives.
+    pub fn typed_like(self, other: &Expr) -> Expr {
+        Expr { typmod: other.typmod, declared: other.declared, ..self }
+    }
+
+    pub fn domain(&self) -> Option<Oid> {
+        self.declared.filter(|_| self.ty != Type::Record)
+    }
+
+    pub fn is_of_domain_of(&self, column: &crate::catalog::Column) -> bool {
+        self.declared.is_some() && self.declared == column.domain
+    }
+
+    /// Its type, which for a whole row is that of its relation.
+    pub fn row_type(&self) -> Type {
+        self.declared.filter(|_| self.ty == Type::Record).map_or(self.ty, |it| Type::Row(it.0))
     }
 
     pub fn with_typmod(self, typmod: Typmod) -> Expr {

@@ -105,7 +105,9 @@ pub mod by_name {
 
     /// Whether `call` may be sent, and would be found again.
     pub fn finds(call: &Call) -> bool {
-        call.volatility() == Volatility::Immutable
+        // A node of an earlier format may be at the other end.
+        call.first_format() < 9
+            && call.volatility() == Volatility::Immutable
             && resolve(call.name(), &call.arguments).is_ok_and(|found| found == *call)
     }
 

@@ -113,11 +113,14 @@ impl<'a> Class<'a> {
     pub(super) fn collated_attributes(self, context: &Context<'_>) -> Vec<Attribute<'a>> {
         let mut attributes = self.attributes(context);
         if let Class::Own(Relation::View(view)) = self
-            && attributes.iter().any(|it| it.collation_oid(context) != 0)
+            && (attributes.iter().any(|it| it.collation_oid(context) != 0)
+                || context.catalog().domains().next().is_some())
         {
-            let collations = Binder::new(context.names(), &[]).view_collations(view);
-            for (attribute, own) in attributes.iter_mut().zip(collations.unwrap_or_default()) {
-                attribute.collation = own.map(String::from);
+            let outputs = Binder::new(context.names(), &[]).view_outputs(view);
+            for (attribute, output) in attributes.iter_mut().zip(outputs.unwrap_or_default()) {
+                attribute.collation =
+                    output.expr.own_collation(context.catalog()).map(String::from);
+                attribute.domain = output.expr.domain();
             }
         }
         attributes

@@ -173,7 +173,9 @@ pub fn constraint(
         Timing::InitiallyImmediate => " DEFERRABLE",
         Timing::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
     };
-    rule + timing + if constraint.is_validated() { "" } else { " NOT VALID" }
+    let inheritance =
+        if table.clauses.uninherited.contains(&constraint.oid()) { " NO INHERIT" } else { "" };
+    rule + inheritance + timing + if constraint.is_validated() { "" } else { " NOT VALID" }
 }
 
 fn references(names: Names<'_, '_>, table: &Table, key: &ForeignKey) -> String {

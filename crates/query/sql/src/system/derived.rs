@@ -9,7 +9,7 @@ use rookery_value::Result;
 
 use super::{Field, Names};
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Domain, Oid, Relation, View};
+use crate::catalog::{Catalog, Domain, Oid, View};
 use crate::expr::{Collation, Expr, Slot};
 
 #[derive(Default)]
@@ -43,27 +43,13 @@ impl Catalog {
         copy.derived.depth = self.derived.depth + 1;
         copy.derived.view_fields.get_mut().clone_from(&self.derived.view_fields.lock());
         copy.derived.view_fields.get_mut().insert(view.oid, stored);
-        let mut bound = BTreeMap::new();
-        let mut output = |view: &View, at: usize| {
-            let binder = || Binder::new(Names::of_stored_text(&copy, &[]), &[]);
-            let bind = || {
-                binder().within_binders(copy.derived.depth).view_outputs(view).unwrap_or_default()
-            };
-            bound
-                .entry(view.oid)
-                .or_insert_with(bind)
-                .get(at)
-                .map(|it| (it.expr.collation, it.origin))
-        };
+        let binder = Binder::new(Names::of_stored_text(&copy, &[]), &[]);
+        let outputs =
+            binder.within_binders(copy.derived.depth).view_outputs(view).unwrap_or_default();
         for (at, field) in fields.iter_mut().enumerate() {
-            let (collation, mut origin) = output(view, at).unwrap_or((Collation::UNKNOWN, None));
-            while let Some((oid, id)) = origin
-                && let Some(Relation::View(inner)) = copy.relation(oid)
-            {
-                origin = output(inner, usize::from(id.0) - 1).and_then(|it| it.1);
-            }
-            field.collation = collation.carried();
-            field.domain = origin.and_then(|it| copy.domain_of_column(it));
+            field.collation =
+                outputs.get(at).map_or(Collation::UNKNOWN, |it| it.expr.collation).carried();
+            field.domain = outputs.get(at).and_then(|it| it.expr.domain());
         }
         self.derived.view_fields.lock().insert(view.oid, fields.clone());
         fields

@@ -6,8 +6,14 @@ use rookery_function::{Signature, extension};
 use super::builtin::{PROCEDURES, Procedure, declared, procedure};
 use crate::catalog::{Catalog, InstalledExtension, Oid, Security, UNRECORDED};
 
+/// Its form with a dictionary has other types in PostgreSQL, so no dump could name it. It has the privileges of the plain one.
+const UNACCENT: &str = "unaccent";
+
 impl Procedure {
     fn extension(&self) -> Option<&'static str> {
+        if self.name == UNACCENT && self.parameters.len() > 1 {
+            return None;
+        }
         Some(extension::of_function(&self.name).filter(|it| !it.shares(&self.name))?.name)
     }
 }
@@ -17,9 +23,11 @@ pub fn oid_of_extension_function(signature: &Signature) -> Option<Oid> {
     extension::of_function(signature.name)?;
     let is_it = |it: &&Procedure| {
         it.name == signature.name
-            && signature.parameter_types().map(declared).eq(it.parameters.iter().copied())
+            && it.extension().is_some()
+            && (it.name == UNACCENT
+                || signature.parameter_types().map(declared).eq(it.parameters.iter().copied()))
     };
-    PROCEDURES.iter().find(is_it).filter(|it| it.extension().is_some()).map(|it| it.oid)
+    PROCEDURES.iter().find(is_it).map(|it| it.oid)
 }
 
 impl Catalog {

@@ -30,7 +30,7 @@ impl Field {
     /// Its value in `row`, where it is at `position`.
     pub(crate) fn of(&self, row: &Expr, position: usize) -> Expr {
         let value = Expr::apply(Op::Field(position), vec![row.clone()], self.ty);
-        value.with_typmod(self.typmod).carrying(self.collation)
+        value.with_typmod(self.typmod).carrying(self.collation).declared_as(self.domain)
     }
 
     /// The fields of `ROW(...)` are called `f1`, `f2` and so on.
@@ -149,6 +149,9 @@ impl Catalog {
         };
         let fit = |((from, value), field): ((Type, Value), &Field)| {
             let value = match (&value, field.ty.relation()) {
+                (Value::Text(_), _) if from == Type::Text && super::is_named(field.ty) => {
+                    self.read_qualified(&value, field.ty, settings)?
+                }
                 (Value::Text(text), _) if from == Type::Text => {
                     text::parse_modified(text, field.ty, field.typmod, settings)?
                 }

@@ -2,19 +2,39 @@
 
 use rookery_function::{absent, quote_identifier};
 use rookery_syntax::ast::NodeEnum;
-use rookery_value::{Error, Result, SqlState, Type, Value, cast, text};
+use rookery_value::{Error, Result, Settings, SqlState, Type, Value, cast, text};
 
 use super::builtin::{self, PROCEDURES};
 use super::class::{Class, Names, split_name};
 use super::row_type::RowType;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{DeclaredType, Oid};
+use crate::catalog::{Catalog, DeclaredType, Oid};
 use crate::tree;
 
 /// Whether the text of a value has names in it that the value itself does not know.
 pub fn is_named(ty: Type) -> bool {
     ty.element().unwrap_or(ty).is_oid_alias()
+}
+
+fn has_names(value: &Value, ty: Type) -> bool {
+    rookery_budget::checkpoint();
+    match value {
+        Value::Record(fields, _) => fields.iter().any(|(ty, field)| has_names(field, *ty)),
+        Value::Array(array) if array.element.is_row() => {
+            array.items.iter().any(|it| has_names(it, array.element))
+        }
+        _ => is_named(ty),
+    }
+}
+
+fn texts_like(ty: Type) -> Type {
+    Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text)
+}
+
+/// What a type becomes when names are put in place of oids.
+fn with_names(ty: Type) -> Type {
+    if is_named(ty) { texts_like(ty) } else { ty }
 }
 
 /// Whether a change of the schema can change those names.
@@ -34,6 +54,9 @@ impl Context<'_> {
                 out,
             );
         }
+        if ty.element().unwrap_or(ty).is_row() && has_names(value, ty) {
+            return text::write(&self.as_names(value, ty), ty, self.session.settings(), out);
+        }
         text::write(value, ty, self.session.settings(), out);
     }
 
@@ -51,9 +74,12 @@ impl Context<'_> {
     }
 
     /// A cast between strings and a type that [`is_named`], or between arrays of them. Or
-    /// a cast to an enum or a row type.
+    /// a cast to an enum or a row type. One of rows to their own type puts names in place of the oids within them.
     pub(crate) fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
         let settings = self.session.settings();
+        if from == to && to.element().unwrap_or(to).is_row() {
+            return Ok(self.as_names(value, from));
+        }
         if to.definition().is_some() {
             let is_of_rows = from.element().unwrap_or(from).is_row();
             let value = if is_of_rows {
@@ -63,25 +89,25 @@ impl Context<'_> {
             };
             return self.catalog().complete(value, to, settings);
         }
-        let texts_like =
-            |ty: Type| Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
+
         if is_named(from) {
             return cast::cast(self.as_names(value, from), texts_like(from), to, settings);
         }
-        let ty = to.element().unwrap_or(to);
-        let texts = cast::cast(value.clone(), from, texts_like(to), settings)?;
-        let read = |value: &Value| value.as_str().map(|text| self.oid_named(text, ty)).transpose();
-        let Some(array) = texts.as_array() else { return Ok(read(&texts)?.into()) };
-        let oids = array.items.iter().map(|item| Ok(read(item)?.into()));
-        Ok(Value::array_from(array.lower_bound, ty, oids.collect::<Result<_>>()?))
+        read_all(value, from, to, settings, |text, ty| self.oid_named(text, ty))
     }
 
     fn as_names(&self, value: &Value, ty: Type) -> Value {
         match (value, ty.element()) {
             (Value::Array(array), Some(element)) => {
                 let names = array.items.iter().map(|item| self.as_names(item, element));
-                Value::array_from(array.lower_bound, Type::Text, names.collect())
+                Value::array_from(array.lower_bound, with_names(element), names.collect())
             }
+            (Value::Record(fields, names), _) => {
+                let fields =
+                    fields.iter().map(|(ty, it)| (with_names(*ty), self.as_names(it, *ty)));
+                Value::Record(fields.collect(), names.clone())
+            }
+            _ if !is_named(ty) => value.clone(),
             (Value::Int(0), _) => "-".into(),
             (&Value::Int(oid), _) => {
                 self.name_of(Oid(oid as u32), ty).unwrap_or_else(|| oid.to_string()).into()
@@ -111,6 +137,44 @@ impl Context<'_> {
             Type::Regrole if number(text).is_none() => self.role_named(&lone_name(text)?),
             _ => self.names().oid_named(text, ty),
         }
+    }
+}
+
+fn read_all(
+    value: &Value,
+    from: Type,
+    to: Type,
+    settings: &Settings,
+    find: impl Fn(&str, Type) -> Result<Oid>,
+) -> Result<Value> {
+    let ty = to.element().unwrap_or(to);
+    let texts = cast::cast(value.clone(), from, texts_like(to), settings)?;
+    let read = |value: &Value| value.as_str().map(|text| find(text, ty)).transpose();
+    let Some(array) = texts.as_array() else { return Ok(read(&texts)?.into()) };
+    let oids = array.items.iter().map(|item| Ok(read(item)?.into()));
+    Ok(Value::array_from(array.lower_bound, ty, oids.collect::<Result<_>>()?))
+}
+
+impl Catalog {
+    /// Reads a field of a row. No search path reaches here, so names must be as a dump has them.
+    pub(super) fn read_qualified(
+        &self,
+        text: &Value,
+        to: Type,
+        settings: &Settings,
+    ) -> Result<Value> {
+        read_all(text, Type::Text, to, settings, |name, ty| {
+            let found = match ty {
+                Type::Regrole if number(name).is_none() => {
+                    self.roles().named(&lone_name(name)?, "")
+                }
+                _ => Names::of_stored_text(self, &[]).oid_named(name, ty).ok(),
+            };
+            found.ok_or_else(|| {
+                Error::unsupported(format!("finding \"{name}\" for a field of a row"))
+                    .with_hint(format!("Give its schema, or cast the field to {ty}."))
+            })
+        })
     }
 }
 

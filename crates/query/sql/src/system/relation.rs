@@ -9,7 +9,9 @@ use super::class::{Attribute, Class, is_system_schema, number};
 use super::operator_class::class_oid;
 use super::{Sheet, SystemTable, each, query, spelling, values, whole};
 use crate::Context;
-use crate::catalog::{Action, ColumnDefault, Constraint, Oid, PartSource, Relation, Timing};
+use crate::catalog::{
+    Action, ColumnDefault, Constraint, Oid, PartSource, Relation, ReplicaIdentity, Timing,
+};
 
 const PAGE_BYTES: i64 = 8192;
 
@@ -48,8 +50,8 @@ pub fn tables() -> Vec<SystemTable> {
             "pg_index",
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
              indnullsnotdistinct bool, indisprimary bool, indisexclusion bool,
-             indimmediate bool, indisclustered bool = f, indisvalid bool, indcheckxmin bool = f,
-             indisready bool, indislive bool = t, indisreplident bool = f, indkey int2vector,
+             indimmediate bool, indisclustered bool, indisvalid bool, indcheckxmin bool = f,
+             indisready bool, indislive bool = t, indisreplident bool, indkey int2vector,
              indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text,
              indpred text",
             pg_index,
@@ -213,6 +215,11 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         Class::Own(Relation::Index(_, index)) => index.parts.len() + index.include.len(),
         _ => class.attributes(context).len(),
     };
+    let logged_with = match class {
+        Class::Own(Relation::Index(table, _)) => Some(&**table),
+        Class::Own(Relation::Sequence(own)) => own.owner.map(|it| &**context.catalog().table(it.0)),
+        _ => table,
+    };
     // PostgreSQL enforces foreign keys with triggers, and psql looks for none without them.
     let is_linked = table.is_some_and(|table| {
         !table.foreign_keys.is_empty()
@@ -230,7 +237,13 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
         size.rows as f32,
         table.is_some_and(|table| !table.indexes.is_empty()),
-        if context.names().is_temporary(class.schema()) { "t" } else { "p" },
+        if context.names().is_temporary(class.schema()) {
+            "t"
+        } else if logged_with.is_some_and(|it| it.clauses.is_unlogged) {
+            "u"
+        } else {
+            "p"
+        },
         kind,
         width as i64,
         table.map_or(0, |table| table.checks.len()) as i64,
@@ -239,7 +252,12 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         table.is_some_and(|table| table.has_row_security),
         table.is_some_and(|table| table.forces_row_security),
         table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
-        if table.is_some() { "d" } else { "n" },
+        match table.map(|it| it.clauses.replica_identity) {
+            Some(ReplicaIdentity::Default) => "d",
+            Some(ReplicaIdentity::Full) => "f",
+            Some(ReplicaIdentity::Index(_)) => "i",
+            Some(ReplicaIdentity::Nothing) | None => "n",
+        },
         acl_of(context, class.oid()),
         list_of(options),
     ]);
@@ -352,8 +370,10 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         index.is_primary(),
         index.exclusion.is_some(),
         index.timing() == Timing::NotDeferrable,
+        table.clauses.clustered_on == Some(index.oid),
         index.is_valid,
         !index.is_abandoned,
+        table.clauses.replica_identity == ReplicaIdentity::Index(index.oid),
         Value::vector(Type::Int2, keys),
         Value::vector(Type::Oid, collations),
         Value::vector(Type::Oid, classes),
@@ -409,7 +429,7 @@ pub fn constraint_row(
         key.map_or(" ", |key| letter(key.on_update)),
         key.map_or(" ", |key| letter(key.on_delete)),
         key.map_or(" ", |key| if key.match_full { "f" } else { "s" }),
-        condition.is_none(),
+        condition.is_none() || table.clauses.uninherited.contains(&constraint.oid()),
         numbers(&constraint.columns()),
         key.and_then(|key| numbers(&key.parent_columns)),
         key.and_then(|key| numbers(&key.delete_sets)),

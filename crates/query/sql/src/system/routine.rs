@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use rookery_function::{Volatility, extension, is_aggregate, is_set_returning, quote_identifier};
+use rookery_function::{
+    Volatility, extension, is_aggregate, is_set_returning, quote_identifier, resolve_function,
+};
 use rookery_value::{Result, Type, Value};
 
 use super::builtin::{self, OPERATOR, PROCEDURES, Procedure};
@@ -17,6 +19,7 @@ use crate::expr::Effect;
 
 const INTERNAL_LANGUAGE: u32 = 12;
 const PLPGSQL_EXTENSION: u32 = 13556;
+const VOLATILITIES: [&str; 3] = ["i", "s", "v"];
 const DEFAULT_COST: f32 = 100.0;
 const DEFAULT_ROWS: f32 = 1000.0;
 
@@ -191,7 +194,16 @@ fn built_in_row(
     let acl = super::access::acl_of(context, *oid);
     let owned = values![*oid, name, schema, owner, INTERNAL_LANGUAGE, 1.0, 0.0, 0];
     let kind = if is_aggregate(name) { "a" } else { "f" };
-    let traits = values![kind, false, false, null, is_set_returning(name), null, "u"];
+    // pg_dump asks it of a function whose privileges it dumps.
+    let call = context.catalog().extension_granting(*oid).and_then(|_| {
+        resolve_function(
+            name,
+            &Vec::from_iter(parameters.iter().map(|it| it.concrete().unwrap_or(Type::Record))),
+        )
+        .ok()
+    });
+    let volatility = call.map(|it| VOLATILITIES[it.volatility() as usize]);
+    let traits = values![kind, false, false, null, is_set_returning(name), volatility, "u"];
     let signature = values![parameters.len() as i64, 0, result.oid(), types, null, null, null];
     sheet.push(
         owned.into_iter().chain(traits).chain(signature).chain(values![name, null, null, acl]),
@@ -225,7 +237,7 @@ fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
         false,
         routine.is_strict,
         routine.returns_set,
-        ["i", "s", "v"][routine.volatility as usize],
+        VOLATILITIES[routine.volatility as usize],
         routine.parallel.to_string(),
         routine.inputs().count() as i64,
         all().filter(|it| it.default.is_some()).count() as i64,

@@ -80,12 +80,11 @@ impl Assignments {
             values.push((position, binder.assign(expr, column)?));
         }
         binder.require_command(written, row, crate::catalog::privilege::UPDATE, &positions);
-        Ok(Assignments {
-            shared,
-            values,
-            checks: super::RowChecks(Vec::new()),
-            change: writer.change(positions),
-        })
+        let mut change = writer.change(positions);
+        change.of_domain.extend(
+            values.iter().filter(|it| it.1.is_of_domain_of(&table.columns[it.0])).map(|it| it.0),
+        );
+        Ok(Assignments { shared, values, checks: super::RowChecks(Vec::new()), change })
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {

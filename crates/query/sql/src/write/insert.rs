@@ -34,6 +34,8 @@ pub struct Insert {
     rows: Vec<Row>,
     /// For each column of the table: its place in a row of `rows`, and its default if that is used.
     columns: Vec<(Option<usize>, Expr)>,
+    /// See [`super::writer::Change::of_domain`].
+    of_domain: Vec<usize>,
     on_conflict: Option<OnConflict>,
     checks: super::RowChecks,
     pub(super) returning: Vec<Output>,
@@ -96,7 +98,24 @@ impl Insert {
         };
         let checks = binder
             .row_checks(&target, &[(privilege::INSERT, RowAge::New), (select, RowAge::Old)])?;
-        Ok(Insert { writer, checks, target, query, rows, columns, on_conflict, returning })
+        let is_of_domain = |&(place, &position): &(usize, &usize)| {
+            let column = &written.table.columns[position];
+            rows.iter()
+                .all(|row| matches!(row.get(place), Some(Some(it)) if it.is_of_domain_of(column)))
+        };
+        let of_domain =
+            listed.positions.iter().enumerate().filter(is_of_domain).map(|it| *it.1).collect();
+        Ok(Insert {
+            writer,
+            of_domain,
+            checks,
+            target,
+            query,
+            rows,
+            columns,
+            on_conflict,
+            returning,
+        })
     }
 
     pub(super) async fn run(
@@ -222,7 +241,10 @@ impl Insert {
                     self.writer.generate(context, row, None)?;
                     Box::pin(self.checks.enforce(context, frame)).await?;
                 }
-                return self.writer.complete(context, frame.row_mut(&self.target)).map(|()| true);
+                return self
+                    .writer
+                    .complete(context, frame.row_mut(&self.target), &self.of_domain)
+                    .map(|()| true);
             }
         }
         Ok(false)

@@ -136,7 +136,10 @@ impl Merge {
                     self.writer.generate(context, &mut values, None)?;
                     self.checks[0].enforce_on(context, frame, &self.target, &mut values).await?;
                 }
-                self.writer.complete(context, &mut values)?;
+                let columns = &self.writer.table.columns;
+                let of_domain =
+                    (0..columns.len()).filter(|&at| exprs[at].is_of_domain_of(&columns[at]));
+                self.writer.complete(context, &mut values, &Vec::from_iter(of_domain))?;
                 self.writer.insert(context, &values, &mut buffers).await?;
             }
             tally.record(context, frame).await?;

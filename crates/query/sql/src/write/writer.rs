@@ -60,6 +60,8 @@ pub struct Change {
     /// What to lock. Every column that it reads must be given in the old and the new row.
     pub access: Access,
     may_move: bool,
+    /// The positions of the values that are already of their columns' domains, and so need no check.
+    pub(super) of_domain: Vec<usize>,
 }
 
 impl Change {
@@ -162,13 +164,21 @@ impl TableWriter {
                 written,
                 access: Access::new(all, all),
                 may_move: true,
+                of_domain: Vec::new(),
             };
         }
         let fired = self.row_triggers((TriggerEvent::Update, &set)).map(|it| it.is_before).max();
         if let Some(may_set_any) = fired {
             let all = columns_at(&self.table, 0..self.table.columns.len());
             let access = Access::new(all, if may_set_any { all } else { written });
-            return Change { positions, set, written, access, may_move: false };
+            return Change {
+                positions,
+                set,
+                written,
+                access,
+                may_move: false,
+                of_domain: Vec::new(),
+            };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
             .chain(self.checks.iter().map(|check| check.inputs))
@@ -180,7 +190,14 @@ impl TableWriter {
             .chain(unproven.map(|(check, _)| check.inputs))
             .chain(computed.map(|(_, derived)| derived.inputs))
             .fold(ColumnSet::NONE, |all, group| all | group);
-        Change { positions, set, written, access: Access::new(read, written), may_move: false }
+        Change {
+            positions,
+            set,
+            written,
+            access: Access::new(read, written),
+            may_move: false,
+            of_domain: Vec::new(),
+        }
     }
 
     /// Whether no index, foreign key, trigger or generated column hangs on what `change` writes.
@@ -202,7 +219,7 @@ impl TableWriter {
         new: &[Value],
     ) -> Result<bool> {
         let positions = change.positions.iter().copied();
-        Ok(self.flaw(context, new, positions, Some(change.written))?.is_none())
+        Ok(self.flaw(context, new, positions, Some(change.written), &change.of_domain)?.is_none())
     }
 
     /// The columns of a row that [`TableWriter::delete`] needs.
@@ -231,9 +248,18 @@ impl TableWriter {
     }
 
     /// Fills in a new row's generated columns, and checks the row by itself.
-    pub fn complete(&self, context: &mut Context<'_>, values: &mut [Value]) -> Result<()> {
+    pub fn complete(
+        &self,
+        context: &mut Context<'_>,
+        values: &mut [Value],
+        of_domain: &[usize],
+    ) -> Result<()> {
         self.generate(context, values, None)?;
-        match self.flaw(context, values, 0..values.len(), None)? {
+        // A trigger may have put others in their place.
+        let is_replaceable =
+            !of_domain.is_empty() && self.row_triggers(INSERT).any(|it| it.is_before);
+        let of_domain = if is_replaceable { &[] } else { of_domain };
+        match self.flaw(context, values, 0..values.len(), None, of_domain)? {
             Some(error) => Err(violation::with_row(error, context, &self.table, values)),
             None => Ok(()),
         }
@@ -366,7 +392,9 @@ impl TableWriter {
         context.take_turns(WRITE_STEPS).await;
         self.generate(context, new, Some(change))?;
         let positions = change.positions.iter().copied();
-        if let Some(error) = self.flaw(context, new, positions.clone(), Some(change.written))? {
+        if let Some(error) =
+            self.flaw(context, new, positions.clone(), Some(change.written), &change.of_domain)?
+        {
             return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
         }
         context.before_change(self, old.key).await?;
@@ -486,9 +514,12 @@ impl TableWriter {
         values: &[Value],
         positions: impl Iterator<Item = usize>,
         written: Option<ColumnSet>,
+        of_domain: &[usize],
     ) -> Result<Option<rookery_value::Error>> {
         for position in positions {
-            for (_, rules) in self.domains.iter().filter(|it| it.0 == position) {
+            for (_, rules) in
+                self.domains.iter().filter(|it| it.0 == position && !of_domain.contains(&position))
+            {
                 rules.eval_row(context, values)?;
             }
             let column = &self.table.columns[position];

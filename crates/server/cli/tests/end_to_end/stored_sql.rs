@@ -413,3 +413,23 @@ fn a_backup_keeps_the_rows_whose_key_or_type_rests_on_a_temporary_object() {
         sql(&copy, "INSERT INTO computed VALUES (2); TABLE drawn; TABLE computed; TABLE typed");
     assert_eq!(rows, "1\n2\n2\n3|(High)");
 }
+
+#[test]
+fn a_dump_has_the_privileges_on_the_functions_of_extensions() {
+    const PROBE: &str = "SELECT has_function_privilege('pg_monitor', it, 'EXECUTE') FROM unnest('{akeys(hstore), avals(hstore)}'::text[]) it";
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let (url, archive) = (cluster.create("shop"), cluster.dir.path().join("archive"));
+    for extension in ["citext", "hstore", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"] {
+        sql(&url, &format!("CREATE EXTENSION \"{extension}\""));
+    }
+    sql(
+        &url,
+        "REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC; GRANT ALL ON FUNCTION akeys TO pg_monitor",
+    );
+    success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+    postgres.create("copy");
+    for copy in [postgres.url("postgres", "copy"), cluster.create("copy")] {
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+        assert_eq!(sql(&copy, PROBE), "t\nf");
+    }
+}

@@ -44,8 +44,6 @@ impl Expected {
             (Some("23505"), None) | (None, Some("23505")) if self.may_shuffle_keys(given) => {
                 return Verdict::Parted;
             }
-            // PostgreSQL reports a conflict of collations only once it compares two texts.
-            (None, Some("42P22")) => return Verdict::Parted,
             _ => {}
         }
         let [expected, given] = [&self.answer, given].map(|answer| self.lines(answer));

@@ -27,17 +27,17 @@ const UNKNOWN: [&str; 9] = [
     "CREATE VIEW offered AS SELECT name FROM pg_available_extensions",
 ];
 
-async fn define(fleet: Arc<Fleet>, stack: SqlStack) {
+async fn define(fleet: Arc<Fleet>, stack: SqlStack, known: &str, unknown: Vec<&str>) {
     run::start(&fleet).await;
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
-    session.run_script(KNOWN).await.unwrap();
-    for definition in UNKNOWN {
+    session.run_script(known).await.unwrap();
+    for definition in &unknown {
         assert_eq!(session.state_after(definition).await, "0A000", "{definition}");
     }
     upgrade(&fleet, &stack).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
-    for definition in UNKNOWN {
+    for definition in &unknown {
         assert_eq!(session.state_after(definition).await, "ok", "{definition}");
     }
 }
@@ -93,10 +93,35 @@ fn before_the_upgrade<F: Future<Output = ()> + Send + 'static>(
 
 #[test]
 fn what_the_earlier_release_may_not_read_is_refused_until_the_upgrade() {
-    before_the_upgrade(Format::BASE, define);
+    before_the_upgrade(Format::BASE, |fleet, stack| define(fleet, stack, KNOWN, UNKNOWN.into()));
 }
 
 #[test]
 fn an_index_keeps_the_overload_that_filled_it_until_the_upgrade() {
     before_the_upgrade(Format(7), overload);
+}
+
+const BASIS: &str = "
+    CREATE EXTENSION hstore; CREATE DOMAIN d AS int; CREATE TABLE t (a text, c regclass);
+    CREATE FUNCTION same(a anyelement DEFAULT 1) RETURNS anyelement LANGUAGE sql AS 'SELECT a'";
+const SINCE_EIGHT: &[&str] = &[
+    "CREATE VIEW populated AS SELECT (t #= 'a=>1')::text FROM t",
+    "CREATE VIEW defaulted AS SELECT same()",
+    "CREATE FUNCTION f(anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'DECLARE r ALIAS FOR $0; BEGIN RETURN r; END'",
+];
+const SINCE_NINE: &[&str] = &[
+    "CREATE VIEW typed AS SELECT pg_typeof(1::d)::text",
+    "CREATE VIEW named AS SELECT '(a,public.t)'::t::text",
+    r#"CREATE VIEW collated AS SELECT 'a' COLLATE "en-x-icu" < ANY (SELECT 'b' COLLATE "C")"#,
+    "REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC",
+];
+
+#[test]
+fn the_same_holds_from_formats_7_and_8() {
+    before_the_upgrade(Format::SEVEN, |fleet, stack| {
+        define(fleet, stack, BASIS, [SINCE_EIGHT, SINCE_NINE].concat())
+    });
+    before_the_upgrade(Format::EIGHT, |fleet, stack| {
+        define(fleet, stack, BASIS, SINCE_NINE.into())
+    });
 }

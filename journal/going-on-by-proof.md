@@ -43,7 +43,7 @@ and it would have to be written before each commit is acknowledged: a fourth rep
 that stayed on, a copied file, or a pulse that C heard after the copy and still remembers each make the partition wait. If the sound disk turns up after such a loss, its entries may have
 the same terms as their successors, and the replicas then differ unnoticed. Empty it instead.
 
-## Four more that have none
+## More that have none
 Each proof gives two runs in which the nodes that must decide have the same bits on their disks, in their memory and from their links. In the first, a promise says what they must do.
 
 ### Two snapshots that only a bystander knows for old
@@ -62,6 +62,16 @@ The copies could leave word only outside both sets of machines, such as in the p
 In the first run A is destroyed. In the second A is cut off from B and C at that same moment, and is told to forget them. B and C hear the same in both: nothing. In the first they must go on committing, so they do in the second.
 Nor can A refuse, or wait until they have stopped: for A the second run is the same as a third in which B and C are destroyed, and there `fleet forget` must let it go on. A lease would stop B and C only if A had to renew it,
 and then the first run would stop too. So both sides commit, and only one history can remain. The other is set aside in files.
+
+### A running node that is put back with its memory
+In the first run C is cut off, A is destroyed, and C is then reached again. In the second B's machine is copied with its memory at the moment when A would have been destroyed, A and B commit, A is cut off, B is put back, and C is reached again.
+B's process has not restarted in either, and B and C have the same bits in both. The first has lost one node, so they must serve, and so they do in the second. No proof of a disk has a part in that.
+`a_running_node_that_is_put_back_with_its_memory_loses_no_commit` in the model is expected to fail on it. A node that *starts* on such a machine [waits](bugs/restart-by-proof-lost-commits.md).
+
+### Half of a transaction, after two of a partition's disks are lost
+T writes in P and Q while one replica of Q is down, and is acknowledged. Later commits in P build on it. Q's other two disks are then destroyed. To complete T, P would have to keep Q's half for as long as any replica of Q is away,
+and also every commit of Q alone that T had read, which makes it a fourth replica. To undo T is to undo acknowledged commits in P, which has lost no disk. So the database either stays down, as it does until `fleet forget`, or shows one half.
+Set-aside files of different moments are the same case. A restore from the archive gives a whole state. `tests/known-issues/replicas/forget_leaves_half_of_a_transaction.py` shows it.
 
 ### A clone of running machines
 In the first run a cluster takes a backup, and removes the one that `--keep` no longer allows. In the second its machines are cloned just before, with their memory and addresses, the original is idle, and the clone takes that backup.

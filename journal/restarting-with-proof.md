@@ -1,5 +1,7 @@
 # Restarting while a zone is down
 
+**This was [taken out again](bugs/restart-by-proof-lost-commits.md),** since the two costs below are lost commits. Only the epochs (RUN-7) remain.
+
 **Problem.** With one of three zones down, a clean restart of any other node stopped its databases until an operator acted. A restarted replica had to hear from
 every member ([old-disks.md](old-disks.md)), even where [its machine proved](going-on-by-proof.md) that it had forgotten nothing.
 

@@ -349,11 +349,6 @@ impl Cluster {
         self.ask(|host| host.is_current()).await
     }
 
-    /// See [`Event::EpochsHold`].
-    pub fn set_epochs_hold(&self, hold: bool) {
-        self.tell(Event::EpochsHold(hold));
-    }
-
     /// Says that the node has all that it should, whatever its disk began as.
     pub fn note_caught_up(&self) {
         self.tell(Event::CaughtUp);

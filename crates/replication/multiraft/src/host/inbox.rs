@@ -17,9 +17,6 @@ use crate::{Envelope, Position};
 
 /// A pulse may be lost.
 const NEWS_REPEATED_FOR: Duration = Duration::from_secs(1);
-/// A member is away if it is not in touch this long after the first peer has reported (P16). No single loss
-/// needs the wait. It lets a member that runs speak first, in case both others have gone back or were forgotten.
-const LINKING_MAX: Duration = Duration::from_millis(900);
 const CANVASSED_AT_ONCE_MAX: usize = 4;
 /// A voter that has been in touch all along counts as caught up, unless it lacks more than this.
 const LAG_ENTRIES_MAX: u64 = 1024;
@@ -144,7 +141,6 @@ impl Host {
                     return;
                 }
                 self.rejoin.note_disk(from, disk);
-                self.due.links.get_or_insert(self.out.now + LINKING_MAX);
                 let mut began = false;
                 for (partition, promise) in promises {
                     self.note_lag(partition, from, &promise, inventory);
@@ -343,18 +339,11 @@ impl Host {
     }
 
     pub(super) fn finish_recalls(&mut self) {
-        let has_waited = self.due.links.is_some_and(|due| self.out.now >= due);
-        let is_dispensable = |partition, node| {
-            has_waited
-                && self.epochs_hold
-                && !self.out.peers.is_alive(node)
-                && self.slots.get(&partition).is_some_and(|slot| slot.record().is_whole())
-        };
         let has_turn = |partition, reports: &_| {
             let held = self.slots.get(&partition).map(Slot::record).filter(|it| it.is_whole());
             held.is_none_or(|record| self.warmup.admits(record.last(), reports, &self.out))
         };
-        let finished = self.rejoin.take_finished(&self.out.quarantines, is_dispensable, has_turn);
+        let finished = self.rejoin.take_finished(&self.out.quarantines, has_turn);
         for (partition, mut peer_reports) in finished {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
                 Some(record) => (record.term, record.last(), record.members.made_at()),
@@ -601,32 +590,19 @@ mod tests {
         }
     }
 
-    /// It has restarted with proof, and the second voter has reported. The third is away.
-    fn beside_an_absentee(epochs_hold: bool) -> Host {
-        let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
-        let record = Record::at(Position::BIRTH, members);
-        let report = ReplicaReport { is_current: true, ..ReplicaReport::from(&record) };
-        let survey = StartupScan { records: vec![(PARTITION, record)], ..StartupScan::default() };
-        let mut host = Host::new(VOTERS[0], DiskOrigin::Proved, survey, 0, Moment::default());
-        host.step(Moment::default(), Event::EpochsHold(epochs_hold));
-        host.receive_message(VOTERS[1], recalled(vec![(PARTITION, report)]));
-        host.step(Moment(LINKING_MAX), Event::Tick { linked: VOTERS[..2].into() });
-        host
-    }
-
     #[test]
-    fn a_disk_that_an_earlier_build_may_have_left_waits_for_all() {
-        assert_eq!(
-            [true, false].map(|it| beside_an_absentee(it).status().caught_up),
-            [true, false]
-        );
-    }
-
-    #[test]
-    fn a_node_that_has_gone_on_by_proof_recalls_again_once_it_hears_that_it_was_given_up() {
-        let mut host = beside_an_absentee(true);
-        host.merge_bars(&Quarantines::default().against(VOTERS[0], Quarantine::Forgotten));
-        assert_eq!(host.status().awaited, VOTERS[1..]);
+    fn no_disk_lets_a_restarted_replica_pass_over_a_member_that_is_only_away() {
+        for origin in [DiskOrigin::Proved, DiskOrigin::LastUsed, DiskOrigin::Copy] {
+            let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
+            let record = Record::at(Position::BIRTH, members);
+            let report = ReplicaReport { is_current: true, ..ReplicaReport::from(&record) };
+            let survey =
+                StartupScan { records: vec![(PARTITION, record)], ..StartupScan::default() };
+            let mut host = Host::new(VOTERS[0], origin, survey, 0, Moment::default());
+            host.receive_message(VOTERS[1], recalled(vec![(PARTITION, report)]));
+            host.step(Moment(Duration::from_secs(60)), Event::Tick { linked: VOTERS[..2].into() });
+            assert_eq!(host.status().awaited, [VOTERS[2]], "{origin:?}");
+        }
     }
 
     #[test]

@@ -150,9 +150,6 @@ pub enum Event {
     },
     /// The node has all that it should, so its disk is current, whatever it began as.
     CaughtUp,
-    /// Whether each run that can have followed this disk elsewhere has begun an epoch (RUN-7). P16 needs that.
-    /// It is assumed, so a node that may share a fleet with earlier builds must deny it before it has any link.
-    EpochsHold(bool),
     /// Whether tenants' logs are to be kept until they have been archived.
     HoldLogs(bool),
     /// How far each of these has been.
@@ -258,7 +255,6 @@ pub struct Host {
     loaded_max: usize,
     rejoin: Rejoin,
     warmup: Warmup,
-    epochs_hold: bool,
     /// This process made the node's identity, so it remembers all that the node ever promised.
     newborn: bool,
     /// The number of the log write that holds the latest bars.
@@ -318,8 +314,6 @@ struct Deadlines {
     eviction: Moment,
     comparison: Moment,
     marks: Moment,
-    /// When every peer that runs should be in touch. Unknown until one has reported.
-    links: Option<Moment>,
 }
 
 impl Host {
@@ -338,7 +332,6 @@ impl Host {
             loaded_max: 0,
             rejoin: Rejoin::new(me, survey.sightings, survey.told),
             warmup: Warmup::new(!survey.records.is_empty(), now),
-            epochs_hold: true,
             newborn: origin == DiskOrigin::New,
             bars_write: 0,
             sightings_write: 0,
@@ -429,7 +422,6 @@ impl Host {
             Event::Replaced { node } => self.bar(node, Quarantine::Replaced),
             Event::Salvage { partitions } => self.salvage(partitions),
             Event::CaughtUp => self.note_caught_up(),
-            Event::EpochsHold(hold) => self.epochs_hold = hold,
             Event::HoldLogs(holds) => self.holds_logs = holds,
             Event::Archived(indexes) => self.note_archived(indexes),
             Event::Retire => self.retiring = true,

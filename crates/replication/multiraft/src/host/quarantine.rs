@@ -67,9 +67,6 @@ impl Host {
         let (group, record) = (GroupId(BARS.0), format::encode(&self.out.quarantines));
         self.bars_write = self.out.log.push(BARS, [LogWrite::Record { group, record }]);
         for (node, was_barred) in changes {
-            if node == self.out.me && self.rejoin.relies_on_proof {
-                self.outbid(self.out.log.stamp.run.number); // P16
-            }
             if self.rejoin.told.remove(&node).is_some() {
                 self.write_told();
             }

@@ -86,9 +86,6 @@ impl Host {
         let is_refuted = || self.rejoin.trust(node) != Trust::Current;
         if node == self.out.me && self.out.log.stamp.is_current && is_refuted() {
             self.set_origin(DiskOrigin::Copy, self.out.log.stamp.mark);
-            if self.rejoin.relies_on_proof {
-                self.outbid(own.number);
-            }
         }
     }
 
@@ -136,7 +133,7 @@ impl Host {
     }
 
     /// RUN-3.
-    pub(super) fn outbid(&mut self, number: u64) {
+    fn outbid(&mut self, number: u64) {
         tracing::warn!(
             "this node has run on another disk, or still does; it recalls what it promised there"
         );

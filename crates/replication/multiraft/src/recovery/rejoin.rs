@@ -1,11 +1,12 @@
 //! How a restarted node learns what it once promised (R6).
 //!
 //! Raft is safe only if a replica never forgets a vote or an entry that it acknowledged. A node
-//! that restarts may be on the disk that it had or on an older copy, and without proof it
+//! that restarts may be on the disk that it had or on an older copy, and it
 //! assumes the worst. Every promise was made *to* another replica, which remembers it:
 //!
 //! P1. Until it has heard from every other member, a replica takes no part at all. Less will not
-//!     do: the one that is missing may be the only other holder of a commit (hazard H1).
+//!     do: the one that is missing may be the only other holder of a commit (hazard H1). Nor will its
+//!     disk's proof: its machine may have been put back with its memory, or the disk been given up.
 //! P2. The members are those of the latest list that any of them reports.
 //! P3. It then takes the highest term reported, and does not vote in that term.
 //! P4. It *owes* the longest log reported. Until its own is as long, it does not campaign, and
@@ -39,13 +40,6 @@
 //!
 //! P15. A node that holds none of its partitions may be the only one to know that a disk is old, and is not
 //!     waited for. If it speaks when a replica has gone on that P13 would have held, an alert is raised.
-//!
-//! A disk that is proved current has forgotten nothing, so its node may restart while a zone is down:
-//!
-//! P16. A whole replica on such a disk does not wait for members that are away, once it makes a majority with
-//!     voters that have reported, and have themselves caught up. Those would have refused a stale proof (RUN-7).
-//!     Two that have both restarted do wait, since both may have been given up meanwhile. None of that
-//!     majority may ever have been barred, since the member that is away may not know of the lifting (BAR-5).
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -163,8 +157,6 @@ pub(crate) struct Rejoin {
     pub sightings: KnownRuns,
     /// Where this run's disk began, if a replica has gone on that would have waited had that been known for old (P15).
     unproved_start: Option<Mark>,
-    /// Whether a replica has gone on in this run without hearing from a member (P16).
-    pub relies_on_proof: bool,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -187,7 +179,6 @@ impl Rejoin {
             disks,
             sightings,
             unproved_start: None,
-            relies_on_proof: false,
             inventories,
             referrals,
             last_canvassed,
@@ -226,15 +217,6 @@ impl Rejoin {
         let (members, trust) = (&peer_reports.members, |it| self.trust_in(it, peer_reports));
         members.majority(|voter| trust(voter).is_some())
             && members.all().filter_map(trust).all(|it| it == Trust::Current)
-    }
-
-    /// P16.
-    fn has_current_majority(&self, peer_reports: &PeerReports, quarantines: &Quarantines) -> bool {
-        let counts = |node| {
-            (peer_reports.is_current(node) || node == self.me && self.trust(node) == Trust::Current)
-                && !quarantines.has_ever_been_on(node)
-        };
-        counts(self.me) && peer_reports.members.majority(counts)
     }
 
     fn is_old(&self, node: NodeId, peer_reports: &PeerReports) -> bool {
@@ -457,39 +439,28 @@ impl Rejoin {
 
     /// Forgets the reports that were made to a run which has been succeeded (RUN-3).
     pub fn void_all_reports(&mut self) {
-        self.relies_on_proof = false;
         for peer_reports in self.open.values_mut() {
             peer_reports.logs.clear();
             peer_reports.vouched = false;
         }
     }
 
-    /// Takes the partitions that wait for nobody, each in its turn. `is_dispensable` says whether the replica here is whole,
-    /// and that member away (P16).
+    /// Takes the partitions that wait for nobody, each in its turn.
     pub fn take_finished(
         &mut self,
         quarantines: &Quarantines,
-        is_dispensable: impl Fn(PartitionId, NodeId) -> bool,
         mut has_turn: impl FnMut(PartitionId, &PeerReports) -> bool,
     ) -> Vec<(PartitionId, PeerReports)> {
         let mut open = std::mem::take(&mut self.open);
         let finished = open.extract_if(.., |&partition, it| {
-            let is_passed_over = |node| {
-                is_dispensable(partition, node)
-                    && quarantines.on(node).is_none()
-                    && self.has_current_majority(it, quarantines)
-            };
-            self.awaited(it, quarantines).all(is_passed_over)
+            self.awaited(it, quarantines).next().is_none()
                 && self.doubted(it).next().is_none()
                 && has_turn(partition, it)
         });
         let finished = Vec::from_iter(finished);
         self.open = open;
-        self.relies_on_proof |=
-            finished.iter().any(|(_, it)| self.awaited(it, quarantines).next().is_some());
-        if self.relies_on_proof
-            || self.trust(self.me) == Trust::Unproved
-                && finished.iter().any(|(_, it)| self.may_lack_commits(it))
+        if self.trust(self.me) == Trust::Unproved
+            && finished.iter().any(|(_, it)| self.may_lack_commits(it))
         {
             self.unproved_start = self.unproved_start.or(Some(self.disk().began));
         }

@@ -223,11 +223,6 @@ fn a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten() {
     cluster.kill(2);
     cluster.kill(1);
     cluster.restart(1);
-    // Only if it cannot prove that its disk is current.
-    cluster.await_up(1);
-    assert_eq!(rows(&url), "1");
-    crate::lost_disks::cut_power(&cluster, 1);
-    cluster.restart(1);
     cluster.refuses("db show shop", "on nodes 0, 1, 2, has no leader at the moment");
     assert_eq!(cluster.node(1)["up"], false);
 

@@ -44,7 +44,7 @@ fn roll_back(cluster: &Cluster, node: usize, copy: &Path) {
 }
 
 /// Takes from a running node what its machine keeps in memory, and kills it.
-pub fn cut_power(cluster: &Cluster, node: usize) {
+fn cut_power(cluster: &Cluster, node: usize) {
     let pid = cluster.node(node)["pid"].to_string();
     let open = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
     let mut open = open.filter_map(|it| fs::read_link(it.path()).ok());

@@ -139,8 +139,6 @@ pub struct Agent {
     pub is_stopping: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
-    /// See [`Agent::note_epochs`].
-    pub epochs_hold: AtomicBool,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
     /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
@@ -221,8 +219,6 @@ impl Agent {
         let forgotten: BTreeSet<NodeId> =
             local_state.load(Keyspace::Forgotten)?.pop().unwrap_or_default();
         forgotten.iter().for_each(|&node| cluster.note_forgotten_earlier(node));
-        let epochs_hold = local_state.load(Keyspace::Epochs)?.pop().unwrap_or(false);
-        cluster.set_epochs_hold(epochs_hold);
         let returners =
             Mutex::new(local_state.load(Keyspace::Returners)?.pop().unwrap_or_default());
         let founder = Bootstrapper::new(&local_state, absent_seeds)?;
@@ -246,7 +242,6 @@ impl Agent {
             slow_nodes: Mutex::default(),
             is_stopping: false.into(),
             may_hold_alone: true.into(),
-            epochs_hold: epochs_hold.into(),
             rebuilt: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
@@ -334,7 +329,6 @@ impl Agent {
     }
 
     pub async fn report(&self) -> Report {
-        self.note_epochs().await;
         let status = self.cluster.status().await;
         let mut waiting_for = match self.explain_wait(&status) {
             None => self.unmet_duty().await,

@@ -27,8 +27,7 @@ pub enum Keyspace {
     Returners = 12,
     /// The contacts of the root that has said that this node's cell is given up.
     Expulsion = 16,
-    /// Whether this disk has caught up while format 7 was in force.
-    Epochs = 23,
+    // Disks of formats 7 and 8 may have a value under 23.
 }
 
 impl Keyspace {

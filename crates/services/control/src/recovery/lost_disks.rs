@@ -6,17 +6,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rookery_cluster::{Lag, Quarantine, Status};
-use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::api::AuditEntry;
 use crate::node::agent::{self, Agent, Report, Request};
-use crate::node::local_state::Keyspace;
 use crate::node::node_sync::PATIENCE;
 use crate::orders::Call;
 use crate::placement::Health;
@@ -53,7 +50,6 @@ pub async fn watch(agent: Arc<Agent>) {
                 agent.bar_former_disk(former).await;
             }
         }
-        agent.note_epochs().await;
         if !agent.cluster.is_current().await {
             // The disk is adopted once the node is up, even if nobody asks whether it is.
             let (Report { waiting_for, .. }, now) =
@@ -131,25 +127,6 @@ impl Agent {
         self.cluster.env().timeout(PATIENCE, durable).await.map_err(|_| {
             Error::Unavailable(format!("{node} is back, or this node's disk is slow; try again"))
         })
-    }
-
-    /// Builds before format 7 begin no epoch, so a disk that one of them has succeeded could pass for current
-    /// (RUN-7). One that has caught up since those were shut out cannot, and may go on by its proof (P16).
-    pub async fn note_epochs(&self) {
-        let format = self.mirror.read().fleet_settings.format;
-        if self.epochs_hold.load(Relaxed)
-            || format < Format::SEVEN
-            || !self.cluster.status().await.caught_up
-        {
-            return;
-        }
-        match self.local_state.keep(Keyspace::Epochs, &true).await {
-            Ok(()) => {
-                self.epochs_hold.store(true, Relaxed);
-                self.cluster.set_epochs_hold(true);
-            }
-            Err(error) => tracing::warn!(%error, "could not record that this disk has caught up"),
-        }
     }
 
     /// For a node that is otherwise up: whatever its disk began as, it is now as good as any. Returns

@@ -94,6 +94,8 @@ enum Command {
     Restore(usize),
     /// The same, but the node can tell that its files are copies.
     RestoreCopy(usize),
+    /// The same as `restore`, but the machine's memory goes back too, and so proves the old disk current.
+    RestoreWithMemory(usize),
     Wipe(usize),
     /// Puts back the disk that was last wiped, as it was then, in a machine that has stayed on.
     Unwipe(usize),
@@ -315,6 +317,9 @@ impl Stage {
             Command::RestoreCopy(machine) => {
                 fleet.put_in(machine, self.backup.as_ref().unwrap(), DiskOrigin::Copy)
             }
+            Command::RestoreWithMemory(machine) => {
+                fleet.put_back(machine, self.backup.as_ref().unwrap())
+            }
             Command::Wipe(machine) => {
                 fleet.crash(machine);
                 self.wiped.push(fleet.back_up(machine));
@@ -477,6 +482,8 @@ stories! {
     paused_leader
     all_crash
     restart_while_another_is_down
+    machine_put_back_with_its_memory
+    given_up_disk_meets_a_forgotten_node
     empty_disk
     old_disk_remembers_a_forget
     forgotten_node_was_only_paused

@@ -110,17 +110,6 @@ impl Machine {
         self.host.slots.get(&PARTITION).map_or(0, |slot| slot.record().term)
     }
 
-    /// Whether it may need every other member before it takes part.
-    pub fn is_recovering(&self) -> bool {
-        let Host { out, slots, .. } = &self.host;
-        let was_only_killed = out.log.stamp.is_current
-            && out.quarantines == Default::default()
-            && slots
-                .get(&PARTITION)
-                .is_some_and(|it| it.record().is_whole() && it.debt().is_none());
-        !was_only_killed && !self.host.status().caught_up
-    }
-
     pub fn handle(&mut self, now: Moment, event: Event) -> Vec<Output> {
         // Putting every checkpoint off spares the states that differ only in what was truncated.
         self.host.checkpoints.start(now);

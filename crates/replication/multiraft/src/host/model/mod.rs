@@ -9,7 +9,6 @@
 //! MODEL-1. A leader that has confirmed its term holds every write that was ever committed.
 //! MODEL-2. When all machines meet, the partition serves, with nobody's help.
 //! MODEL-3. While no disk is lost and no node is recovering, it also serves without any one zone.
-//!          One node that was only killed does not count as recovering, but two do.
 //! MODEL-4. No host panics.
 //! MODEL-5. A disk of another cluster keeps its replica. While it runs, MODEL-2 is not asked for.
 //! MODEL-6. A purge at one machine ends no replica on another. MODEL-2 is asked for once its tombstone is cleared.
@@ -269,6 +268,17 @@ fn model_of_kills_while_a_zone_is_down() {
     let small = Bounds { budget: Budget { restarts: 2, ..NONE }, ..THREE };
     let budget = Budget { interruptions: 1, ..small.budget };
     check(small, Bounds { terms: 2, depth: Some(6), budget, ..small });
+}
+
+/// A limit, which is expected to fail: `journal/going-on-by-proof.md`. Machines 1 and 2 are in the very
+/// state in which they must serve if machine 0 is destroyed before the write.
+#[test]
+#[should_panic(expected = "a commit is lost")]
+fn a_running_node_that_is_put_back_with_its_memory_loses_no_commit() {
+    let mut world = THREE.replay(&[run("01", 0)]);
+    world.put_back(MachineId(1), THREE.replay(&[]));
+    world.take(run("12", 1));
+    assert!(world.violation != Some(Violation::LostWrite), "a commit is lost");
 }
 
 /// Its proof is stale, and it may restart on it again and again before it meets a peer.

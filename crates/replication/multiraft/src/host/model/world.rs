@@ -224,11 +224,7 @@ impl World {
         if self.budget.orders > 0 {
             steps.extend(self.bounds.goals.iter().map(|goal| Step::Order(Machines::parse(goal))));
         }
-        let behind = self.machines.iter().filter(|it| !it.host.status().caught_up).count();
-        if self.faulty.len() == 0
-            && behind <= 1
-            && !self.machines.iter().any(Machine::is_recovering)
-        {
+        if self.faulty.len() == 0 && self.is_caught_up() {
             steps.extend(['a', 'b', 'c'].map(Step::LoseZone));
         }
         steps
@@ -344,6 +340,11 @@ impl World {
             Step::LoseZone(zone) => self.lose_zone(zone),
         }
         self.check_erasures();
+    }
+
+    /// Puts a machine back to what it is in `earlier`, with its memory and its running node.
+    pub fn put_back(&mut self, MachineId(machine): MachineId, mut earlier: World) {
+        self.machines[usize::from(machine)] = earlier.machines.remove(machine.into());
     }
 
     fn relocate(&mut self, machine: MachineId) {

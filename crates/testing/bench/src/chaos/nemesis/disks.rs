@@ -44,7 +44,6 @@ impl Nemesis<'_> {
         }
         self.wait(OUTAGE_MILLIS).await;
         self.kill(&[self.cluster.status().await?.nodes.swap_remove(victim.index)]).await?;
-        self.returned.insert(victim.index);
         self.replace_disk(victim, Some(&former))
     }
 
@@ -82,9 +81,6 @@ impl Nemesis<'_> {
     }
 
     pub(super) fn replace_disk(&mut self, node: &Node, copy: Option<&Path>) -> Result<()> {
-        if copy.is_none() {
-            self.returned.remove(&node.index);
-        }
         // The new files may get the inodes of the old.
         self.rig.map(|rig| rig.panel(node).take_unflushed());
         fs::remove_dir_all(&node.data_dir)?;

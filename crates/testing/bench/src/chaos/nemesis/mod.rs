@@ -144,8 +144,6 @@ pub struct Nemesis<'a> {
     copies: TempDir,
     /// By the present fault.
     killed: Vec<usize>,
-    /// Those whose present disks were once given up. Partitions wait for an absent node beside these.
-    returned: BTreeSet<usize>,
     flooder: Option<Database>,
 }
 
@@ -158,8 +156,8 @@ impl<'a> Nemesis<'a> {
         seed: u64,
     ) -> Result<Nemesis<'a>> {
         let copies = TempDir::with_prefix_in("old-disks-", &cluster.dir)?;
-        let (dice, (killed, returned, flooder)) = (StdRng::seed_from_u64(seed), Default::default());
-        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed, returned, flooder })
+        let (dice, (killed, flooder)) = (StdRng::seed_from_u64(seed), Default::default());
+        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed, flooder })
     }
 
     pub async fn run(mut self, plan: &Plan) -> Result<()> {

@@ -15,18 +15,15 @@ use crate::local::Node;
 
 /// About as long as it takes to replace three small replicas.
 const MOVING_MILLIS: Range<u64> = 0..1_500;
+/// Long enough for a node to start and to meet its peers.
+const RESTARTING_MILLIS: Range<u64> = 1_000..3_000;
 /// So that the fault takes no longer in a large cluster.
 const RESTARTS_MAX: usize = 3;
 
 impl Nemesis<'_> {
-    /// Each has proof that its disk is current, so it must come up and serve without the zone.
+    /// Their partitions wait for the zone, and must serve with every commit once it is back.
     pub(super) async fn restart_beside(&mut self, zone: &[Node], spared: &[Node]) -> Result<()> {
         self.crash(zone, spared).await?;
-        if spared.iter().any(|node| self.returned.contains(&node.index)) {
-            self.logbook
-                .note("no other node restarts, since one has a disk that was once given up");
-            return Ok(());
-        }
         for node in spared.iter().take(RESTARTS_MAX) {
             if self.dice.random_ratio(1, 3) {
                 node.terminate().await?;
@@ -34,14 +31,7 @@ impl Nemesis<'_> {
                 self.cluster.kill(std::slice::from_ref(node)).await?;
             }
             self.cluster.start(node.index).await?;
-            let began = Instant::now();
-            while let Node { up: false, index, waiting_for, .. } =
-                &self.cluster.status().await?.nodes[node.index]
-            {
-                ensure!(began.elapsed() < RECOVERY_MAX, "node {index} waits for {waiting_for:?}");
-                sleep(POLL_PAUSE).await;
-            }
-            self.serve_all(node).await?;
+            self.wait(RESTARTING_MILLIS).await;
             self.logbook.count_effect("a node restarted while a zone was down");
         }
         Ok(())

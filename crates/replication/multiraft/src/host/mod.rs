@@ -8,6 +8,7 @@ mod inbox;
 mod model;
 mod quarantine;
 mod salvage;
+mod shortage;
 mod slots;
 mod succession;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::shortage::Shortage;
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::messaging::message::{Message, ReplicaMessage};
@@ -108,7 +110,7 @@ pub enum Event {
     ReceivedShortOfRoom {
         from: NodeId,
         envelope: Box<Envelope>,
-        room: rookery_storage::Room,
+        shortage: Box<Shortage>,
     },
     /// Ends this node's term as the partition's leader, and every transaction of that term.
     StepDown {
@@ -276,6 +278,8 @@ pub struct Host {
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
     retiring: bool,
+    /// What it has taken of entries that no majority needed of it, since its disk was exhausted.
+    trickled_bytes: u64,
     /// What its last pulses said: whether it is fit and quick, and its bars.
     pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
@@ -345,6 +349,7 @@ impl Host {
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
+            trickled_bytes: 0,
             pulsed: None,
             touched: Vec::new(),
             confirming: Vec::new(),
@@ -384,7 +389,10 @@ impl Host {
         self.out.now = now;
         match event {
             Event::Tick { linked } => self.tick(&linked),
-            Event::Received { from, envelope } => self.receive(from, envelope),
+            Event::Received { from, envelope } => {
+                self.trickled_bytes = 0;
+                self.receive(from, envelope);
+            }
             Event::Done(Done(outcome)) => self.done(outcome),
             Event::Alarm => {}
             Event::Want { partition } => self.deliver(partition, Input::Want),
@@ -401,8 +409,8 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
-            Event::ReceivedShortOfRoom { from, mut envelope, room } => {
-                self.shed_bulk(&mut envelope, room);
+            Event::ReceivedShortOfRoom { from, mut envelope, shortage } => {
+                self.shed_bulk(&mut envelope, &shortage);
                 self.receive(from, *envelope);
             }
             Event::StepDown { partition } => self.with(partition, Replica::step_down),

@@ -285,33 +285,6 @@ impl Host {
         }
     }
 
-    pub(super) fn shed_bulk(
-        &mut self,
-        envelope: &mut crate::Envelope,
-        room: rookery_storage::Room,
-    ) {
-        let can_wait = |partition| match self.slots.get(&partition) {
-            Some(Slot::Loaded(replica)) => replica.can_wait_for(room, &self.out),
-            _ => false,
-        };
-        for partition in envelope.shed_bulk(room.is_exhausted, can_wait) {
-            self.make_room_for_snapshot(partition);
-        }
-    }
-
-    /// Erases a replica whose rows are in the way of their successors. Its leader then invites it again,
-    /// and it recalls what it had promised (R6).
-    fn make_room_for_snapshot(&mut self, partition: PartitionId) {
-        if let Some(Slot::Loaded(replica)) = self.slots.get(&partition)
-            && replica.is_in_the_way(&self.out)
-            && !self.is_being_set_aside(partition)
-            && !self.rejoin.is_open(partition)
-        {
-            tracing::warn!(%partition, "an outdated replica is erased, to make room for its snapshot");
-            self.close(partition, Standing::Removed, None);
-        }
-    }
-
     /// A recall leaves a tombstone too, or the stale list that began it would begin it again.
     pub(super) fn close(
         &mut self,

@@ -180,7 +180,7 @@ impl Replica {
         promise
     }
 
-    fn members(&self) -> &Members {
+    pub fn members(&self) -> &Members {
         &self.record().members
     }
 

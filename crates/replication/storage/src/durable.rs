@@ -16,6 +16,7 @@ mod aside;
 pub(crate) mod files;
 pub(crate) mod log;
 mod manifest;
+mod no_room;
 mod pacing;
 mod reclaim;
 pub(crate) mod reserve;

@@ -72,6 +72,9 @@ pub trait Store: Send + Sync + 'static {
         true
     }
 
+    /// Holds its cache to so much, which must be no more than it began with.
+    fn resize_cache(&self, _bytes: u64) {}
+
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {
         false
@@ -107,6 +110,10 @@ impl Room {
 
     pub fn is_ample(self) -> bool {
         self.spare_bytes > Room::AMPLE_BYTES
+    }
+
+    pub fn suffices_to_compact(self) -> bool {
+        self.spare_bytes > -(self.reserve_bytes as i64)
     }
 
     /// Half of the reserve is used. With much more, the store could not compact.

@@ -134,7 +134,7 @@ impl Server {
         let node = Node::assemble(parts)
             .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
         gauges::add(&node);
-        memory_limit::start(&node.shares).context("cannot start threads")?;
+        memory_limit::start(&node.shares, store.clone()).context("cannot start threads")?;
         huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
             .context("cannot start threads")?;
         let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;

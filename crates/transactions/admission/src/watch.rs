@@ -155,9 +155,10 @@ impl Shares {
         let (mut appetites, mut idle) = (Vec::new(), Vec::new());
         for (&place, share) in self.active.read().iter() {
             let (multiple, used_at) = share.survey(now, period);
-            if now - used_at < MEMORY {
+            // One whose work has been kept waiting uses nothing, and needs its neighbours held back most.
+            if now - used_at < MEMORY || Arc::strong_count(share) > 1 {
                 appetites.push(UsageRatio { tenant: place.0, multiple });
-            } else if Arc::strong_count(share) == 1 {
+            } else {
                 idle.push(place);
             }
         }

@@ -180,7 +180,7 @@ impl Reserve {
             }
             let little_bytes = room.reserve_bytes / 4;
             let is_short = room.spare_bytes < room.reserve_bytes as i64;
-            let can_compact = room.spare_bytes > -(room.reserve_bytes as i64);
+            let can_compact = room.suffices_to_compact();
             if has_garbage && is_short && can_compact {
                 let began = Instant::now();
                 (written_bytes, has_garbage) = (self.store.written_bytes(), false);

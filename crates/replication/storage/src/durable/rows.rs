@@ -6,11 +6,15 @@
 //! K1. Writes are made one at a time, and numbered. A snapshot knows the last that it surely holds.
 //! K2. Before a write reaches RocksDB it changes the cached values, and leaves its number on them and on
 //!     the *stripe* of each key. A snapshot reads a value, or fills a stripe, only if it holds that write.
-//! K3. Erasing a range does the same for all keys at once, and voids all that is cached.
+//! K3. Erasing a range does the same for all keys of its *owner* at once, and voids all that is cached of those.
+//!
+//! Blocks leave their cache with their file at each compaction, and give way to whatever was read later. Rows
+//! outlast compactions, and give way only to rows that are read again. So this is what keeps a tenant's share.
 //!
 //! It also keeps hot rows cheap to scan: every few patches, one is replaced by the whole row.
 
 use std::hash::BuildHasher;
+use std::slice::from_ref;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use quick_cache::unsync::Cache;
@@ -20,9 +24,17 @@ use rookery_runtime::panic::{Mutex, MutexGuard};
 use super::absent::AbsentKeys;
 use crate::{Merge, StoreBatch, StoreWrite};
 
-const SHARDS: usize = 256;
-const STRIPES_PER_SHARD: usize = 128;
-const ROW_BYTES_MAX: usize = 2 << 10;
+const SHARDS_MAX: u64 = 256;
+/// Smaller shards would hold so few large rows that some overflowed by chance.
+const SHARD_BYTES_MIN: u64 = 256 << 10;
+const STRIPES: usize = 32 << 10;
+const ROW_BYTES_MAX: usize = 16 << 10;
+/// A write takes a larger row out, so that it never copies much.
+const UPDATED_ROW_BYTES_MAX: usize = 2 << 10;
+/// A key's owner is named by so many of its first bytes. That is a partition.
+const OWNER_BYTES: usize = 8;
+/// Owners whose numbers differ by a multiple of this void each other's rows.
+const OWNER_SLOTS: u64 = 4093;
 /// What the cache and the allocator spend on each row, beyond its bytes.
 const OVERHEAD_BYTES: usize = 128;
 const PATCHES_IN_A_ROW_MAX: u32 = 8;
@@ -39,14 +51,14 @@ pub struct RowCache {
     /// Seeded at random, since tenants choose the keys.
     hasher: DefaultHashBuilder,
     finished: AtomicU64,
-    /// The last write that erased a range.
-    erased_by: AtomicU64,
+    /// By owner, the last write that erased a range.
+    erased_by: Box<[AtomicU64]>,
 }
 
 #[repr(align(64))]
 struct Shard {
     rows: Cache<Key, Row, Weight>,
-    stripes: [Stripe; STRIPES_PER_SHARD],
+    stripes: Box<[Stripe]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -86,13 +98,21 @@ pub enum Advice {
 
 impl RowCache {
     pub fn new(bytes: u64, merge: Merge) -> RowCache {
+        let count: usize = 1 << (bytes / SHARD_BYTES_MIN).clamp(1, SHARDS_MAX).ilog2();
         let shard = |_| {
-            let rows = Cache::with_weighter(bytes / SHARDS as u64, Weight);
-            Mutex::new(Shard { rows, stripes: [Stripe::default(); STRIPES_PER_SHARD] })
+            let rows = Cache::with_weighter(bytes / count as u64, Weight);
+            Mutex::new(Shard { rows, stripes: vec![Stripe::default(); STRIPES / count].into() })
         };
-        let (hasher, finished, erased_by) = Default::default();
-        let (shards, absent) = ((0..SHARDS).map(shard).collect(), AbsentKeys::new());
+        let (hasher, finished) = Default::default();
+        let erased_by = (0..OWNER_SLOTS).map(|_| AtomicU64::new(0)).collect();
+        let (shards, absent) = ((0..count).map(shard).collect(), AbsentKeys::new());
         RowCache { shards, absent, merge, hasher, finished, erased_by }
+    }
+
+    pub fn resize(&self, bytes: u64) {
+        for shard in &self.shards {
+            shard.lock().rows.set_capacity(bytes / self.shards.len() as u64);
+        }
     }
 
     /// K1. Ask before taking the snapshot.
@@ -119,18 +139,20 @@ impl RowCache {
         let (shard, ..) = self.place(key);
         let row = shard.rows.get(key)?;
         let is_right = row.written_by <= held;
-        (is_right && self.is_unerased(row.read_at.min(held))).then(|| row.value.to_vec())
+        (is_right && self.is_unerased(key, row.read_at.min(held))).then(|| row.value.to_vec())
     }
 
     pub fn is_absent(&self, key: &[u8], held: WriteNumber) -> bool {
-        self.absent.absent_since(key).is_some_and(|since| since <= held && self.is_unerased(since))
+        self.absent
+            .absent_since(key)
+            .is_some_and(|since| since <= held && self.is_unerased(key, since))
     }
 
     /// Offers what a snapshot has found in RocksDB.
     pub fn fill(&self, key: &[u8], value: &[u8], held: WriteNumber) {
         let (mut shard, stripe, _) = self.place(key);
         let written_by = shard.stripes[stripe].written_by;
-        let is_latest = written_by <= held && self.is_unerased(held);
+        let is_latest = written_by <= held && self.is_unerased(key, held);
         if is_latest && key.len() + value.len() <= ROW_BYTES_MAX {
             // The cache has a bound of its own, and a tenant a limit on how fast it fills it.
             rookery_budget::uncharged(|| {
@@ -143,23 +165,29 @@ impl RowCache {
     /// K2 and K3, for the write that is under way.
     pub fn note(&self, write: StoreWrite<'_>) -> Option<Advice> {
         let number = WriteNumber(self.finished().0 + 1);
-        let Some(key) = write.key() else {
-            self.erased_by.store(number.0, SeqCst);
-            return None;
-        };
+        if let StoreWrite::DeleteRange { start, end } = write {
+            let owners = match (start.first_chunk::<OWNER_BYTES>(), end.first_chunk()) {
+                (Some(first), Some(last)) if first == last => from_ref(self.erased_by(start)),
+                _ => &self.erased_by,
+            };
+            owners.iter().for_each(|it| it.store(number.0, SeqCst));
+        }
+        let key = write.key()?;
         self.absent.note_write(key, number);
         let (mut shard, stripe, mark) = self.place(key);
         let Shard { rows, stripes } = &mut *shard;
         let stripe = &mut stripes[stripe];
         stripe.written_by = number;
-        let row = rows.peek_mut(key).filter(|row| self.is_unerased(row.read_at));
+        let row = rows.peek_mut(key).filter(|row| self.is_unerased(key, row.read_at));
         match (row, write) {
-            (Some(mut row), StoreWrite::Put { value, .. }) if value.len() <= ROW_BYTES_MAX => {
+            (Some(mut row), StoreWrite::Put { value, .. })
+                if value.len() <= UPDATED_ROW_BYTES_MAX =>
+            {
                 (row.value, row.written_by, row.patches) = (value.into(), number, 0);
                 return None;
             }
             (Some(mut row), StoreWrite::Merge { patch, .. })
-                if row.value.len() + patch.len() <= ROW_BYTES_MAX =>
+                if row.value.len() + patch.len() <= UPDATED_ROW_BYTES_MAX =>
             {
                 (row.value, row.written_by) = ((self.merge)(&row.value, patch).into(), number);
                 row.patches = (row.patches + 1) % PATCHES_IN_A_ROW_MAX;
@@ -177,14 +205,19 @@ impl RowCache {
         None
     }
 
-    fn is_unerased(&self, since: WriteNumber) -> bool {
-        self.erased_by.load(SeqCst) <= since.0
+    fn erased_by(&self, key: &[u8]) -> &AtomicU64 {
+        let owner = key.first_chunk::<OWNER_BYTES>().map_or(0, |&it| u64::from_be_bytes(it));
+        &self.erased_by[(owner % OWNER_SLOTS) as usize]
+    }
+
+    fn is_unerased(&self, key: &[u8], since: WriteNumber) -> bool {
+        self.erased_by(key).load(SeqCst) <= since.0
     }
 
     /// A key's shard, its stripe there, and a little more of its hash.
     fn place(&self, key: &[u8]) -> (MutexGuard<'_, Shard>, usize, u32) {
         let hash = self.hasher.hash_one(key);
-        let place = (hash >> 40) as usize;
-        (self.shards[place % SHARDS].lock(), place / SHARDS % STRIPES_PER_SHARD, hash as u32)
+        let (place, shards) = ((hash >> 40) as usize % STRIPES, self.shards.len());
+        (self.shards[place & (shards - 1)].lock(), place >> shards.trailing_zeros(), hash as u32)
     }
 }

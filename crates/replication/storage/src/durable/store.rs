@@ -11,11 +11,13 @@
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
 pub(crate) mod ingestion;
+#[cfg(test)]
+mod tests;
 
 use std::ffi::CStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -91,6 +93,9 @@ pub struct DurableStore {
     written_bytes: AtomicU64,
     pacer: Pacer,
     has_deleted: AtomicBool,
+    has_compaction_lacked_room: Arc<AtomicBool>,
+    /// Held while automatic compactions are switched on or off.
+    awaits_room: Mutex<bool>,
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
     damage_file: PathBuf,
@@ -109,7 +114,7 @@ struct Shared {
     rows: RowCache,
     admission: Mutex<Admission>,
     blocks: Cache,
-    block_bytes: usize,
+    block_bytes: AtomicUsize,
     damage: SyncSender<Error>,
     known_damage: OnceLock<String>,
     reclaimer: Reclaimer,
@@ -164,10 +169,11 @@ impl DurableStore {
             return damaged("the store is missing");
         }
         super::manifest::check(directory)?;
-        let block_bytes = (cache_bytes(options) - row_cache_bytes(options)) as usize;
+        let (row_bytes, block_bytes) = divide_cache(cache_bytes(options));
         let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
         let mut tuning = tuning(options, &blocks)?;
         tuning.create_if_missing(create);
+        let has_compaction_lacked_room = super::no_room::forget_failures(&mut tuning);
         let pacer = Pacer::new(Instant::now());
         tuning.set_compaction_filter_factory(pacer.clone());
         let damage_file = directory.join(DAMAGE_FILE);
@@ -192,14 +198,14 @@ impl DurableStore {
         unlogged_or_refused.set_no_slowdown(true);
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
         let stamp = stamp.map_or(0, u64::from_le_bytes);
-        let rows = RowCache::new(row_cache_bytes(options), options.merge);
+        let rows = RowCache::new(row_bytes, options.merge);
         Ok(DurableStore {
             shared: Arc::new(Shared {
                 db,
                 rows,
                 admission,
                 blocks,
-                block_bytes,
+                block_bytes: block_bytes.into(),
                 damage,
                 known_damage,
                 reclaimer: Reclaimer::default(),
@@ -212,6 +218,8 @@ impl DurableStore {
             written_bytes: AtomicU64::new(0),
             pacer,
             has_deleted: AtomicBool::new(false),
+            has_compaction_lacked_room,
+            awaits_room: Mutex::new(false),
             room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
             damage_file,
@@ -227,7 +235,7 @@ impl DurableStore {
     /// S4. If the note is lost, the damage is found again.
     pub fn note_damage(&self, damage: &str) {
         if self.shared.known_damage.set(damage.to_owned()).is_ok() {
-            _ = self.shared.db.set_options(&[("disable_auto_compactions", "true")]);
+            self.switch_compactions(*self.awaits_room.lock());
             _ = std::fs::write(&self.damage_file, damage);
         }
     }
@@ -247,6 +255,19 @@ impl DurableStore {
     pub(super) fn note_room(&self, room: Room) {
         *self.room.lock() = Some(room);
         self.temporary_files.note_room(room);
+        // RocksDB would try again each second, and each try takes all the room that the log has.
+        let has_failed = self.has_compaction_lacked_room.swap(false, Ordering::Relaxed);
+        let mut awaits_room = self.awaits_room.lock();
+        let must_wait = !room.suffices_to_compact() && (has_failed || *awaits_room);
+        if std::mem::replace(&mut *awaits_room, must_wait) != must_wait {
+            self.switch_compactions(must_wait);
+        }
+    }
+
+    /// The change holds even if there is no room to note it in RocksDB's file of options.
+    fn switch_compactions(&self, awaits_room: bool) {
+        let are_off = awaits_room || self.known_damage().is_some(); // S4
+        _ = self.shared.db.set_options(&[("disable_auto_compactions", &are_off.to_string())]);
     }
 
     pub(super) fn review_pace(&self, has_room: bool) {
@@ -310,8 +331,10 @@ pub fn cache_bytes(options: &StorageOptions) -> u64 {
     usual_bytes.min(spare_bytes / 100 * CACHE_PERCENT_OF_SPARE).max(CACHE_BYTES_MIN)
 }
 
-fn row_cache_bytes(options: &StorageOptions) -> u64 {
-    cache_bytes(options) / CACHE_BYTES_PER_ROW_BYTE
+/// Among rows and blocks.
+fn divide_cache(bytes: u64) -> (u64, usize) {
+    let row_bytes = bytes / CACHE_BYTES_PER_ROW_BYTE;
+    (row_bytes, (bytes - row_bytes) as usize)
 }
 
 fn table_format() -> BlockBasedOptions {
@@ -548,6 +571,13 @@ impl Store for DurableStore {
         self.shared.reads_quickly()
     }
 
+    fn resize_cache(&self, bytes: u64) {
+        let (row_bytes, block_bytes) = divide_cache(bytes);
+        self.shared.rows.resize(row_bytes);
+        self.shared.blocks.clone().set_capacity(block_bytes);
+        self.shared.block_bytes.store(block_bytes, Ordering::Relaxed);
+    }
+
     fn is_behind(&self) -> bool {
         self.flushed_files() >= 2 * FLUSHED_FILES
             || self.count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
@@ -643,8 +673,8 @@ impl Snapshot for DurableSnapshot {
             options.fill_cache(fill_cache);
             shared.db.raw_iterator_opt(options)
         };
-        let is_free =
-            reach == Reach::DiskEagerly && shared.blocks.get_usage() < shared.block_bytes / 2;
+        let is_free = reach == Reach::DiskEagerly
+            && shared.blocks.get_usage() < shared.block_bytes.load(Ordering::Relaxed) / 2;
         let mut admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
             && !is_free
             && shared.admission.lock().has_room();
@@ -696,33 +726,5 @@ impl From<rocksdb::Error> for Error {
             }
             _ => Error::Io(error.into_string()),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_write_that_would_stall_is_refused_and_leaves_no_trace_in_the_cache() {
-        let (directory, options) = (tempfile::tempdir().unwrap(), crate::tests::options());
-        let (disk, damage) = (Arc::new(Disk::new(options.disk)), std::sync::mpsc::sync_channel(1));
-        let store =
-            DurableStore::open(directory.path(), &options, true, disk, Arc::default(), damage.0)
-                .unwrap();
-        let read = || store.snapshot().get(b"a", Reach::Disk).unwrap().unwrap();
-        let stop_at = |files| {
-            store.shared.db.set_options(&[("level0_stop_writes_trigger", files)]).unwrap();
-        };
-        let mut batch = StoreBatch::default();
-        batch.push(StoreWrite::Merge { key: b"a", patch: b"x" });
-        assert!(store.try_write(&batch).unwrap());
-        assert_eq!(read(), b"x");
-        stop_at("0");
-        assert!(!store.try_write(&batch).unwrap());
-        assert_eq!(read(), b"x");
-        stop_at("36");
-        store.write(batch).unwrap();
-        assert_eq!(read(), b"xx");
     }
 }

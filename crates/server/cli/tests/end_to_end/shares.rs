@@ -1,7 +1,6 @@
 //! What a tenant is told at the end of its share, and that its neighbour is told nothing.
 //! How long anybody waits is for `rookery-bench fleet` to say.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -137,59 +136,79 @@ fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others(
 }
 
 /// The cache holds 25 MB. One tenant has read its 4 MB, and then another reads 60 MB, row by row.
+/// The compactions that follow their loads may end at any time in between.
 #[test]
 fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it() {
-    let [with, without] = scope(|scope| {
-        let first_answer = |switch| (0..10).find_map(|_| rows_evicted(switch)).unwrap();
-        let runs = ["on", "off"].map(|switch| scope.spawn(move || first_answer(switch)));
-        runs.map(|run| run.join().unwrap())
+    let cluster = Cluster::start_with("--node-memory 216MiB");
+    let [modest, hog] = [("modest", 1000), ("hog", 15_000)].map(|it| Reader::load(&cluster, it));
+    beside_a_neighbour(&cluster, || {
+        (0..3).for_each(|_| modest.read_each(1));
+        let misses = modest.misses();
+        assert!(misses > 990, "the rows were on the disk, and only {misses} were missed");
+        (0..2).for_each(|_| hog.read_each(1));
+        modest.read_each(1);
     });
-    println!("of 1000 rows, {with} had left the cache with shares, and {without} without");
-    assert!(with < 50 && without > 500, "{with} with shares, and {without} without");
+    let evicted = modest.misses().saturating_sub(1000);
+    println!("of 1000 rows, {evicted} had left the cache");
+    assert!(evicted < 50, "{evicted}");
+    assert!(hog.misses() > 18_000, "the cache held too much of it");
 }
 
-/// How many of a modest tenant's rows leave the cache while a greedy one reads all of its own, twice.
-/// A compaction takes rows out of the cache too, so there is no answer if one ends meanwhile.
-fn rows_evicted(fair_shares: &str) -> Option<u64> {
-    let cluster = Cluster::start_with(&format!("--node-memory 216MiB --fair-shares {fair_shares}"));
-    let [(modest, few), (hog, many)] = [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
-        let url = cluster.create(name);
-        cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(&cluster, name)));
-        let each = format!("FROM generate_series(1, {rows}) n");
-        sql(&url, &format!("{NOTES}; INSERT INTO notes (body) SELECT repeat('x', 4000) {each}"));
-        (url, format!("SELECT sum((SELECT length(body) FROM notes WHERE id = n)) {each}"))
-    });
-    // By the manifest, since the files that a compaction has replaced stay in the folder for a while.
-    let store = cluster.data_dir(0).join("store");
-    let files = || {
-        let open = || rocksdb::DB::open_for_read_only(&Default::default(), &store, false);
-        eventually("the store's files", || open().ok()?.live_files().ok()).into_iter()
+/// It reads each row four times in a row, and so misses again only what it may not keep.
+#[test]
+fn among_neighbours_a_tenant_keeps_only_some_of_what_it_reads() {
+    let misses = |fair_shares| {
+        let options = format!("--node-memory 216MiB --fair-shares {fair_shares}");
+        let cluster = Cluster::start_with(&options);
+        let hog = Reader::load(&cluster, ("hog", 15_000));
+        beside_a_neighbour(&cluster, || hog.read_each(4));
+        hog.misses()
     };
-    let names = || BTreeSet::from_iter(files().map(|file| file.name));
-    let mut has_compacted = false;
-    beside_a_neighbour(&cluster, || {
-        eventually("a time at which no compaction is near", || {
-            (files().filter(|file| file.level == 0).count() < 3).then_some(())
-        });
-        let names_before = names();
-        (0..3).for_each(|_| assert_eq!(sql(&modest, &few), "4000000"));
-        (0..2).for_each(|_| assert_eq!(sql(&hog, &many), "60000000"));
-        assert_eq!(sql(&modest, &few), "4000000");
-        has_compacted = !names().is_superset(&names_before);
+    let [with, without] = scope(|scope| {
+        ["on", "off"].map(|switch| scope.spawn(move || misses(switch))).map(|it| it.join().unwrap())
     });
-    if has_compacted {
-        return None;
+    assert!(with > 20_000 && without < 16_000, "{with} with shares, and {without} without");
+}
+
+/// A tenant that the first node leads, with rows of 4 kB.
+struct Reader<'a> {
+    cluster: &'a Cluster,
+    name: &'a str,
+    url: String,
+    rows: usize,
+}
+
+impl<'a> Reader<'a> {
+    fn load(cluster: &'a Cluster, (name, rows): (&'a str, usize)) -> Reader<'a> {
+        cluster.run("fleet autopilot off");
+        let url = cluster.create(name);
+        cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(cluster, name)));
+        let each = format!("FROM generate_series(1, {rows})");
+        sql(&url, &format!("{NOTES}; INSERT INTO notes (body) SELECT repeat('x', 4000) {each}"));
+        Reader { cluster, name, url, rows }
     }
-    // A profile's misses are as fresh as the size that it shows.
-    let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
-    sql(&modest, &add_notes(100));
-    let misses = eventually("the profile", || {
-        let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
-        let is_fresh = profile["stored_bytes"].as_u64()? >= used_bytes? + 100_000;
-        profile["cache_misses"].as_u64().filter(|_| is_fresh)
-    });
-    assert!(misses > 990, "the rows were on the disk, and only {misses} were missed");
-    Some(misses.saturating_sub(1000))
+
+    fn read_each(&self, times: usize) {
+        let reads = self.rows * times;
+        let query = format!(
+            "SELECT sum((SELECT length(body) + n - n FROM notes WHERE id = 1 + n / {times}))
+            FROM generate_series(0, {reads} - 1) n"
+        );
+        assert_eq!(sql(&self.url, &query), (reads * 4000).to_string());
+    }
+
+    /// A profile's misses are as fresh as the size that it shows.
+    fn misses(&self) -> u64 {
+        let Reader { cluster, name, url, .. } = self;
+        let used_bytes = cluster.json(&format!("db show {name}"))["used_bytes"].as_u64();
+        sql(url, &add_notes(100));
+        eventually("the profile", || {
+            let mut profiles = cluster.json(&format!("fleet profile {name}"));
+            let profile = profiles["partitions"].get_mut(0)?.take();
+            let is_fresh = profile["stored_bytes"].as_u64()? >= used_bytes? + 100_000;
+            profile["cache_misses"].as_u64().filter(|_| is_fresh)
+        })
+    }
 }
 
 fn home(cluster: &Cluster, name: &str) -> u64 {

@@ -1,0 +1,110 @@
+//! What only RocksDB has: its caches, stalls and compactions.
+
+use super::*;
+
+fn new_store(directory: &Path) -> DurableStore {
+    let options = crate::tests::options();
+    let (disk, damage) = (Arc::new(Disk::new(options.disk)), std::sync::mpsc::sync_channel(1));
+    DurableStore::open(directory, &options, true, disk, Arc::default(), damage.0).unwrap()
+}
+
+fn key(owner: u64, number: usize) -> Vec<u8> {
+    [owner, number as u64].map(u64::to_be_bytes).concat()
+}
+
+fn load(store: &DurableStore, owner: u64, rows: usize, row_bytes: usize) {
+    let (mut batch, value) = (StoreBatch::default(), &vec![0; row_bytes]);
+    (0..rows).for_each(|it| batch.push(StoreWrite::Put { key: &key(owner, it), value }));
+    store.write(batch).unwrap();
+    store.flush().unwrap();
+}
+
+fn rows_found(store: &DurableStore, owner: u64, rows: usize, reach: Reach) -> usize {
+    let snapshot = store.snapshot();
+    (0..rows).filter(|&it| matches!(snapshot.get(&key(owner, it), reach), Ok(Some(_)))).count()
+}
+
+#[test]
+fn rows_that_are_in_use_stay_cached_through_a_compaction_and_all_that_a_neighbour_does() {
+    for row_bytes in [500, 4000, 15_000] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = new_store(directory.path());
+        let (few, many) = (1_000_000 / row_bytes, 20_000_000 / row_bytes);
+        load(&store, 1, few, row_bytes);
+        load(&store, 2, many, row_bytes);
+        (0..3).for_each(|_| assert_eq!(rows_found(&store, 1, few, Reach::Disk), few));
+        assert_eq!(rows_found(&store, 2, many, Reach::Disk), many);
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::DeleteRange { start: &key(2, 0), end: &key(2, many) });
+        store.write(batch).unwrap();
+        assert_eq!(rows_found(&store, 2, many, Reach::Disk), 0);
+        store.rewrite(&(key(1, 0)..key(3, 0))).unwrap();
+        assert_eq!(rows_found(&store, 1, few, Reach::Memory), few, "of {row_bytes} bytes");
+
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::DeleteRange { start: &key(0, 0), end: &key(1, 1) });
+        batch.push(StoreWrite::Put { key: &key(1, 1), value: &vec![1; row_bytes] });
+        store.write(batch).unwrap();
+        let [erased, changed] = [0, 1].map(|it| store.snapshot().get(&key(1, it), Reach::Disk));
+        assert_eq!((erased, changed), (Ok(None), Ok(Some(vec![1; row_bytes]))));
+    }
+}
+
+#[test]
+fn a_cache_that_is_made_smaller_holds_less() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    load(&store, 1, 4000, 1000);
+    let rows_kept = |bytes| {
+        store.resize_cache(bytes);
+        rows_found(&store, 1, 4000, Reach::Disk);
+        rows_found(&store, 1, 4000, Reach::Memory)
+    };
+    assert!(rows_kept(1 << 20) < 1500);
+    assert_eq!(rows_kept(CACHE_BYTES_MIN), 4000);
+}
+
+#[test]
+fn a_write_that_would_stall_is_refused_and_leaves_no_trace_in_the_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    let read = || store.snapshot().get(b"a", Reach::Disk).unwrap().unwrap();
+    let stop_at = |files| {
+        store.shared.db.set_options(&[("level0_stop_writes_trigger", files)]).unwrap();
+    };
+    let mut batch = StoreBatch::default();
+    batch.push(StoreWrite::Merge { key: b"a", patch: b"x" });
+    assert!(store.try_write(&batch).unwrap());
+    assert_eq!(read(), b"x");
+    stop_at("0");
+    assert!(!store.try_write(&batch).unwrap());
+    assert_eq!(read(), b"x");
+    stop_at("36");
+    store.write(batch).unwrap();
+    assert_eq!(read(), b"xx");
+}
+
+#[test]
+fn a_dropped_range_is_freed_though_a_compaction_has_run_out_of_room() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    load(&store, 1, 10_000, 10);
+    // Whichever of these the compaction writes to has no room.
+    let names = (0..100).map(|it| directory.path().join(format!("{it:06}.sst")));
+    let links =
+        Vec::from_iter(names.filter(|it| std::os::unix::fs::symlink("/dev/full", it).is_ok()));
+    store.rewrite(&(key(1, 0)..key(2, 0))).unwrap_err();
+    links.iter().for_each(|it| _ = std::fs::remove_file(it));
+    let awaits_room = |spare_bytes| {
+        store.note_room(Room { spare_bytes, reserve_bytes: 100, is_exhausted: false });
+        *store.awaits_room.lock()
+    };
+    assert!(awaits_room(-100), "RocksDB was not made to forget it");
+
+    let mut batch = StoreBatch::default();
+    batch.push(StoreWrite::DeleteRange { start: &key(1, 0), end: &key(2, 0) });
+    store.write(batch).unwrap();
+    store.compact();
+    assert_eq!(store.footprint().live_bytes, 0);
+    assert_eq!([-100, 0, -100].map(awaits_room), [true, false, false]);
+}

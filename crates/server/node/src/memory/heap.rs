@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, CString, c_char};
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -10,8 +11,8 @@ use tikv_jemallocator::Jemalloc;
 
 /// The global allocator of a process that runs a node. Its jemalloc also stands in for `malloc`, so
 /// RocksDB uses it too.
-pub type Allocator = rookery_budget::Allocator<Jemalloc>;
-pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
+pub type Allocator = rookery_budget::Allocator<Heap>;
+pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Heap);
 
 /// Freed pages go back to the kernel within this time, even if the node has gone idle since.
 pub const USUAL_DECAY: Duration = Duration::from_secs(1);
@@ -25,6 +26,63 @@ const ARENAS: u32 = 8;
 static OPTIONS: &c_char = unsafe {
     &*c"background_thread:true,max_background_threads:1,dirty_decay_ms:1000,muzzy_decay_ms:0,narenas:8".as_ptr()
 };
+
+/// A block of several times this is moved in such steps. It is a multiple of any size of page.
+const MOVE_STEP_BYTES: usize = 4 << 20;
+
+/// jemalloc, but a huge block that grows gives its old pages back as they are copied. No budget counts that
+/// second copy, which can be half of a node's memory.
+pub struct Heap;
+
+// SAFETY: every block is jemalloc's. Only whole pages within one are given back, once they have been copied.
+unsafe impl GlobalAlloc for Heap {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // One that grows by little may do so often, and mostly in place.
+        if layout.size() < 8 * MOVE_STEP_BYTES || size < layout.size() + layout.size() / 4 {
+            return unsafe { Jemalloc.realloc(block, layout, size) };
+        }
+        unsafe {
+            let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                move_in_steps(block, moved, layout.size());
+                Jemalloc.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
+
+/// # Safety
+/// Both are blocks of at least `bytes`, which is more than a step. What `from` holds afterwards is unspecified.
+#[cold]
+unsafe fn move_in_steps(from: *mut u8, to: *mut u8, bytes: usize) {
+    let mut done = from.addr().next_multiple_of(MOVE_STEP_BYTES) - from.addr();
+    unsafe {
+        to.copy_from_nonoverlapping(from, done);
+        while bytes - done >= MOVE_STEP_BYTES {
+            to.add(done).copy_from_nonoverlapping(from.add(done), MOVE_STEP_BYTES);
+            libc::madvise(from.add(done).cast(), MOVE_STEP_BYTES, libc::MADV_DONTNEED);
+            done += MOVE_STEP_BYTES;
+        }
+        to.add(done).copy_from_nonoverlapping(from.add(done), bytes - done);
+    }
+}
 
 /// For a worker, which frees a batch's blocks and soon wants as many again. A thread's cache is otherwise
 /// emptied into its arena beyond twenty of the larger ones.
@@ -65,6 +123,24 @@ mod tests {
         // SAFETY: it writes no more than `bytes`, and any will do for a number.
         unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), place, &raw mut bytes, null_mut(), 0) };
         value
+    }
+
+    #[test]
+    fn a_huge_block_that_grows_keeps_its_bytes_and_is_never_there_twice() {
+        let bytes = Vec::from_iter(1..=251_u8).repeat(150_000);
+        let (layout, size) = (Layout::for_value(&bytes[..]), 2 * bytes.len());
+        let (mut from, mut to) = (bytes.clone(), vec![0; bytes.len()]);
+        // SAFETY: each block has that many bytes, and is freed with its layout.
+        unsafe {
+            let block = Heap.alloc(layout);
+            block.copy_from(bytes.as_ptr(), bytes.len());
+            let block = Heap.realloc(block, layout, size);
+            assert!(std::slice::from_raw_parts(block, bytes.len()) == bytes);
+            Heap.dealloc(block, Layout::array::<u8>(size).unwrap());
+            move_in_steps(from.as_mut_ptr(), to.as_mut_ptr(), bytes.len());
+        }
+        // A page that was given back reads as zeros.
+        assert!(to == bytes && from.iter().filter(|&&it| it != 0).count() < 2 * MOVE_STEP_BYTES);
     }
 
     #[test]

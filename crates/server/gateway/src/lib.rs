@@ -54,6 +54,8 @@ use retirement::Pools;
 use route_cache::RouteCache;
 use session::Session;
 use wire::client::Client;
+pub use wire::tcp::TcpSettings;
+use wire::tcp::TcpTuner;
 
 /// For a whole node. One with little memory has fewer.
 const SESSIONS_MAX: u64 = 20_000;
@@ -114,6 +116,7 @@ impl Gateway {
         let registry = SessionRegistry::new(
             cluster.network().clone(),
             connections.clone(),
+            backend.crashes().clone(),
             sessions_max,
             boot,
         );
@@ -156,18 +159,19 @@ impl Gateway {
         })
     }
 
-    /// Serves one connection to its end.
+    /// Serves one connection to its end. `tune` is called only while the stream is open.
     pub async fn serve(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         origin: Origin,
+        tune: impl Fn(TcpSettings) + Send + Sync + 'static,
     ) {
         let client = Client::new(Box::new(stream));
         let admission = Box::pin(authentication::startup::host(&self, client, origin));
         let Ok(Some((client, admission))) = self.env.timeout(STARTUP_LIMIT, admission).await else {
             return;
         };
-        let mut session = Session::new(self.clone(), client, admission);
+        let mut session = Session::new(self.clone(), client, TcpTuner::new(tune), admission);
         let (share, blocks) = (session.share.clone(), PrefetchList::default());
         let ending = {
             let conversation = pin!(session.converse(&blocks));

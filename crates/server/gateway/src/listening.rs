@@ -165,6 +165,9 @@ impl Session {
     pub async fn pass_on(&mut self, deliveries: Vec<Delivery>) -> Result<()> {
         for (pid, it) in deliveries {
             if self.listening.as_ref().is_some_and(|own| own.channels.contains(&it.channel)) {
+                // As in PostgreSQL, this ends the session.
+                self.client.encoding.encode(&it.channel)?;
+                self.client.encoding.encode(&it.payload)?;
                 self.client.output.send(NotificationResponse::new(pid, it.channel, it.payload));
                 self.flush_if_full().await?;
             }

@@ -98,7 +98,9 @@ pub struct RemoteTransaction {
     /// The transaction of a step whose reply has yet to be acted on.
     in_flight: Option<StepId>,
     /// A ticket has gone out since the client was last answered in full.
-    pub may_owe_outcome: bool,
+    may_owe_outcome: bool,
+    /// The number of the last step before that answer.
+    answered_step: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -144,6 +146,7 @@ impl RemoteTransaction {
             backlog,
             in_flight: None,
             may_owe_outcome: false,
+            answered_step: 0,
         }
     }
 
@@ -177,6 +180,27 @@ impl RemoteTransaction {
 
     pub fn holds_locks(&self) -> bool {
         self.locks_at.is_some()
+    }
+
+    pub fn note_ready(&mut self) {
+        (self.may_owe_outcome, self.answered_step) = (false, self.last_step.number);
+    }
+
+    /// Every step confirms them. None has been taken since the client was last answered, so nothing has committed.
+    pub fn are_locks_unconfirmed(&self) -> bool {
+        self.holds_locks() && self.answered_step == self.last_step.number
+    }
+
+    /// Lets steps be taken beside a transaction that is lost, until it is put back. `None` if it is not lost.
+    pub fn set_lost_aside(&mut self) -> Option<Backlog> {
+        (self.state == State::Lost).then(|| {
+            self.state = State::Unbegun;
+            std::mem::take(&mut self.backlog)
+        })
+    }
+
+    pub fn put_lost_back(&mut self, backlog: Backlog) {
+        (self.state, self.backlog) = (State::Lost, backlog);
     }
 
     /// Frees the session's advisory locks. Call it between transactions.

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rookery_backend::Crashes;
 use rookery_backend::survey::{Interruption, SessionStatus};
 use rookery_budget::Budget;
 use rookery_control::{Connections, Tenants};
@@ -41,7 +41,7 @@ pub struct SessionRegistry {
     sessions_max: usize,
     state: Mutex<State>,
     emptying: Notify,
-    fatal_panics: AtomicU64,
+    crashes: Arc<Crashes>,
 }
 
 struct Entry {
@@ -121,6 +121,7 @@ impl SessionRegistry {
     pub fn new(
         network: SharedNetwork,
         connections: Arc<Connections>,
+        crashes: Arc<Crashes>,
         sessions_max: usize,
         random: u64,
     ) -> SessionRegistry {
@@ -131,7 +132,7 @@ impl SessionRegistry {
             sessions_max,
             state: Mutex::new(state),
             emptying: Notify::new(),
-            fatal_panics: AtomicU64::new(0),
+            crashes,
         }
     }
 
@@ -173,7 +174,7 @@ impl SessionRegistry {
 
     /// How many other nodes have said that a panic is ending them.
     pub fn fatal_panics(&self) -> u64 {
-        self.fatal_panics.load(SeqCst)
+        self.crashes.count()
     }
 
     pub fn statuses(&self, tenant: TenantId) -> Vec<SessionStatus> {
@@ -276,7 +277,7 @@ impl Service for SessionRegistry {
 
     fn receive(&self, _from: NodeId, message: Bytes) {
         if message == FATAL_PANIC {
-            self.fatal_panics.fetch_add(1, SeqCst);
+            self.crashes.note();
         }
     }
 }

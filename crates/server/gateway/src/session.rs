@@ -31,6 +31,7 @@ use crate::statements::prepared::Statements;
 use crate::watch::Watch;
 use crate::wire::client::{Client, Frame, violation};
 use crate::wire::message::{self, Output};
+use crate::wire::tcp::TcpTuner;
 
 /// Replies are written once this many have gathered, even if the client has not asked for them.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
@@ -47,6 +48,7 @@ enum Event {
 pub struct Session {
     pub gateway: Arc<Gateway>,
     pub client: Client,
+    tcp: TcpTuner,
     pub seat: Registration,
     pub share: SessionShare,
     pub database: String,
@@ -91,7 +93,12 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
+    pub fn new(
+        gateway: Arc<Gateway>,
+        client: Client,
+        tcp: TcpTuner,
+        admission: Admission,
+    ) -> Session {
         let Admission { tenant, settings, seat, share, verifier, pool } = admission;
         Session {
             database: tenant.name.clone(),
@@ -123,6 +130,7 @@ impl Session {
             answers: 0,
             gateway,
             client,
+            tcp,
             seat,
             share,
         }
@@ -131,7 +139,7 @@ impl Session {
     /// Returns when the client says goodbye, or with the error that ends the connection.
     /// It keeps `blocks` filled with what each of its polls will touch.
     pub async fn converse(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
-        self.client.encoding = self.settings.encoding();
+        self.follow_settings();
         self.show_idle();
         self.settings.report(&mut self.client.output);
         let secret = SecretKey::I32(self.seat.secret);
@@ -159,12 +167,8 @@ impl Session {
                 }
             };
             self.is_extended = tag != b'Q';
-            let result = match tag {
+            let mut result = match tag {
                 b'X' => return Ok(()),
-                b'S' if is_ready && self.remote.holds_locks() => {
-                    self.start_watch();
-                    self.confirm_locks().await
-                }
                 b'S' => self.end_implicit().await,
                 // COPY data may still be on its way when the COPY fails.
                 _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
@@ -183,6 +187,9 @@ impl Session {
                     Err(error) => Err(error),
                 },
             };
+            if result.is_ok() && !skipping && matches!(tag, b'S' | b'Q') {
+                result = self.confirm_locks_once().await;
+            }
             skipping = result.is_err();
             if let Err(error) = result {
                 let earlier = Box::pin(self.run_queued(Next::More)).await.err();
@@ -202,6 +209,15 @@ impl Session {
                 self.flush_if_full().await?;
             }
         }
+    }
+
+    /// Before a client is told that all went well.
+    async fn confirm_locks_once(&mut self) -> Result<()> {
+        if !self.remote.are_locks_unconfirmed() {
+            return Ok(());
+        }
+        self.start_watch();
+        self.confirm_locks().await
     }
 
     /// Whatever the session has kept of earlier messages is held against the next that may add to it.
@@ -335,14 +351,14 @@ impl Session {
     async fn ready(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
         self.show_idle();
         if !self.settings.are_reported() {
-            self.client.encoding = self.settings.encoding();
+            self.follow_settings();
         }
         self.settings.report(&mut self.client.output);
         let status = self.reported_status();
         self.client.output.send(ReadyForQuery::new(status));
         self.retire_when_ready()?;
         self.client.flush().await?;
-        self.remote.may_owe_outcome = false;
+        self.remote.note_ready();
         self.client.shrink();
         // Blocks move as buffers grow, and most of them early.
         self.answers = self.answers.wrapping_add(1);
@@ -350,6 +366,11 @@ impl Session {
             blocks.fill(self.lines());
         }
         Ok(())
+    }
+
+    fn follow_settings(&mut self) {
+        self.client.encoding = self.settings.encoding();
+        self.tcp.follow(self.settings.current());
     }
 
     fn lines(&self) -> impl Iterator<Item = Lines> {
@@ -457,7 +478,7 @@ impl Session {
             let settings = self.settings.lasting();
             self.retirement
                 .iter_mut()
-                .for_each(|it| it.note_statement(&Class::Empty, "", "", settings));
+                .for_each(|it| it.note_statement(&Class::Empty, "", script, settings));
             self.client.output.send(EmptyQueryResponse::new());
         }
         let mut rest = &pieces[..];

@@ -29,9 +29,13 @@ use crate::protocol::{Action, Request, Step, StepId, TxnOutcome};
 
 /// Of a hub's notifications that some listener has yet to fetch.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
-/// A transaction's notifications go out in batches of about this size. So it bounds the work of a poll, and what
-/// each listener holds outside the hub.
+/// Of those that wait for their own commit, or for an earlier one.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+/// A transaction's notifications go out in batches of about this size.
 const BATCH_BYTES: usize = 32 << 10;
+/// A poll takes one batch, or its listener's part of this. That bounds what listeners hold outside the hub.
+const POLLED_BYTES_OF_ALL: usize = 4 << 20;
+const POLLED_BYTES_MAX: usize = 1 << 20;
 const POLL_MAX: Duration = Duration::from_secs(10);
 /// After this, a commit's outcome counts as not known.
 const COMMIT_MAX: Duration = Duration::from_secs(60);
@@ -142,6 +146,7 @@ struct Hub {
 #[derive(Default)]
 struct State {
     queue: VecDeque<Place>,
+    queued_bytes: usize,
     listeners: BTreeMap<u64, Listener>,
     backlog_bytes: Arc<AtomicUsize>,
     batches: u64,
@@ -154,7 +159,7 @@ struct Place {
     pid: i32,
     notifications: Vec<Notification>,
     is_committed: bool,
-    _watched: oneshot::Sender<()>,
+    _watched: Option<oneshot::Sender<()>>,
 }
 
 struct Listener {
@@ -201,20 +206,64 @@ fn channels_of(notifications: &[Notification]) -> BTreeSet<String> {
     names.into_iter().cloned().collect()
 }
 
+impl Place {
+    fn size_bytes(&self) -> usize {
+        size_of::<Place>() + self.notifications.iter().map(Notification::size_bytes).sum::<usize>()
+    }
+}
+
 impl State {
+    /// `None` if there is no room.
+    fn enqueue(&mut self, place: Place) -> Option<()> {
+        (self.queued_bytes < QUEUED_BYTES_MAX).then(|| {
+            self.queued_bytes += place.size_bytes();
+            self.queue.push_back(place);
+        })
+    }
+
+    fn dequeue(&mut self, index: usize) -> Place {
+        let place = self.queue.remove(index).expect("it was just seen");
+        self.queued_bytes -= place.size_bytes();
+        place
+    }
+
+    /// What one poll gives a listener, if that is still there.
+    fn take_deliveries(&mut self, listener: u64) -> Option<Vec<Delivery>> {
+        let bytes_max =
+            POLLED_BYTES_MAX.min(POLLED_BYTES_OF_ALL.checked_div(self.listeners.len())?);
+        let listener = self.listeners.get_mut(&listener)?;
+        let (mut deliveries, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) =
+            listener.backlog.pop_front_if(|_| bytes < bytes_max.max(BATCH_BYTES))
+        {
+            let wanted =
+                batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
+            deliveries.extend(wanted.map(|it| (batch.pid, it.clone())));
+            bytes += batch.bytes;
+        }
+        if !listener.backlog.is_empty() {
+            listener.news.notify_one();
+        }
+        Some(deliveries)
+    }
+
     /// False if the transaction has no place here that is still open.
     fn settle(&mut self, transaction: StepId, is_committed: Option<bool>) -> bool {
         let is_it = |it: &Place| it.transaction == transaction && !it.is_committed;
-        let Some(index) = self.queue.iter().position(is_it) else { return false };
+        let Some(index) = self.queue.iter().rposition(is_it) else { return false };
         if is_committed.is_none() {
             let channels = channels_of(&self.queue[index].notifications);
             self.listeners.retain(|_, it| it.channels.is_disjoint(&channels));
         }
         match is_committed {
-            Some(true) => self.queue[index].is_committed = true,
-            _ => drop(self.queue.remove(index)),
+            Some(true) => {
+                let place = &mut self.queue[index];
+                (place.is_committed, place._watched) = (true, None);
+            }
+            _ => drop(self.dequeue(index)),
         }
-        while let Some(first) = self.queue.pop_front_if(|it| it.is_committed) {
+        while self.queue.front().is_some_and(|it| it.is_committed) {
+            let first = self.dequeue(0);
             self.deliver(first.pid, first.notifications);
         }
         true
@@ -277,14 +326,9 @@ impl Hub {
     /// N4. No link is known yet, so only time ends what it takes up.
     fn import(self: &Arc<Self>, env: &SharedEnv, state: &mut State, carried: CarriedHub) {
         for (transaction, pid, notifications, is_committed) in carried.queue {
-            let _watched = self.watch_commit(env, Link::default(), transaction);
-            state.queue.push_back(Place {
-                transaction,
-                pid,
-                notifications,
-                is_committed,
-                _watched,
-            });
+            let _watched = Some(self.watch_commit(env, Link::default(), transaction));
+            let place = Place { transaction, pid, notifications, is_committed, _watched };
+            state.enqueue(place).expect("the former hub had room for it");
         }
         let batches =
             carried.batches.into_iter().map(|(it, (pid, all))| (it, state.batch(pid, all)));
@@ -361,19 +405,7 @@ impl Hub {
         if env.timeout(POLL_MAX, news.notified()).await.is_err() {
             self.leader.confirm().await.ok()?;
         }
-        let mut state = self.state.lock();
-        let listener = state.listeners.get_mut(&listener)?;
-        let (mut deliveries, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = listener.backlog.pop_front_if(|_| bytes < BATCH_BYTES) {
-            let wanted =
-                batch.notifications.iter().filter(|it| listener.channels.contains(&it.channel));
-            deliveries.extend(wanted.map(|it| (batch.pid, it.clone())));
-            bytes += batch.bytes;
-        }
-        if !listener.backlog.is_empty() {
-            news.notify_one();
-        }
-        Some(deliveries)
+        self.state.lock().take_deliveries(listener)
     }
 }
 
@@ -440,14 +472,14 @@ impl Hubs {
         match action {
             ChannelAction::Announce { transaction, pid, notifications } => {
                 let mut state = hub.state()?;
-                let _watched = hub.watch_commit(env, link, transaction);
-                state.queue.push_back(Place {
+                let _watched = Some(hub.watch_commit(env, link, transaction));
+                state.enqueue(Place {
                     transaction,
                     pid,
                     notifications,
                     is_committed: false,
                     _watched,
-                });
+                })?;
             }
             ChannelAction::Settle { transaction, is_committed, is_at_home } => {
                 // A commit at the home comes before all that a later leader's listeners read.
@@ -485,16 +517,49 @@ impl Hubs {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_listener_is_given_only_small_batches_that_have_something_for_it() {
+    fn with_listeners(channels: &[&str]) -> State {
         let mut state = State::default();
-        for (id, channel) in [(0, "rare"), (1, "busy")] {
+        for (id, &channel) in (0..).zip(channels) {
             let (channels, (backlog, news)) = ([channel.to_owned()].into(), Default::default());
             let _watched = oneshot::channel().0;
             state
                 .listeners
                 .insert(id, Listener { channels, backlog, news, is_linked: true, _watched });
         }
+        state
+    }
+
+    fn megabytes(count: usize) -> Vec<Notification> {
+        vec![Notification { channel: "a".into(), payload: "x".repeat(4000) }; count * 250]
+    }
+
+    #[test]
+    fn a_poll_takes_much_unless_there_are_many_listeners() {
+        for (listeners, taken) in [(1, 250..300), (1000, 1..10)] {
+            let mut state = with_listeners(&vec!["a"; listeners]);
+            state.deliver(1, megabytes(4));
+            assert!(taken.contains(&state.take_deliveries(0).unwrap().len()), "{listeners}");
+        }
+    }
+
+    #[test]
+    fn only_so_much_queues_behind_a_commit_that_is_not_settled() {
+        let (mut state, id) = (State::default(), |number| StepId { session: 0, number });
+        let place = |number| {
+            let (transaction, notifications) = (id(number), megabytes(1));
+            Place { transaction, pid: 0, notifications, is_committed: false, _watched: None }
+        };
+        state.enqueue(place(0)).unwrap();
+        let commit =
+            |&it: &u64| state.enqueue(place(it)).is_some() && state.settle(id(it), Some(true));
+        assert!((60..70).contains(&(1..100).take_while(commit).count()));
+        assert!(state.settle(id(0), Some(false)));
+        assert_eq!((state.queue.len(), state.queued_bytes), (0, 0));
+    }
+
+    #[test]
+    fn a_listener_is_given_only_small_batches_that_have_something_for_it() {
+        let mut state = with_listeners(&["rare", "busy"]);
         let notification = |number: u32| Notification {
             channel: if number == 5000 { "rare" } else { "busy" }.into(),
             payload: number.to_string(),

@@ -2,6 +2,7 @@
 //! indexes from before format 8.
 //!
 //! Planning a statement comes across it, so an idle tenant costs nothing (R8), and a new leader takes it up again.
+//! But not soon after a crash, or one that had ended the last leader would end each in turn.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,9 @@ impl Backend {
         attachment: &Arc<Attachment>,
         first: DdlContinuation,
     ) {
+        if self.crashes.is_one_recent() {
+            return;
+        }
         let Some(backend) = self.me.upgrade().filter(|_| !attachment.has_chore.swap(true, Relaxed))
         else {
             return;

@@ -26,6 +26,7 @@ pub mod channels;
 mod chores;
 mod consent;
 mod contention;
+mod crashes;
 mod cutting;
 mod declared;
 mod heritage;
@@ -62,6 +63,7 @@ use rookery_layout::Account;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
+pub use crashes::Crashes;
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
 pub use heritage::hand_down;
@@ -84,6 +86,7 @@ pub struct Backend {
     waiters: advisory::Waiters,
     hubs: channels::Hubs,
     owners: Arc<Owners>,
+    crashes: Arc<Crashes>,
     network: SharedNetwork,
     /// This node's own gateway, whose link never breaks.
     own_gateway: Caller,
@@ -121,6 +124,7 @@ impl Backend {
             waiters,
             hubs: channels::Hubs::new(cluster.clone()),
             owners: Arc::default(),
+            crashes: Arc::new(Crashes::new(cluster.env().clone())),
             own_gateway: Caller { node: network.me(), link: Default::default() },
             network,
             traces,
@@ -128,6 +132,10 @@ impl Backend {
         });
         cluster.serve(ServiceId::Backend, backend.clone());
         backend
+    }
+
+    pub fn crashes(&self) -> &Arc<Crashes> {
+        &self.crashes
     }
 
     /// Who its transactions belong to, for a [`survey`].

@@ -312,7 +312,9 @@ impl Backend {
             if !open.state.notifications.is_empty() {
                 let (account, all) = (advisory_locks.account, open.state.notifications.take());
                 let place = Box::pin(self.hubs.announce(leader, account, step, all)).await;
-                announcement = Some(place.ok_or_else(|| kv_error(kv::Error::LeaderLost))?);
+                let detail = "Its notifications found no leader, or too many others that wait for their commits.";
+                let lost = || kv_error(kv::Error::LeaderLost).with_detail(detail);
+                announcement = Some(place.ok_or_else(lost)?);
             }
             draft.is_committing = true;
             let commit = pin!(self.commit(open, receipt));

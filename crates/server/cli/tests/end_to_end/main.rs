@@ -53,6 +53,7 @@ mod sequences;
 mod sessions;
 mod shapes;
 mod shares;
+mod silent_clients;
 mod spanning;
 mod spilling;
 mod splits;

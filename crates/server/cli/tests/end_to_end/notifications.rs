@@ -104,3 +104,14 @@ fn a_listener_that_may_have_missed_something_loses_its_connection() {
     sql(&url, "NOTIFY a, 'again'; NOTIFY a, 'end'");
     assert_eq!(heard(&mut listener), ["again"]);
 }
+
+#[test]
+fn a_payload_that_the_listeners_encoding_lacks_ends_its_session() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let mut wire = Wire::open_with(&url, &["client_encoding", "LATIN1"]).unwrap();
+    wire.query("LISTEN a");
+    sql(&url, "NOTIFY a, 'é'; NOTIFY a, '€'");
+    assert!(wire.receive().unwrap().1.ends_with(b"a\0\xe9\0"));
+    assert_eq!(wire.hear_one(), "FATAL 22P05");
+}

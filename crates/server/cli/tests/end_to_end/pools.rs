@@ -137,6 +137,23 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
 }
 
 #[test]
+fn no_ping_of_pgx_fails_after_a_move() {
+    let shop = Shop::open();
+    let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
+    let kinds = [("stmtcache_1", "-- ping"), ("stmtcache_1", ";"), ("-", "-- ping")];
+    let mut staying = Vec::from(kinds.map(|(statement, ping)| (session(&url, statement), ping)));
+    shop.move_leader((former + 1) % 3);
+    eventually("a false status for each", || {
+        staying.retain_mut(|(wire, ping)| {
+            let answer = wire.query(ping);
+            assert!(answer.starts_with("empty | ready"), "{ping}: {answer}");
+            answer == CHECKED
+        });
+        staying.is_empty().then_some(())
+    });
+}
+
+#[test]
 fn a_database_can_have_all_its_connections_retired_or_none() {
     let shop = Shop::open();
     let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));

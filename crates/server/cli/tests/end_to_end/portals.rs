@@ -71,20 +71,45 @@ fn no_ping_succeeds_once_an_advisory_lock_is_lost() {
     cluster.run("fleet autopilot off");
     let (url, leader) = (cluster.create("shop"), cluster.leader("shop"));
     let url = cluster.url_at(&url, (leader + 1) % 3);
-    let pings = ["query", "query -- ping", "query SHOW TimeZone", "query BEGIN; COMMIT", "sync"];
-    let holders = Vec::from_iter(pings.iter().enumerate().map(|(key, ping)| {
+    let (open, failed) = ("BEGIN; SAVEPOINT s; SELECT 1", "BEGIN; SAVEPOINT s; SELECT 1 / 0");
+    let pings: [(&str, &[&str]); _] = [
+        ("", &["query"]),
+        ("", &["query -- ping"]),
+        ("", &["query SHOW TimeZone"]),
+        ("", &["query BEGIN; COMMIT"]),
+        ("", &["sync"]),
+        ("", &["flush", "sync"]),
+        ("", &["close-statement -", "sync"]),
+        ("", &["query ROLLBACK"]),
+        ("", &["query COMMIT"]),
+        ("", &["parse - ROLLBACK", "bind - -", "execute -", "sync"]),
+        ("PREPARE p AS SELECT 1", &["describe-statement p", "sync"]),
+        ("BEGIN", &["query COMMIT"]),
+        (open, &["query ROLLBACK"]),
+        (open, &["query SAVEPOINT t"]),
+        (open, &["query RELEASE s"]),
+        (open, &["sync"]),
+        (failed, &["query ROLLBACK TO s"]),
+        (failed, &["query COMMIT"]),
+    ];
+    let holders = Vec::from_iter(pings.iter().enumerate().map(|(key, (state, ping))| {
         let mut wire = Wire::open(&url);
         wire.query(&format!("SELECT pg_advisory_lock({key})"));
-        wire.say(&[ping]);
-        assert!(wire.hear().ends_with("ready I"));
+        wire.query(state);
+        wire.say(ping);
+        let heard = wire.hear();
+        assert!(heard.contains("ready") && !heard.contains("ERROR"), "{ping:?}: {heard}");
+        wire.query("ROLLBACK; DEALLOCATE ALL");
+        wire.query(state);
         wire
     }));
     cluster.kill(leader);
     eventually("a new leader", || {
         (sql(&url, "SELECT pg_try_advisory_lock(0)") == "t").then_some(())
     });
-    for (mut wire, ping) in holders.into_iter().zip(pings) {
-        wire.say(&[ping]);
-        assert_eq!(wire.hear(), "FATAL 57P01 | closed", "{ping}");
+    for (mut wire, (state, ping)) in holders.into_iter().zip(pings) {
+        wire.say(ping);
+        let heard = wire.hear();
+        assert!(heard.ends_with("FATAL 57P01 | closed"), "{state}, {ping:?}: {heard}");
     }
 }

@@ -15,8 +15,9 @@ const ALTERNATIONS_MIN: u32 = 3;
 const TRANSACTIONS_PER_CHECKOUT_MAX: u32 = 4;
 const STATEMENTS_PER_CHECK_MAX: u32 = 1000;
 const ENDINGS_MAX: usize = 32;
+const PING_OF_PGX: &str = "-- ping";
 
-/// As told by how it names its prepared statements.
+/// As told by how it names its prepared statements, or by its ping.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Driver {
     Pgx,
@@ -90,6 +91,9 @@ impl ClientProfile {
 
     /// For a statement that has succeeded.
     pub fn note_statement(&mut self, class: &Class, text: &str) {
+        if text == PING_OF_PGX {
+            self.driver.get_or_insert(Driver::Pgx);
+        }
         let latest = match class {
             _ if is_check(class, text) => Latest::Check,
             Class::Transaction(TransactionControl::Commit { .. }) => Latest::Commit,
@@ -177,6 +181,10 @@ impl ClientProfile {
 
     /// An application may well send `SELECT 1` itself, but hardly an empty query.
     pub fn is_pools_check(&self, class: &Class, text: &str) -> bool {
+        // Its pool's check is the same as an application's `Ping`, which tries no other connection.
+        if self.driver == Some(Driver::Pgx) || text == PING_OF_PGX {
+            return false;
+        }
         let is_habit =
             || self.timely_alternations >= ALTERNATIONS_MIN && self.could_begin_checkout();
         is_check(class, text) && (*class == Class::Empty || is_habit())

@@ -264,6 +264,10 @@ impl Session {
         let Some(retirement) = self.misplaced() else { return false };
         let is_allowed = match self.retire_policy() {
             RetirePolicy::Off => false,
+            // Workers that each keep a connection look like a pool, and only balance is at stake here.
+            RetirePolicy::Auto if matches!(way, Way::AfterCommit | Way::WhenIdle) => {
+                retirement.suits(way) && retirement.pool.is_left_behind()
+            }
             RetirePolicy::Auto => retirement.suits(way),
             RetirePolicy::Always => {
                 retirement.suits(way)

@@ -218,7 +218,12 @@ impl Membership {
 
     /// Whether a session of this pool would be better off at another node.
     pub fn is_misplaced(&self) -> bool {
-        self.pool.is_misplaced.load(Relaxed) || self.is_crowded()
+        self.is_left_behind() || self.is_crowded()
+    }
+
+    /// The name no longer leads to this node.
+    pub fn is_left_behind(&self) -> bool {
+        self.pool.is_misplaced.load(Relaxed)
     }
 
     pub fn is_crowded(&self) -> bool {

@@ -156,7 +156,7 @@ impl Session {
             self.provide_for(class);
             return self.run_at_leader(query, wanted, last).await;
         }
-        // The end of a transaction must not fail for this, since that may have committed.
+        // These must take effect first, or a failure would leave the client in its block or savepoint.
         if !matches!(class, Class::Transaction(it) if !matches!(it, TransactionControl::Begin { .. }))
         {
             self.confirm_locks().await?;
@@ -182,10 +182,18 @@ impl Session {
 
     /// For what needs no leader. A client takes any answer to mean that it still has its advisory locks.
     pub async fn confirm_locks(&mut self) -> Result<()> {
-        if self.remote.holds_locks() {
-            Box::pin(self.step(Work::Nothing, Ending::AsFound)).await?;
+        if !self.remote.holds_locks() {
+            return Ok(());
         }
-        Ok(())
+        let mut confirmed = Box::pin(self.step(Work::Nothing, Ending::AsFound)).await;
+        // They may outlast the transaction, whose next statement says that it is lost.
+        if !confirmed.as_ref().is_err_and(protocol::are_locks_lost)
+            && let Some(lost) = self.remote.set_lost_aside()
+        {
+            confirmed = Box::pin(self.step(Work::Nothing, Ending::AsFound)).await;
+            self.remote.put_lost_back(lost);
+        }
+        confirmed.map(drop)
     }
 
     async fn run_here(

@@ -2,4 +2,5 @@
 
 pub mod client;
 pub mod message;
+pub mod tcp;
 pub mod transcoding;

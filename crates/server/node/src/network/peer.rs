@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::OptionFuture;
+use futures::future::{FutureExt, OptionFuture, pending};
 use rookery_budget::Budget;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{
@@ -273,9 +273,11 @@ impl Peer {
         let traffic = async {
             let unsent = progress.begin(&mut stream, preface).await?;
             let (reader, writer) = tokio::io::split(stream);
+            // The reader soon fails too, but first takes in the peer's last words, which may warn of its crash.
+            let writing = self.write(writer, unsent, &mut progress.sent).then(|_| pending());
             tokio::select! {
                 biased;
-                outcome = self.write(writer, unsent, &mut progress.sent) => outcome,
+                never = writing => never,
                 outcome = self.read(network, reader, &mut progress.received) => outcome,
             }
         };

@@ -244,6 +244,25 @@ fn an_abandoned_call_runs_to_its_end() {
     }
 }
 
+/// It may be the warning of a crash.
+#[test]
+fn a_peers_last_message_is_read_though_a_write_to_it_fails_first() {
+    let (one, two) = pair();
+    let link = two.network.peer(NodeId(1)).unwrap();
+    let paused = two.pause();
+    two.network.send(NodeId(1), Backend, vec![0; 1 << 20].into());
+    // Each task has a turn after the link's, which that message has woken.
+    one.network.send(NodeId(2), Backend, "last words".into());
+    for _ in 0..3 {
+        drop(one.pause());
+    }
+    let is_sent = one.network.peer(NodeId(2)).is_some_and(|it| !it.link.is_broken());
+    drop(one);
+    drop(paused);
+    eventually(|| link.link.is_broken());
+    assert!(*two.echo.finished.lock() == ["last words"] || !is_sent || link.was_given_up());
+}
+
 #[test]
 fn a_killed_node_loses_its_calls_and_its_successor_is_found() {
     let _no_children = CHILDREN.read();

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Context;
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 use crate::env::poll_vital;
 use crate::latency::Latency;
 use crate::sockets::api::Api;
-use crate::sockets::port::Port;
+use crate::sockets::port::{self, Port};
 use crate::{Node, Plaintext};
 
 const PROXY_HEAD_BYTES: usize = 16;
@@ -75,7 +76,12 @@ impl Acceptor {
     async fn serve_sql(self: Arc<Self>, mut stream: TcpStream, is_shared: bool) {
         if let Some(mut origin) = self.origin(&mut stream, self.plaintext.sql).await {
             origin.is_balanced |= is_shared;
-            self.node.gateway.clone().serve(self.latency.to_client(stream), origin).await;
+            let socket = stream.as_raw_fd();
+            // SAFETY: the gateway calls this only while it has the stream.
+            #[allow(unsafe_code)]
+            let tune =
+                move |settings| port::tune(unsafe { BorrowedFd::borrow_raw(socket) }, settings);
+            self.node.gateway.clone().serve(self.latency.to_client(stream), origin, tune).await;
         }
     }
 

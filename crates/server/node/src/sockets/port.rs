@@ -2,10 +2,12 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::RawFd;
+use std::num::NonZeroU32;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use rookery_gateway::TcpSettings;
 use rustix::time::{ClockId, clock_getres};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -14,8 +16,12 @@ const BACKLOG_MAX: u32 = 4096;
 /// Out of descriptors, most likely: trying again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A client whose machine vanishes must not keep its locks for ever.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+const KEEPALIVE_IDLE_SECONDS: u32 = 30;
+const KEEPALIVE_INTERVAL_SECONDS: u32 = 5;
+const KEEPALIVE_PROBES: u32 = 9;
+/// Linux takes no more.
+const KEEPALIVE_SECONDS_MAX: u32 = 32_767;
+const KEEPALIVE_PROBES_MAX: u32 = 127;
 
 /// A port that is ours, but refuses connections until it is opened.
 pub struct Port {
@@ -31,7 +37,7 @@ impl Port {
             socket.set_reuseaddr(true)?;
             // Accepted connections inherit these.
             socket.set_nodelay(true)?;
-            SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+            SockRef::from(&socket).set_tcp_keepalive(&keepalive(TcpSettings::default()))?;
             socket.bind(address)?;
             Ok(Port { address: socket.local_addr()?, socket, purpose })
         };
@@ -44,6 +50,26 @@ impl Port {
 
     pub fn open(self) -> Result<TcpListener> {
         self.socket.listen(BACKLOG_MAX).map_err(|error| refusal(self.purpose, self.address, error))
+    }
+}
+
+fn keepalive(settings: TcpSettings) -> TcpKeepalive {
+    let time = |seconds: Option<NonZeroU32>, default| {
+        Duration::from_secs(seconds.map_or(default, u32::from).min(KEEPALIVE_SECONDS_MAX).into())
+    };
+    TcpKeepalive::new()
+        .with_time(time(settings.idle_seconds, KEEPALIVE_IDLE_SECONDS))
+        .with_interval(time(settings.interval_seconds, KEEPALIVE_INTERVAL_SECONDS))
+        .with_retries(settings.probes.map_or(KEEPALIVE_PROBES, u32::from).min(KEEPALIVE_PROBES_MAX))
+}
+
+/// Gives a client's socket the options that its session has chosen.
+pub fn tune(socket: BorrowedFd<'_>, settings: TcpSettings) {
+    let socket = SockRef::from(&socket);
+    let timeout = settings.user_timeout_millis.map(|it| Duration::from_millis(it.get().into()));
+    let tuned = socket.set_tcp_keepalive(&keepalive(settings));
+    if let Err(error) = tuned.and_then(|()| socket.set_tcp_user_timeout(timeout)) {
+        tracing::warn!(%error, "cannot set the options of a client's socket");
     }
 }
 

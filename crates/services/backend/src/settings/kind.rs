@@ -21,7 +21,8 @@ pub enum Kind {
     /// The same, if there is a greatest.
     Real(i32, Option<i32>),
     Milliseconds,
-    Seconds,
+    /// A time that is shown as a bare number, of units of so many milliseconds.
+    Ticks(u32),
     /// At least so many.
     Kilobytes(u64),
     /// The same, of 8 kB each.
@@ -74,13 +75,17 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
         }
         Kind::Kilobytes(least) => size(value, 1, least).ok_or_else(invalid),
         Kind::Blocks(least) => size(value, 8, least).ok_or_else(invalid),
-        Kind::Seconds => duration(value).map(|_| value.to_owned()).ok_or_else(invalid),
         Kind::FlagOr(all) => among(all).or(flag(value).map(String::from)).ok_or_else(invalid),
         Kind::Milliseconds => {
             let shown = |duration: Duration| {
                 in_largest_unit(duration.as_millis() as u64, &UNITS_IN_MILLISECONDS)
             };
             duration(value).map(shown).ok_or_else(invalid)
+        }
+        Kind::Ticks(tick) => {
+            let has_unit = value.trim_end().ends_with(char::is_alphabetic);
+            let amount = duration(value).ok_or_else(invalid)?.as_millis() as f64;
+            Ok((amount / if has_unit { tick.into() } else { 1.0 }).round_ties_even().to_string())
         }
         Kind::OneOf(all) => among(all).ok_or_else(invalid),
         Kind::Only(all) => among(all).ok_or_else(unsupported),

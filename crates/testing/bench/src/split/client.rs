@@ -160,8 +160,6 @@ async fn attempt_in(
     Traffic { database, errors, .. }: &Traffic,
     transfer: &mut Transfer,
 ) -> Result<()> {
-    // As a pool does, which is what the server takes these clients for when it retires a connection.
-    session.take_if(|it| it.client.is_closed());
     let sent = async {
         match session {
             Some(session) => session.send(transfer).await,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_control::api::{Cut, SplitDatabase};
+use rookery_runtime::ServiceId;
 use rookery_runtime::format::Format;
+use rookery_runtime::panic::FATAL_PANIC;
 
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
@@ -19,7 +21,28 @@ const TABLES: &str = "
     CREATE TABLE u (n int); CREATE INDEX ON u USING gin ((ARRAY[1 / n])); INSERT INTO u VALUES (0)";
 const SEARCH: &str = "SELECT id FROM t WHERE tags @> '{7}' ORDER BY id + 0";
 
-async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Hindrance {
+    OpenTransaction,
+    Crash,
+}
+
+async fn upgrade(fleet: &Arc<Fleet>, stack: &SqlStack, hindrance: Option<Hindrance>) {
+    for machine in fleet.machines() {
+        fleet.crash(machine);
+        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
+        fleet.start(machine);
+        fleet.outside.sleep(Duration::from_secs(10)).await;
+    }
+    for machine in fleet.machines().filter(|_| hindrance == Some(Hindrance::Crash)) {
+        let network = fleet.node((machine + 1) % MACHINES).unwrap().cluster.network().clone();
+        network.send(fleet.id(machine), ServiceId::Gateway, FATAL_PANIC.clone());
+    }
+    let upgrade = async || stack.control(fleet, |it| async move { it.upgrade().await }).await;
+    fleet.insist("reach a node", &upgrade).await.unwrap();
+}
+
+async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, hindrance: Option<Hindrance>) {
     run::start(&fleet).await;
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
@@ -29,14 +52,7 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up:
             .contains("(terms)")
     };
     assert!(!uses_index(&mut session).await);
-    for machine in fleet.machines() {
-        fleet.crash(machine);
-        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
-        fleet.start(machine);
-        fleet.outside.sleep(Duration::from_secs(10)).await;
-    }
-    let upgrade = async || stack.control(&fleet, |it| async move { it.upgrade().await }).await;
-    fleet.insist("reach a node", &upgrade).await.unwrap();
+    upgrade(&fleet, &stack, hindrance).await;
     if partitions > 1 {
         let order = SplitDatabase { partitions, by: Cut::Hash };
         let split =
@@ -44,7 +60,15 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up:
         split.await.unwrap().unwrap();
         fleet.insist("split", || stack.settled(&fleet, 0)).await;
     }
-    if is_held_up {
+    if hindrance == Some(Hindrance::Crash) {
+        for _ in 0..10 {
+            session.state_after(SEARCH).await;
+            fleet.outside.sleep(Duration::from_secs(3)).await;
+        }
+        assert!(!uses_index(&mut session).await, "filling it may have caused the crash");
+        fleet.outside.sleep(Duration::from_secs(600)).await;
+    }
+    if hindrance == Some(Hindrance::OpenTransaction) {
         session.run_script("CREATE TABLE w (n int)").await.unwrap();
         let mut other = SqlSession::new(&fleet, &stack.listing, 0);
         other
@@ -83,21 +107,26 @@ async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, is_held_up:
 
 #[test]
 fn an_old_gin_index_is_filled_under_writes_unless_a_row_fails() {
-    play(false);
+    play(None);
 }
 
 #[test]
 fn an_old_gin_index_is_filled_though_a_step_of_that_has_waited_long() {
-    play(true);
+    play(Some(Hindrance::OpenTransaction));
 }
 
-fn play(is_held_up: bool) {
+#[test]
+fn an_old_gin_index_is_not_filled_until_a_node_that_crashed_has_had_time_to_return() {
+    play(Some(Hindrance::Crash));
+}
+
+fn play(hindrance: Option<Hindrance>) {
     for partitions in [1, 3] {
         let (world, stack) =
             (World::new(0), SqlStack::new(1, MACHINES).in_format(Format::FIVE, MACHINES));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-        world.block_on(&outside, fill(fleet.clone(), stack, partitions, is_held_up));
+        world.block_on(&outside, fill(fleet.clone(), stack, partitions, hindrance));
         run::end(&fleet);
     }
 }

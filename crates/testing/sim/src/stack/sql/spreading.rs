@@ -239,6 +239,34 @@ fn a_pool_spreads_out_after_a_split_with_no_error_and_then_stays() {
     });
 }
 
+/// Their driver is that of a pool which absorbs a closing, but they never connect again.
+#[test]
+fn workers_that_each_keep_a_connection_keep_it_through_a_split() {
+    play(MACHINES, MACHINES, async |it| {
+        it.begin().await;
+        let work = async |id: usize| {
+            let named = it.ask(0, true).await.unwrap().0;
+            let (stream, login) =
+                (it.stack.listing.dial(&it.fleet, named), it.stack.listing.credentials(0));
+            let (client, traffic) = login.connect_raw(stream.unwrap(), NoTls).await.unwrap();
+            it.fleet.outside.spawn(async { _ = traffic.await });
+            let read = client.prepare(&format!("SELECT FROM t WHERE id = {id}")).await.unwrap();
+            let pause = Duration::from_millis(if id < 4 { 8000 } else { 400 });
+            for _ in 0..40_000 / pause.as_millis() {
+                client.batch_execute("BEGIN").await.unwrap();
+                client.execute(&read, &[]).await.unwrap();
+                client.batch_execute("COMMIT").await.unwrap();
+                it.fleet.outside.sleep(pause).await;
+            }
+        };
+        let split = async {
+            it.wait(5).await;
+            it.split(MACHINES).await;
+        };
+        futures::join!(join_all((0..CLIENTS).map(&work)), split);
+    });
+}
+
 #[test]
 fn connections_that_keep_to_their_rows_are_brought_there_with_no_error_and_then_stay() {
     play(MACHINES, MACHINES, async |it| {

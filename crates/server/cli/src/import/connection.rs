@@ -22,7 +22,8 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC';
     SET extra_float_digits = 3; SET bytea_output = hex; SET standard_conforming_strings = on; SET search_path = '';
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
-    SET default_transaction_read_only = off; SET check_function_bodies = off";
+    SET default_transaction_read_only = off; SET check_function_bodies = off;
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout')";
 
 #[derive(Clone)]
 pub struct Server {

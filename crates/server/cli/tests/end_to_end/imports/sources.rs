@@ -176,6 +176,19 @@ fn no_quoted_text_is_taken_for_a_line_of_the_dump() {
 }
 
 #[test]
+fn no_timeout_of_the_source_limits_an_import() {
+    let (cluster, postgres, old, import) = start(KEYLESS);
+    sql(
+        &postgres.url("postgres", "old"),
+        "CREATE FUNCTION pg_catalog.watch() RETURNS event_trigger LANGUAGE plpgsql AS
+             $$BEGIN ASSERT current_setting('idle_session_timeout') = '0', 'a timeout is in force'; END$$;
+         CREATE EVENT TRIGGER watch ON ddl_command_start EXECUTE FUNCTION pg_catalog.watch();
+         ALTER EXTENSION plpgsql ADD EVENT TRIGGER watch; ALTER DATABASE old SET idle_session_timeout = '1h'",
+    );
+    assert_eq!(sql(&cluster.run(&format!("{import} --finish")), ROWS), sql(&old, ROWS));
+}
+
+#[test]
 fn forced_row_security_is_carried_over_by_a_role_that_sees_all_rows() {
     let (cluster, postgres, old, import) = start(
         "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t); INSERT INTO t VALUES (1, 2), (2, 1);

@@ -100,6 +100,7 @@ pub trait Transaction: Send {
     }
 
     /// Locks a key without reading it. Returns false only under [`Wait::No`].
+    /// An advisory lock, even a shared one, keeps the transaction from giving way to writers.
     async fn lock(
         &mut self,
         index: IndexId,

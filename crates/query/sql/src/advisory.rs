@@ -25,8 +25,6 @@ impl AdvisoryLock {
     pub async fn take(self, kv: &mut dyn Transaction, wait: Wait) -> Result<bool> {
         let key = self.encode_key();
         let access = if self.is_shared { Access::EXISTS } else { Access::EXCLUSIVE };
-        // Or it would give way.
-        kv.intend_to_write().await.sql()?;
         kv.lock(LOCKS, &key, access, wait).await.sql()
     }
 

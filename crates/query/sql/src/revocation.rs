@@ -125,15 +125,20 @@ impl Comparison<'_> {
 }
 
 impl Context<'_> {
-    /// Whether its roles are yet to be held against the catalog of this version.
-    pub fn may_have_lost_privileges(&self, present: SchemaVersion) -> bool {
-        self.generation().version != present && self.state.upheld != Some((present, self.role()))
+    /// The latest version of the catalog that its roles have been held against.
+    pub fn privileges_upheld_at(&self) -> SchemaVersion {
+        let upheld = self.state.upheld.filter(|it| it.1 == self.role());
+        upheld.map(|it| it.0).unwrap_or_default().max(self.generation().version)
     }
 
     /// `present` is a transaction that has just begun.
     pub async fn confirm_privileges(&mut self, present: &mut dyn Transaction) -> Result<()> {
         let present = self.cache.current(present).await?;
-        let (then, now) = (self.catalog(), &present.catalog);
+        self.uphold_privileges(present.version, &present.catalog)
+    }
+
+    pub fn uphold_privileges(&mut self, version: SchemaVersion, now: &Catalog) -> Result<()> {
+        let then = self.catalog();
         let (own, current) = (self.session_role()?, self.role());
         // A statement can take on another role, and put that off again. The owner has nothing to gain by it.
         let is_within_reach =
@@ -146,7 +151,7 @@ impl Context<'_> {
             let message = "could not serialize access due to a concurrent change of privileges";
             return Err(Error::aborted(AbortCause::SchemaChange, message));
         }
-        self.state.upheld = Some((present.version, current));
+        self.state.upheld = Some((version, current));
         Ok(())
     }
 }

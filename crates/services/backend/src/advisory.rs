@@ -9,7 +9,7 @@
 //!     So are those that its transaction has prolonged, whose loss ends only the transaction.
 //! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
 //!     So a step that changes them does not also commit writes, whose receipt might say otherwise.
-//! A4. While it holds any, it pleads with the autopilot to leave its database alone.
+//! A4. While it holds any, it pleads with the autopilot to leave its database's leader where it is.
 //! A5. A handover carries them like any transaction. Before the session's next transaction, or once it is idle,
 //!     its gateway has new ones at the successor share their locks, and only then frees the old.
 //! A6. Keys are locked at the tenant's home, which no split or merge changes, so their holders go on through
@@ -151,7 +151,7 @@ impl Backend {
         locks: Vec<HeldLock>,
     ) -> Option<()> {
         let adopt = async |HeldLock { key, holder, is_shared, counts }| {
-            let mut transaction = self.coordinator.begin_holder(leader, account).await?;
+            let mut transaction = self.coordinator.begin_holder(leader, account, None).await?;
             let (owner, encoded) =
                 (transaction.owner(), AdvisoryLock { key, is_shared }.encode_key());
             if !transaction.share_lock(holder, kv::IndexId::ADVISORY_LOCKS, &encoded).await? {
@@ -305,7 +305,7 @@ impl AdvisoryLocks<'_> {
         let holder = self
             .backend
             .coordinator
-            .begin_holder(self.leader, self.account)
+            .begin_holder(self.leader, self.account, self.transaction)
             .await
             .map_err(kv_error)?;
         Ok(Arc::new(self.backend.owners.list(holder.owner(), self.pid, holder.into())))

@@ -1,6 +1,10 @@
 //! Holding a session to the roles that it has set, and to what those may do now.
 
+use std::sync::Arc;
+
 use rookery_runtime::format::Format;
+use rookery_sql::catalog::Catalog;
+use rookery_transaction::Leader;
 use rookery_sql::{Session as _, kv_error};
 use rookery_value::Result;
 
@@ -15,17 +19,34 @@ impl Worker<'_, '_, '_> {
         if self.session.format() >= Format::EIGHT {
             self.pin_roles();
         }
-        let leader = self.open.leader.clone();
         // A cursor keeps the privileges that it was opened with.
-        if !matches!(work, Work::Execute(..) | Work::Open(..)) || leader.is_deposed() {
+        if !matches!(work, Work::Execute(..) | Work::Open(..)) {
             return Ok(());
         }
-        // In a split tenant, a change is acknowledged while it is only prepared here.
-        match leader.await_schema().await {
-            Err(rookery_kv::Error::LeaderMoved) => return Ok(()),
-            awaited => awaited.map_err(kv_error)?,
+        // A leader that is deposed, or whose partition a merge has left out, hears of no more changes.
+        let leader = self.open.leader.clone();
+        let is_current =
+            || !leader.is_deposed() && leader.layout().scheme.partitions.contains(&leader.partition());
+        if is_current() {
+            let confirmed = self.confirm_privileges_at(&leader).await;
+            if is_current() {
+                return confirmed;
+            }
         }
-        if self.sql().0.may_have_lost_privileges(leader.schema_version()) {
+        if self.session.format() < Format::NINE {
+            return Ok(());
+        }
+        let (home, known) = (leader.layout().home(), self.sql().0.privileges_upheld_at());
+        match self.session.coordinator().catalog_since(home, known).await.map_err(kv_error)? {
+            Some((version, rows)) => self.sql().0.uphold_privileges(version, &Catalog::decode(&rows)?),
+            None => Ok(()),
+        }
+    }
+
+    async fn confirm_privileges_at(&mut self, leader: &Arc<Leader>) -> Result<()> {
+        // In a split tenant, a change is acknowledged while it is only prepared here.
+        leader.await_schema().await.map_err(kv_error)?;
+        if self.sql().0.privileges_upheld_at() != leader.schema_version() {
             let mut present = leader.begin(None).map_err(kv_error)?;
             self.sql().0.confirm_privileges(&mut present).await?;
         }

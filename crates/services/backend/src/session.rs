@@ -108,6 +108,10 @@ impl<'a, 'k> Session<'a, 'k> {
         (self.activity, self.statements, self.effects.rejected) = (None, None, false);
     }
 
+    pub fn coordinator(&self) -> &rookery_coordinator::Coordinator {
+        &self.advisory_locks.backend.coordinator
+    }
+
     /// Whether the session has held advisory locks during this step.
     pub fn has_held_locks(&self) -> bool {
         self.advisory_locks.holds_any().is_some()

@@ -57,6 +57,8 @@ const RETIRING_SPAN: Duration = Duration::from_secs(2);
 const RETIRING_INTERVAL_MAX: Duration = Duration::from_millis(4);
 /// For a leader that hands over to give back the values that it has reserved. By then that is in the log, or they are skipped.
 const SEQUENCES_PATIENCE: Duration = Duration::from_millis(50);
+/// From when a node is told to stop.
+const STOP_GRACE: Duration = Duration::from_secs(7);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The waits that all of a node's tenants have alike. The autopilot takes them every few seconds.
@@ -97,6 +99,7 @@ pub struct Cluster {
     present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
     is_short_of_memory: AtomicBool,
     is_warm: AtomicBool,
+    retiring_since: OnceLock<rookery_runtime::Moment>,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -141,6 +144,7 @@ impl Cluster {
             present_leaders: Arc::default(),
             is_short_of_memory: false.into(),
             is_warm: AtomicBool::new(false),
+            retiring_since: OnceLock::new(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
@@ -441,6 +445,7 @@ impl Cluster {
     /// Hands every leadership over, and seeks no more. Only a node that goes on running for a while `carries` open transactions.
     pub async fn give_up_leading(&self, heirs: &BTreeMap<PartitionId, NodeId>, carries: bool) {
         self.tell(Event::Retire);
+        self.retiring_since.get_or_init(|| self.env.now());
         let (mut leaders, now) = (self.leaders(), self.env.now());
         // Their pools need the longest to follow.
         leaders.sort_by_cached_key(|leader| leader.unused_for(now));
@@ -459,11 +464,17 @@ impl Cluster {
         futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
     }
 
+    /// How much longer a node that stops lets its open transactions run.
+    pub fn grace_left(&self) -> Duration {
+        let now = self.env.now();
+        STOP_GRACE.saturating_sub(now - *self.retiring_since.get().unwrap_or(&now))
+    }
+
     /// No drain waits for the reader of a view, which needs no leader. But it does need this node,
     /// whether it began at one of the leaders just `deposed` or at an earlier one.
     async fn await_readers(&self, mut deposed: Vec<Arc<Leader>>) {
         deposed.extend(self.former_leaders.lock().values().flatten().filter_map(Weak::upgrade));
-        let deadline = self.env.now() + RETIRING_DRAIN_MAX;
+        let deadline = self.env.now() + self.grace_left().max(RETIRING_DRAIN_MAX);
         while !deposed.iter().all(|leader| leader.is_idle()) && self.env.now() < deadline {
             self.env.sleep(POLL_INTERVAL).await;
         }

@@ -59,23 +59,36 @@ impl Coordinator {
         self.begin_with(leader, leader.anchor(Some(account)).await?, account, loose)
     }
 
-    /// Begins one that only takes locks, for a session whose own transaction may have been carried from `leader`.
+    /// Begins one that only takes locks, for a session whose own transaction, the `asker`, may have been carried from `leader`.
     pub async fn begin_holder(
         self: &Arc<Self>,
         leader: &Arc<Leader>,
         account: Account,
+        asker: Option<GlobalTxnId>,
     ) -> kv::Result<TenantTransaction> {
-        let begun = match self.begin(leader, account, false).await {
+        self.attend(leader);
+        let anchored = match leader.anchor_for(Some(account), asker).await {
             Err(kv::Error::LeaderMoved) => {
                 let anchored = leader.anchor_after_move(account)?;
                 anchored.1.rejoin().await?;
-                self.begin_with(leader, anchored, account, false)
+                anchored
             }
-            begun => begun,
+            anchored => anchored?,
         };
+        let begun = self.begin_with(leader, anchored, account, false);
         let Begun::Here(mut holder) = begun? else { return Err(kv::Error::StaleLayout) };
         holder.kv().intend_to_write().await?;
         Ok(holder)
+    }
+
+    /// The rows of a tenant's catalog as whoever leads its home has them now, unless that is the `known` version.
+    /// It needs format 9.
+    pub async fn catalog_since(
+        &self,
+        home: PartitionId,
+        known: kv::SchemaVersion,
+    ) -> kv::Result<Option<(kv::SchemaVersion, Vec<kv::Pair>)>> {
+        self.ask(home, &Request::CatalogSince(known)).await
     }
 
     fn begin_with(

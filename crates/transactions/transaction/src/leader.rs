@@ -327,10 +327,11 @@ impl Leader {
     /// Like [`Leader::lock`], but a transaction that reads one view gets in to the end.
     pub(crate) fn lock_for(&self, owner: GlobalTxnId) -> kv::Result<MutexGuard<'_, Shared>> {
         let shared = self.shared();
-        if shared.deposed && !shared.readers.viewers.contains(&owner) {
+        shared.check_unwounded(owner)?;
+        if shared.deposed && !shared.reads_on(owner) {
             return Err(shared.refusal());
         }
-        shared.check_unwounded(owner).map(|()| shared)
+        Ok(shared)
     }
 
     /// Calls `attempt` until it yields something.

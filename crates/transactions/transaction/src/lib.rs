@@ -44,7 +44,7 @@ mod transfer;
 mod usage;
 mod writing;
 
-pub use commit::anchor_guard::AnchorGuard;
+pub use commit::anchor_guard::{AnchorGuard, YOUTH};
 pub use commit::capture::SnapshotStep;
 pub use commit::outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution, TRANSACTIONS};
 pub use commit::prepared::{Standing, is_half_moved};

@@ -11,6 +11,7 @@
 //! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
 mod carried;
+mod fenced_off;
 mod stand_in;
 
 use std::collections::BTreeSet;
@@ -87,6 +88,8 @@ pub struct LocalTransaction {
     /// The tenant's size, worked out at the first write that adds to it.
     used_bytes: Option<u64>,
     mode: Mode,
+    /// FENCE-3. It has gone on in a view, and can never write.
+    is_fenced_off: bool,
     pub(crate) buffer: Buffer,
     pub(crate) dependencies: CommitDependencies,
     pub(crate) staging: Staging,
@@ -176,6 +179,7 @@ impl LocalTransaction {
             state: shared.state.clone(),
             used_bytes: None,
             mode: Mode::Reading,
+            is_fenced_off: false,
             buffer: Buffer::default(),
             dependencies: CommitDependencies::default(),
             staging: Staging::default(),
@@ -438,7 +442,11 @@ impl LocalTransaction {
     }
 
     pub fn has_writes(&self) -> bool {
-        self.id_if_assigned().is_some() || self.buffer.layers.iter().any(|layer| !layer.is_empty())
+        self.id_if_assigned().is_some() || self.has_buffered_writes()
+    }
+
+    fn has_buffered_writes(&self) -> bool {
+        self.buffer.layers.iter().any(|layer| !layer.is_empty())
     }
 
     /// The part of a commit that can still be given up. Snapshots then wait for the rest.
@@ -479,6 +487,7 @@ impl LocalTransaction {
             ended.await;
             return Ok(());
         }
+        self.check_not_fenced_off()?;
         if !self.leader.is_deposed()
             && let Some(applied) =
                 unless_moved(self.propose_commit(&mut receipt, &mut tally, timestamp).await)?
@@ -633,8 +642,9 @@ impl LocalTransaction {
         loop {
             let (sender, verdict);
             {
-                let Some(mut shared) = unless_moved(leader.lock_for(self.owner))? else { break };
+                let Some(mut shared) = unless_moved(self.enter(&leader))? else { break };
                 if let Some(view) = self.kept_view(&mut shared) {
+                    to_write.iter().try_for_each(|_| self.check_not_fenced_off())?;
                     assert!(to_write.is_none(), "a write needs its lock");
                     if let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &mut self.mode
                         && reads.len() <= UNLOCKED_READS_MAX
@@ -892,7 +902,7 @@ impl LocalTransaction {
             return Ok(view.clone());
         }
         let leader = self.leader.clone();
-        let Some(mut shared) = unless_moved(leader.lock_for(self.owner))? else {
+        let Some(mut shared) = unless_moved(self.enter(&leader))? else {
             let view =
                 leader.shared().forwarder(self.owner).ok_or(kv::Error::LeaderMoved)?.view.clone();
             self.state = view.state.clone();
@@ -1097,11 +1107,11 @@ impl Transaction for LocalTransaction {
             Mode::Writing if self.leader.is_deposed() => return Box::pin(self.stock_ids()).await,
             Mode::Writing => return Ok(()),
             Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
-            Mode::Reading | Mode::GaveWay(_) => {}
+            Mode::Reading | Mode::GaveWay(_) => self.check_not_fenced_off()?,
         }
         // A part of a larger transaction has waited at its anchor.
         if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
-            Box::pin(self.leader.await_throttle(began, self.lock_timeout)).await?;
+            Box::pin(self.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
         }
         let has_moved = {
             let leader = self.leader.clone();
@@ -1220,6 +1230,9 @@ impl Transaction for LocalTransaction {
         access: Access,
         wait: Wait,
     ) -> kv::Result<bool> {
+        if index == IndexId::ADVISORY_LOCKS {
+            self.intend_to_write().await?;
+        }
         let claim = LockRequest::key(index, key, access);
         if wait == Wait::Yes {
             return self.acquire(claim).await.map(|_| true);

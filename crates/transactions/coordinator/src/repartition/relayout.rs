@@ -59,7 +59,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Savepoint};
-use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot, Transition};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing};
@@ -365,7 +365,14 @@ impl Coordinator {
         if site.pursuit.lock().insistence == MovePriority::Firm || site.leader.is_deposed() {
             return Ok(false);
         }
-        let all = site.leader.layout().partitions();
+        // Those at the home outlast any change of layout.
+        let layout = site.leader.layout();
+        let are_at_home = layout.is_whole()
+            || *layout.scheme.placement(IndexId::ADVISORY_LOCKS) == Placement::Whole(Slot(0));
+        if are_at_home && self.format() >= Format::SEVEN {
+            return Ok(false);
+        }
+        let all = layout.partitions();
         let pleas = all.iter().map(|&partition| self.ask::<bool>(partition, &Request::IsSpared));
         Ok(try_join_all(pleas).await?.contains(&true))
     }

@@ -222,6 +222,47 @@ impl SplitTransaction {
         }
     }
 
+    async fn lock_key(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> kv::Result<bool> {
+        if wait == Wait::Yes && !self.router.reads_copy(index, access) {
+            return self.get(index, key, access, Sees::Everything).await.map(|_| true);
+        }
+        let (mut branches, router) = self.enter().await?;
+        if wait != Wait::Yes {
+            branches.intend_to_write().await?;
+        }
+        let op = Op::Lock(lookup(index, key, access, Sees::Everything), wait);
+        if router.reads_copy(index, access) {
+            return Ok(branches.read_copy(op).await?.is_true());
+        }
+        if router.prefetch.get(&lookup(index, key, access, Sees::EarlierStatements)).is_some() {
+            return Ok(true);
+        }
+        let mut owners =
+            router.owners_of_key(&mut branches, index, key, (access, Sees::Everything)).await?;
+        router.route_key(&owners, index, key)?;
+        // Another's claim is only where the row is. Locks that were taken elsewhere before meeting it
+        // would stay, and have others skip the row long after that claim had ended.
+        if owners.len() > 1 && router.layout.scheme.placement(index).floats() {
+            let holder = match branches.here()?.has(index, key, Sees::Everything).await? {
+                true => Some(router.anchor),
+                false => Box::pin(branches.probe_others(index, key)).await?,
+            };
+            owners.sort_by_key(|&partition| Some(partition) != holder);
+        }
+        for partition in owners {
+            if !branches.call(partition, op.clone()).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub async fn detour(&mut self) -> Option<Redirect> {
         if let (AnchorChoice::BetterAt(_), Some((id, drawn))) =
             (self.router.mooring, self.router.drawn)
@@ -508,7 +549,7 @@ impl Transaction for SplitTransaction {
     async fn intend_to_write(&mut self) -> kv::Result<()> {
         // THROTTLE-2. The party is left free, so that it can give way.
         if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
-            Box::pin(self.site.leader.await_throttle(began, self.lock_timeout)).await?;
+            Box::pin(self.site.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
         }
         self.unadmitted_since = None;
         self.branches().await?.intend_to_write().await?;
@@ -593,38 +634,14 @@ impl Transaction for SplitTransaction {
         access: Access,
         wait: Wait,
     ) -> kv::Result<bool> {
-        if wait == Wait::Yes && !self.router.reads_copy(index, access) {
-            return self.get(index, key, access, Sees::Everything).await.map(|_| true);
+        if index != IndexId::ADVISORY_LOCKS {
+            return self.lock_key(index, key, access, wait).await;
         }
-        let (mut branches, router) = self.enter().await?;
-        if wait != Wait::Yes {
-            branches.intend_to_write().await?;
-        }
-        let op = Op::Lock(lookup(index, key, access, Sees::Everything), wait);
-        if router.reads_copy(index, access) {
-            return Ok(branches.read_copy(op).await?.is_true());
-        }
-        if router.prefetch.get(&lookup(index, key, access, Sees::EarlierStatements)).is_some() {
-            return Ok(true);
-        }
-        let mut owners =
-            router.owners_of_key(&mut branches, index, key, (access, Sees::Everything)).await?;
-        router.route_key(&owners, index, key)?;
-        // Another's claim is only where the row is. Locks that were taken elsewhere before meeting it
-        // would stay, and have others skip the row long after that claim had ended.
-        if owners.len() > 1 && router.layout.scheme.placement(index).floats() {
-            let holder = match branches.here()?.has(index, key, Sees::Everything).await? {
-                true => Some(router.anchor),
-                false => Box::pin(branches.probe_others(index, key)).await?,
-            };
-            owners.sort_by_key(|&partition| Some(partition) != holder);
-        }
-        for partition in owners {
-            if !branches.call(partition, op.clone()).await?.is_true() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let only_locks = self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
+        self.intend_to_write().await?;
+        let is_granted = self.lock_key(index, key, access, wait).await;
+        self.cell.signals.set_only_locks(only_locks);
+        is_granted
     }
 
     async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {

@@ -78,7 +78,8 @@ impl Branches {
     ) -> kv::Result<Branches> {
         let (mut transaction, anchor_guard) = anchored;
         let (owner, layout) = (transaction.owner(), anchor_guard.layout().clone());
-        transaction.enlist(coordinator.nudge(coordinator.me(), owner))?;
+        let signals = Arc::<Signals>::default();
+        transaction.enlist(coordinator.nudge_at_anchor(owner, signals.clone()))?;
         let (version, began) = (Some(layout.version), coordinator.env.now());
         let is_timed = site.leader.has_timestamps();
         let anchor = Branch::new(Place::Here(Box::new(transaction)));
@@ -88,7 +89,7 @@ impl Branches {
             anchor_guard: Some(anchor_guard),
             members: [(owner.anchor, anchor)].into(),
             mode: Mode::Reading,
-            signals: Arc::default(),
+            signals,
             savepoints: 0,
             lock_timeout: None,
             advice: kv::Advice::default(),
@@ -386,6 +387,7 @@ impl Branches {
     }
 
     pub async fn intend_to_write(&mut self) -> kv::Result<()> {
+        self.signals.set_only_locks(false);
         match std::mem::replace(&mut self.mode, Mode::Writing) {
             Mode::Writing => Ok(()),
             Mode::Reading => {

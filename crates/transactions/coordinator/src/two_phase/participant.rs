@@ -97,13 +97,15 @@ pub(crate) enum Request {
     AreOpen(Vec<GlobalTxnId>),
     /// From format 7: from a former leader, with its [`crate::AdvisoryWaitEdge`]s.
     SessionWaits(Vec<(GlobalTxnId, GlobalTxnId)>),
+    /// From format 9: to the home, from a reader whose own leader no longer hears of changes.
+    CatalogSince(kv::SchemaVersion),
 }
 
 impl Request {
     /// Whether a reader needs it outside its view. No drain waits for that, and it changes nothing,
     /// so it is asked again of the heir.
     pub fn is_of_a_reader(&self) -> bool {
-        matches!(self, Request::SequenceState(_) | Request::StatusOf(_))
+        matches!(self, Request::SequenceState(_) | Request::StatusOf(_) | Request::CatalogSince(_))
     }
 }
 
@@ -263,6 +265,7 @@ impl Services {
             | Request::SequenceSet(..)
             | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
             Request::StatusOf(id) => reply(leader.status_of(id).await),
+            Request::CatalogSince(known) => reply(catalog_since(&leader, known).await),
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
@@ -347,6 +350,18 @@ async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Reques
         Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
         _ => unreachable!("it is about a sequence"),
     }
+}
+
+async fn catalog_since(
+    leader: &Arc<Leader>,
+    known: kv::SchemaVersion,
+) -> kv::Result<Option<(kv::SchemaVersion, Vec<kv::Pair>)>> {
+    leader.confirm().await?;
+    leader.await_schema().await?;
+    if leader.schema_version() == known {
+        return Ok(None);
+    }
+    kv::Transaction::read_catalog(&mut leader.begin(None)?).await.map(Some)
 }
 
 async fn prepare(

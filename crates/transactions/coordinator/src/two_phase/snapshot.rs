@@ -26,7 +26,8 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::panic::Mutex;
-use rookery_runtime::{Moment, NodeId};
+use rookery_runtime::format::Format;
+use rookery_runtime::{Moment, NodeId, SharedEnv};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -100,6 +101,21 @@ impl SharedBranches {
             .saturating_sub(now - self.began)
             .min(self.snapshot_time)
     }
+
+    /// It will not be nudged again, so if it cannot give way it must go.
+    async fn give_way(&self, env: &SharedEnv, branches: &mut Branches) {
+        let given = {
+            let giving_way = pin!(branches.give_way());
+            tokio::select! {
+                biased;
+                () = self.signals.ended.notified() => return,
+                given = env.contain(giving_way) => given,
+            }
+        };
+        if let Err(error) = given.unwrap_or(Err(kv::Error::Panicked)) {
+            branches.disband(error);
+        }
+    }
 }
 
 /// What can be learned of a party without waiting for it.
@@ -108,6 +124,8 @@ pub(crate) struct Signals {
     is_in_the_way: AtomicBool,
     /// And its grace is over.
     nudged: AtomicBool,
+    /// FENCE-3. It is a writer only for its advisory locks.
+    only_locks: AtomicBool,
     pub has_remote_branch: AtomicBool,
     pub has_serial_lock: AtomicBool,
     /// The transaction is over, so a nudge must let go of the party.
@@ -119,6 +137,14 @@ pub(crate) struct Signals {
 impl Signals {
     pub fn is_nudged(&self) -> bool {
         self.nudged.load(Ordering::Relaxed)
+    }
+
+    pub fn only_locks(&self) -> bool {
+        self.only_locks.load(Ordering::Relaxed)
+    }
+
+    pub fn set_only_locks(&self, only_locks: bool) {
+        self.only_locks.store(only_locks, Ordering::Relaxed);
     }
 }
 
@@ -145,21 +171,34 @@ impl Coordinator {
                     return;
                 }
                 cell.signals.nudged.store(true, Ordering::Relaxed);
-                let mut branches = cell.branches.lock().await;
-                // It will not be nudged again, so if it cannot give way it must go.
-                let given = {
-                    let giving_way = pin!(branches.give_way());
-                    tokio::select! {
-                        biased;
-                        () = cell.signals.ended.notified() => return,
-                        given = env.contain(giving_way) => given,
-                    }
-                };
-                if let Err(error) = given.unwrap_or(Err(kv::Error::Panicked)) {
-                    branches.disband(error);
-                }
+                cell.give_way(&env, &mut *cell.branches.lock().await).await;
             }
         });
+    }
+
+    /// [`Coordinator::nudge`] for the anchor's own part. Once that is a writer, only a fence uses it (FENCE-3).
+    pub(crate) fn nudge_at_anchor(
+        self: &Arc<Self>,
+        owner: GlobalTxnId,
+        signals: Arc<Signals>,
+    ) -> YieldRequest {
+        let coordinator = self.clone();
+        Arc::new(move || {
+            if !signals.only_locks() {
+                return coordinator.notify(coordinator.me(), &Notice::GiveWay(owner));
+            }
+            let (coordinator, env) = (coordinator.clone(), &coordinator.env);
+            env.spawn(async move {
+                let Some(cell) = coordinator.anchored_here(owner) else { return };
+                // It is asked again and again, but must not miss the gap between two calls.
+                let mut branches = cell.branches.lock().await;
+                if cell.signals.only_locks() && coordinator.format() >= Format::NINE {
+                    cell.signals.set_only_locks(false);
+                    branches.mode = Mode::Reading;
+                    cell.give_way(&coordinator.env, &mut branches).await;
+                }
+            });
+        })
     }
 }
 

@@ -14,8 +14,9 @@
 //!
 //! FENCE-1. A transaction that has given way cannot write once the layout has changed. So a fence waits for a
 //!          *young* one that may yet write, even if that has given way, and neither aborts it nor has it give way.
-//!          Under a long delay some would always be waiting (THROTTLE-2), so none is young then.
-//! FENCE-2. A writer that a fence aborts keeps its advisory locks until it ends, since its client still acts under them.
+//!          Waits that are Rookery's own doing do not age it, but none stays young for longer than [`YOUTH`] at one fence.
+//! FENCE-2. A transaction keeps its advisory locks until it ends, even if a fence aborts it, since its client still acts under them.
+//! FENCE-3. One that is a writer only for those locks is not aborted. It goes on in a view, as a reader does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Account, Layout};
 use rookery_runtime::Moment;
+use rookery_runtime::format::Format;
 
 use crate::commit::prepared::STUCK_AFTER;
 use crate::leader::{Shared, unless_moved};
@@ -39,10 +41,12 @@ const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
 /// FENCE-1. A fence that aborts writers may therefore hold a tenant up for this long.
-const YOUTH: Duration = Duration::from_secs(1);
+pub const YOUTH: Duration = Duration::from_secs(5);
 /// Across partitions giving way takes several round trips, after the call that is under way. A fence that
 /// aborts writers waits this long for it, and then fails. It never aborts a reader.
 const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
+/// FENCE-3. One that spans partitions, and has not given way after this long, is taken to have written at another.
+const HOLDERS_GIVING_WAY_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Barriers {
@@ -116,7 +120,7 @@ impl Barriers {
 }
 
 impl Shared {
-    fn is_young(&self, owner: GlobalTxnId) -> bool {
+    pub fn is_young(&self, owner: GlobalTxnId) -> bool {
         self.transactions.open.get(&owner).is_some_and(|it| it.young_since.is_some())
     }
 
@@ -124,11 +128,31 @@ impl Shared {
         self.transactions.open.entry(owner).and_modify(|it| it.young_since = None);
     }
 
+    /// It must be anchored, or no fence up.
+    pub fn renew_youth(&mut self, owner: GlobalTxnId, now: Moment) {
+        self.transactions.open.entry(owner).and_modify(|it| it.young_since = Some(now));
+    }
+
+    pub fn prolong_youth(&mut self, owner: GlobalTxnId, by: Duration) {
+        let part = self.transactions.open.entry(owner);
+        part.and_modify(|it| it.young_since = it.young_since.map(|since| since + by));
+    }
+
     /// Ends the youth of those that have had it, and says whether any is still young.
-    fn age_transactions(&mut self, now: Moment, youth: Duration) -> bool {
-        let open = &mut self.transactions.open;
-        open.values_mut().for_each(|it| _ = it.young_since.take_if(|since| now - *since >= youth));
-        open.values().any(|it| it.young_since.is_some())
+    fn age_transactions(&mut self, now: Moment, fenced_at: Moment) -> bool {
+        let is_old = |&(&owner, part): &(&GlobalTxnId, &OpenPart)| {
+            let since = part.young_since.filter(|_| !self.awaits_soft_lock(owner));
+            now - since.map_or(fenced_at, |it| it.min(fenced_at)) >= YOUTH
+        };
+        let old = Vec::from_iter(self.transactions.open.iter().filter(is_old).map(|it| *it.0));
+        old.into_iter().for_each(|it| self.end_youth(it));
+        self.transactions.open.values().any(|it| it.young_since.is_some())
+    }
+
+    /// Whether it waits for an advisory lock here, for itself or for its session.
+    pub fn awaits_advisory_lock(&self, owner: GlobalTxnId) -> bool {
+        let holder = self.transactions.open.get(&owner).and_then(|it| it.lock_holder);
+        holder.into_iter().chain([owner]).any(|it| self.locks.awaits_advisory(it))
     }
 }
 
@@ -146,6 +170,16 @@ impl Leader {
         self: &Arc<Self>,
         account: Option<Account>,
     ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        self.anchor_for(account, None).await
+    }
+
+    /// The same, for the holder of an advisory lock that `asker` wants for its session. A fence that waits
+    /// for the one lets the other in.
+    pub async fn anchor_for(
+        self: &Arc<Self>,
+        account: Option<Account>,
+        asker: Option<GlobalTxnId>,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
         let mut fenced_at = None;
         let (transaction, layout) = self
             .until(|shared| {
@@ -153,7 +187,7 @@ impl Leader {
                 if shared.drain.is_closed {
                     return None;
                 }
-                if shared.barriers.fence.is_some() {
+                if shared.barriers.fence.is_some() && !asker.is_some_and(|it| shared.is_young(it)) {
                     let now = self.env.now();
                     return (now - *fenced_at.get_or_insert(now) >= STUCK_AFTER)
                         .then_some(Err(kv::Error::StaleLayout));
@@ -165,6 +199,9 @@ impl Leader {
                     shared.barriers.anchor(transaction.owner(), false);
                     let part = shared.transactions.open.entry(transaction.owner());
                     part.and_modify(|it| it.young_since = account.map(|_| self.env.now()));
+                    if let Some(part) = asker.and_then(|it| shared.transactions.open.get_mut(&it)) {
+                        part.lock_holder = Some(transaction.owner());
+                    }
                     (transaction, shared.layout.clone())
                 }))
             })
@@ -172,6 +209,26 @@ impl Leader {
         fenced_at.inspect(|&it| self.count_wait(WaitKind::Move, self.env.now() - it));
         let anchor_guard = AnchorGuard::new(self, transaction.owner(), layout);
         Ok((transaction, anchor_guard))
+    }
+
+    /// FENCE-2 and FENCE-3, for a writer that is no longer young. If it spans partitions, only its
+    /// coordinator knows whether it can give way, which it `may_yet` do.
+    fn fence_off(&self, shared: &mut Shared, owner: GlobalTxnId, may_yet: bool) {
+        let nudge = shared.transactions.open.get(&owner).and_then(|it| it.nudge.clone());
+        let only_reads = !shared.locks.claims_rows(owner) && !shared.waiting.contains_key(&owner);
+        let may_give_way = only_reads && may_yet && self.format() >= Format::NINE;
+        if let Some(nudge) = nudge.as_ref().filter(|_| may_give_way) {
+            return nudge();
+        }
+        shared.barriers.leave(owner);
+        if self.note_wound(shared, owner, kv::Error::StaleLayout) {
+            if only_reads && nudge.is_none() && shared.locks.has_advisory(owner) {
+                let view = self.view(shared);
+                shared.readers.fenced_off.insert(owner, view);
+            }
+            shared.locks.release_all_but_advisory(owner);
+            self.announce(shared);
+        }
     }
 
     /// FENCE-1. For a transaction that will write no row.
@@ -342,14 +399,17 @@ impl LocalTransaction {
     /// The fence stays up until it is lowered or this transaction is over.
     pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
         let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
+        let mut last_young_at = began;
         let drained = |shared: &mut Shared| {
             let waited = leader.env.now() - began;
             if *shared.barriers.fence.get_or_insert(owner) != owner {
                 return (waited >= patience).then_some(false);
             }
-            let youth =
-                if leader.delay(shared) < FENCE_READERS_AFTER { YOUTH } else { Duration::ZERO };
-            let has_young = shared.age_transactions(leader.env.now(), youth);
+            let has_young = shared.age_transactions(leader.env.now(), began);
+            if has_young {
+                last_young_at = leader.env.now();
+            }
+            let waited_for_old = leader.env.now() - last_young_at;
             for running in shared.barriers.running(owner) {
                 if shared.is_young(running) {
                     continue;
@@ -361,20 +421,16 @@ impl LocalTransaction {
                 }
                 let is_doomed = force && waited >= patience && shared.locks.is_writer(running);
                 if is_doomed && shared.barriers.anchored.contains_key(&running) {
-                    shared.barriers.leave(running);
-                    leader.wound_sparing(
-                        shared,
-                        running,
-                        kv::Error::StaleLayout,
-                        Some(IndexId::ADVISORY_LOCKS),
-                    );
+                    leader.fence_off(shared, running, waited_for_old < HOLDERS_GIVING_WAY_MAX);
                 }
             }
             let drained = shared.barriers.anchored.keys().all(|&it| it == owner) && !has_young;
             let awaits_readers = force
-                && waited < GIVING_WAY_MAX
+                && waited_for_old < GIVING_WAY_MAX
                 && (has_young || !shared.barriers.running(owner).is_empty());
-            (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
+            // The last to end may still be committing.
+            let is_over = if force { waited_for_old >= 2 * patience } else { waited >= patience };
+            (drained || !awaits_readers && is_over)
                 .then_some(drained)
         };
         leader.fencing.notify_waiters();

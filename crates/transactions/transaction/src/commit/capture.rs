@@ -151,6 +151,9 @@ impl Leader {
 impl LocalTransaction {
     /// Returns false if the attempt is void. A handover voids one that has yet to note its view.
     pub async fn take_snapshot_step(&mut self, step: SnapshotStep) -> kv::Result<bool> {
+        if matches!(step, SnapshotStep::KeepView) {
+            self.become_reader();
+        }
         let here = match step {
             SnapshotStep::BeginCapture(at, limit) => self.begin_capture(at, limit),
             SnapshotStep::SealCapture => self.seal_capture().await,

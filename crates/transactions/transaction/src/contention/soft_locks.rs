@@ -9,8 +9,8 @@
 //! SOFT-2. A wait for one never fails. If it is part of a deadlock, the waiter goes on without.
 //! SOFT-3. A holder that keeps others waiting, and is idle or has worked under them for long, loses them. Its
 //!         application may be waiting for one of those very others, on a second connection.
-//! SOFT-4. A waiter stays in a queue that moves, unless it only guesses. Otherwise it goes on without
-//!         once it has reached its [`WaitLimits`], however many are ahead of it. A queue also moves while its holder waits in one that does.
+//! SOFT-4. A waiter goes on without once it has reached its [`WaitLimits`], however many are ahead of it.
+//!         It stays longest in a queue that moves. A queue also moves while its holder waits in one that does.
 //! SOFT-5. One that only guesses, and whose indexes nobody else at the serial lock uses, soon goes on
 //!         without that. Others may be waiting for its answer, as for the refresh of a cache.
 
@@ -39,6 +39,9 @@ const UPDATE_PATIENCE_MIN: Duration = Duration::from_millis(1500);
 const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// SOFT-4.
 const GUESS_WAIT_MAX: Duration = Duration::from_secs(8);
+const WAIT_MAX: Duration = Duration::from_secs(30);
+/// A fence that has been up for this long is one that stays until those in its way have ended.
+const LASTING_FENCE: Duration = Duration::from_millis(300);
 /// SOFT-5. By then the holder has mostly shown what it uses.
 const UNRELATED_WAIT_MAX: Duration = Duration::from_secs(1);
 /// SOFT-5. Of one owner.
@@ -404,7 +407,7 @@ impl SoftLocks {
         }
         let WaitLimits { stalled, on_a_guess, lock_timeout } = waiter.endurance;
         waiter.stalled >= stalled
-            || waiter.waited(now) >= lock_timeout.min(on_a_guess.unwrap_or(Duration::MAX))
+            || waiter.waited(now) >= lock_timeout.min(on_a_guess.unwrap_or(WAIT_MAX))
     }
 }
 
@@ -541,6 +544,7 @@ impl Drop for Waiting<'_> {
         let mut shared = self.leader.shared();
         let other = if self.kind == Kind::Update { Kind::Serial } else { Kind::Update };
         shared.soft(other).discount_wait(self.owner, now - self.since, now);
+        shared.prolong_youth(self.owner, now - self.since);
         let locks = shared.soft(self.kind);
         // Its owner may have asked again, for less, and that wait goes on.
         if locks.waiters.get(&self.owner).is_some_and(|it| it.granted.is_closed()) {
@@ -573,16 +577,25 @@ impl Leader {
         lock.note_indexes(owner, indexes);
     }
 
-    /// Resolves if a fence waits for `owner` while that queues here for a soft lock. A queue may be longer than any
-    /// fence lasts, so one that has shown nothing to its client had better begin again.
+    /// For one that has shown nothing to its client. Resolves if a fence waits for it while it queues here for a soft
+    /// or an advisory lock. A queue may be longer than any fence lasts, so it had better begin again.
     pub async fn queues_at_fence(&self, owner: GlobalTxnId) {
         let fencing = self.fencing.notified();
         if !self.atomics.is_moving() {
             fencing.await;
         }
+        let mut unfenced_at = self.env.now();
         while self.atomics.is_moving() && !self.is_deposed() {
             self.env.sleep(CHECK_INTERVAL).await;
-            let shared = self.shared();
+            let mut shared = self.shared();
+            if shared.barriers.fence.is_none() {
+                unfenced_at = self.env.now();
+            } else if shared.throttle.waiters.contains(&owner) {
+                shared.end_youth(owner); // THROTTLE-4
+            }
+            if self.env.now() - unfenced_at >= LASTING_FENCE && shared.awaits_advisory_lock(owner) {
+                return;
+            }
             if shared.awaits_soft_lock(owner) && shared.barriers.fence.is_some() {
                 return;
             }

@@ -17,6 +17,8 @@ pub(crate) struct Readers {
     pub viewers: BTreeSet<GlobalTxnId>,
     /// Those of them that have given way, and have yet to notice.
     pub gave_way: BTreeMap<GlobalTxnId, RetainedSnapshot>,
+    /// FENCE-3. Those that a fence has aborted, each with the view that it may go on in after all.
+    pub fenced_off: BTreeMap<GlobalTxnId, Arc<View>>,
     pub exported: ExportedViews,
 }
 
@@ -32,6 +34,15 @@ impl Readers {
     pub(super) fn remove(&mut self, owner: GlobalTxnId) {
         self.viewers.remove(&owner);
         self.gave_way.remove(&owner);
+        self.fenced_off.remove(&owner);
+    }
+}
+
+impl Shared {
+    /// For a leader that is deposed. Advisory locks outlast it only if they were carried.
+    pub fn reads_on(&self, owner: GlobalTxnId) -> bool {
+        self.readers.viewers.contains(&owner)
+            && (!self.locks.has_advisory(owner) || self.forwarder(owner).is_some())
     }
 }
 
@@ -49,7 +60,7 @@ impl Leader {
     /// For one that goes on in a view.
     pub(crate) fn release_locks(&self, shared: &mut Shared, owner: GlobalTxnId) {
         shared.post(owner, ForwardedCall::ReleaseLocks);
-        shared.locks.release(owner);
+        shared.locks.release_all_but_advisory(owner);
         shared.barriers.leave(owner);
         self.announce(shared);
     }

@@ -52,6 +52,10 @@ impl Shared {
         self.transactions.wounded.get(&owner).cloned().map_or(Ok(()), Err)
     }
 
+    pub fn heal(&mut self, owner: GlobalTxnId) {
+        self.transactions.wounded.remove(&owner);
+    }
+
     /// OVERTAKE-3 and OVERTAKE-4.
     pub fn check_certified(&mut self, owner: GlobalTxnId) -> kv::Result<()> {
         let (among_writers, is_upgrade, other_statement) = (false, false, None);
@@ -152,24 +156,28 @@ impl Leader {
     }
 
     pub(crate) fn wound_locked(&self, shared: &mut Shared, owner: GlobalTxnId, error: kv::Error) {
-        self.wound_sparing(shared, owner, error, None);
+        if self.note_wound(shared, owner, error) {
+            shared.locks.release(owner);
+            self.announce(shared);
+        }
     }
 
-    /// It keeps its locks in the `spared` index until it ends.
-    pub(crate) fn wound_sparing(
+    /// Says whether it could be aborted. Its locks are left to the caller.
+    pub(crate) fn note_wound(
         &self,
         shared: &mut Shared,
         owner: GlobalTxnId,
         error: kv::Error,
-        spared: Option<kv::IndexId>,
-    ) {
-        if shared.transactions.open.contains_key(&owner) && !shared.prepared.contains_key(&owner) {
+    ) -> bool {
+        let is_running =
+            shared.transactions.open.contains_key(&owner) && !shared.prepared.contains_key(&owner);
+        if is_running {
             shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(Err(error.clone())));
             shared.transactions.wounded.insert(owner, error);
+            shared.readers.fenced_off.remove(&owner);
             shared.update_locks.release(owner, self.env.now());
-            shared.locks.release_all_but(owner, spared);
-            self.announce(shared);
         }
+        is_running
     }
 
     pub(crate) fn end(&self, shared: &mut Shared, hold: Hold) {

@@ -7,6 +7,7 @@
 //! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
 //! abort only if nobody in it can jump a queue, give way, or read around a writer (`overtaking`).
 
+mod advisory;
 mod carrying;
 mod claimed;
 mod holders;
@@ -514,13 +515,8 @@ impl LockTable {
         self.cancel_wait(owner);
     }
 
-    pub fn release_all_but(&mut self, owner: GlobalTxnId, index: Option<IndexId>) {
-        let held = self.holdings.get(&owner).into_iter().flat_map(|it| &it.claims);
-        let kept = Vec::from_iter(held.filter(|it| Some(it.index) == index).cloned());
-        self.remove_all(owner);
-        if !kept.is_empty() {
-            self.restore(owner, kept.into_iter());
-        }
+    pub fn release_all_but_advisory(&mut self, owner: GlobalTxnId) {
+        self.remove_all_but_advisory(owner);
         self.cancel_wait(owner);
     }
 
@@ -849,7 +845,7 @@ impl LockTable {
     fn take_claims(&mut self, owner: GlobalTxnId) -> Vec<LockRequest> {
         let claims = self.holdings.get(&owner).map_or(&[][..], |holdings| &holdings.claims);
         let claims = claims[..claims.len().min(UNLOCKED_READS_MAX + 1)].to_vec();
-        self.remove_all(owner);
+        self.remove_all_but_advisory(owner);
         claims
     }
 

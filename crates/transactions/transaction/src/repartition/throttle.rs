@@ -3,30 +3,45 @@
 //! THROTTLE-1. A transaction begins to write no sooner than the *delay* after it began. A tenant has
 //!             only so many at once, so the delay bounds the rate of its writes, whatever their size.
 //! THROTTLE-2. It waits at its anchor, and as one that has only read. So it keeps no reader waiting,
-//!             and gives way to a writer or a fence. To its client it is a wait for a lock.
+//!             and gives way to a writer. To its client it is a wait for a lock.
 //! THROTTLE-3. The delay ends with the move, or soon after its mover stops renewing it. No answer
 //!             depends on it.
+//! THROTTLE-4. A fence waits for one that is young, so that goes on at once. It is not young if it can begin
+//!             again unnoticed, or if the delay alone lasts as long as youth does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rookery_kv as kv;
 use rookery_runtime::Moment;
 
-use crate::Leader;
 use crate::leader::Shared;
+use crate::{GlobalTxnId, Leader, YOUTH};
 
 const LEASE: Duration = Duration::from_secs(3);
+/// THROTTLE-4. By then, one that can begin again has said so.
+const RELEASE_AFTER: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Throttle {
     delay: Duration,
     expires_at: Moment,
+    pub waiters: BTreeSet<GlobalTxnId>,
+}
+
+struct Waiting<'a>(&'a Leader, GlobalTxnId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.shared().throttle.waiters.remove(&self.1);
+    }
 }
 
 impl Leader {
     /// THROTTLE-3. Call it again well within three seconds.
     pub fn throttle(&self, delay: Duration) {
-        self.shared().throttle = Throttle { delay, expires_at: self.env.now() + LEASE };
+        let throttle = &mut self.shared().throttle;
+        (throttle.delay, throttle.expires_at) = (delay, self.env.now() + LEASE);
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -36,29 +51,46 @@ impl Leader {
     /// THROTTLE-1.
     pub async fn await_throttle(
         &self,
+        owner: GlobalTxnId,
         began: Moment,
         lock_timeout: Option<Duration>,
     ) -> kv::Result<()> {
-        let give_up = lock_timeout.map(|limit| self.env.now() + limit);
+        let (asked_at, mut fenced_at) = (self.env.now(), None);
+        let _waiting = {
+            let mut shared = self.shared();
+            if asked_at >= began + self.delay(&shared) {
+                return Ok(());
+            }
+            shared.throttle.waiters.insert(owner);
+            Waiting(self, owner)
+        };
+        let give_up = lock_timeout.map(|limit| asked_at + limit);
         let admit = |shared: &mut Shared| {
-            let now = self.env.now();
-            if now >= began + self.delay(shared) {
-                return Some(Ok(()));
+            let (now, delay) = (self.env.now(), self.delay(shared));
+            fenced_at = shared.barriers.fence.map(|_| fenced_at.unwrap_or(now));
+            match fenced_at {
+                None if now >= began + delay => {
+                    shared.renew_youth(owner, now);
+                    return Some(Ok(()));
+                }
+                Some(_) if delay >= YOUTH => shared.end_youth(owner),
+                Some(since) if shared.is_young(owner) && now - since >= RELEASE_AFTER => {
+                    shared.prolong_youth(owner, now - asked_at);
+                    return Some(Ok(()));
+                }
+                _ => {}
             }
             give_up.is_some_and(|it| now >= it).then_some(Err(kv::Error::LockTimeout))
         };
-        let (asked_at, is_delayed) = (self.env.now(), admit(&mut self.shared()).is_none());
         let admitted = self.until(admit).await;
-        if is_delayed {
-            self.count_wait(crate::WaitKind::Move, self.env.now() - asked_at);
-        }
+        self.count_wait(crate::WaitKind::Move, self.env.now() - asked_at);
         match admitted {
             Err(kv::Error::LeaderMoved) => Ok(()),
             admitted => admitted?,
         }
     }
 
-    pub(crate) fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
+    fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
         let is_in_force = state.shadowing.is_some() && self.env.now() < throttle.expires_at;
         if is_in_force { throttle.delay } else { Duration::ZERO }
     }

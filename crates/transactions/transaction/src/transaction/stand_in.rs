@@ -104,6 +104,9 @@ impl Leader {
         shared.transactions.runs.extend(runs.iter().map(|&run| (run, owner)));
         is_inside_gate.inspect(|&is_inside| shared.barriers.anchor(owner, is_inside));
         self.admit(shared, transaction, terms, authority, runs);
+        if is_inside_gate.is_some() {
+            shared.renew_youth(owner, self.env.now());
+        }
         shared.locks.import(owner, locks, history);
         tracing::debug!(?owner, "a transaction is carried");
     }
@@ -264,6 +267,7 @@ impl StandIn {
         leader.has_moved()
             && candidate.is_none()
             && !leader.shared().readers.viewers.contains(owner)
+            && leader.shared().check_unwounded(*owner).is_ok()
     }
 
     fn anchor_guard(&self) -> kv::Result<&AnchorGuard> {

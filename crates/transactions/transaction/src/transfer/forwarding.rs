@@ -131,6 +131,7 @@ impl Shared {
     }
 
     pub fn send(&self, owner: GlobalTxnId, call: Call) -> kv::Result<Reply> {
+        self.check_unwounded(owner)?; // CARRY-5
         let (forwarder, (sender, reply)) = (self.forwarder(owner), oneshot::channel());
         _ = forwarder.ok_or_else(|| self.refusal())?.queue.send(Queued::Call(call, Some(sender)));
         Ok(reply)

@@ -7,7 +7,7 @@
 //! One that reads a single view needs no leader once it has been confirmed, and goes on at this node for as
 //! long as it likes. So readers that cannot be carried are asked to give way, and the drain does not wait for them.
 //!
-//! A session's advisory lock may be held for hours, and does not outlast a change of layout. Its holder
+//! A session's advisory lock may be held for hours, and for a moment after a handover needs both nodes. Its holder
 //! makes a [`LeadershipPin`], which puts off the moves that nobody is waiting for.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -286,7 +286,7 @@ impl Leader {
             return kv::Error::LeaderMoved;
         }
         let goes_on =
-            |it: &Shared| it.readers.viewers.contains(&owner) || it.forwarder(owner).is_some();
+            |it: &Shared| it.reads_on(owner) || it.forwarder(owner).is_some();
         if goes_on(&self.shared()) {
             std::future::pending::<()>().await;
         }

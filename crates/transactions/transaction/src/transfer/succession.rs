@@ -10,8 +10,10 @@
 //! CARRY-2. A leader takes the list up before it serves, and only if no other can have served since it was
 //!          logged. Otherwise its transactions are lost, as in a failover.
 //! CARRY-3. The list pins their staged runs, which a new term would drop. Each leader drops those that it does not take up.
-//! CARRY-4. A reader of one view keeps that, and is not listed unless it has drawn an id. It gets a stand-in if
-//!          it writes, and then checks its reads as ever.
+//! CARRY-4. A reader of one view keeps that, and is not listed unless it has an id or an advisory lock. It gets
+//!          a stand-in if it writes, and then checks its reads as ever.
+//! CARRY-5. One that has been aborted is listed too, for its advisory locks here or elsewhere (FENCE-2). Only the
+//!          former leader knows of the abort, so every call must come by it, and none gets past.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,6 +63,8 @@ pub(crate) struct OpenPart {
     pub authority: Option<u64>,
     /// FENCE-1. When it was anchored here, for as long as it may be young.
     pub young_since: Option<Moment>,
+    /// The latest transaction that was begun to hold an advisory lock for this one's session.
+    pub lock_holder: Option<GlobalTxnId>,
 }
 
 /// What is left of a leader that has handed over.
@@ -139,10 +143,12 @@ impl Shared {
         let may_commit = id.is_some()
             || part.has_id_elsewhere
             || part.authority.is_some() && part.nudge.is_some();
+        let (has_advisory, is_aborted) =
+            (self.locks.has_advisory(owner), self.check_unwounded(owner).is_err());
         Some(CarriedTransaction {
             owner,
-            terms: part.terms().filter(|_| !is_viewer || may_commit)?,
-            authority: if is_viewer { term } else { part.authority.unwrap_or(term) },
+            terms: part.terms().filter(|_| !is_viewer || may_commit || has_advisory)?,
+            authority: if is_viewer || is_aborted { term } else { part.authority.unwrap_or(term) },
             id,
             is_inside_gate: self.barriers.place_of(owner),
             locks,
@@ -198,9 +204,7 @@ impl Leader {
 
     fn stop_serving(self: &Arc<Self>, shared: &mut Shared) {
         let mut parts = Vec::from_iter(shared.transactions.open.clone());
-        parts.retain(|(owner, part)| {
-            part.tenant.is_some() && !part.is_logged && shared.check_unwounded(*owner).is_ok()
-        });
+        parts.retain(|(_, part)| part.tenant.is_some() && !part.is_logged);
         for (owner, _) in parts.iter().filter(|(_, part)| part.nudge.is_none()) {
             if shared.locks.patience(*owner).is_zero()
                 && shared.locks.count(*owner) >= REPORT_LOCKS_MIN

@@ -976,14 +976,22 @@ fn a_conflict_that_is_learned_in_the_queue_does_not_lengthen_the_wait_behind_idl
     });
 }
 
-/// Its pauses are too long for the queue of a new kind, and its turns take over a minute.
 #[test]
-fn a_crowd_that_pauses_at_one_row_takes_turns_however_long_that_lasts() {
+fn a_wait_in_a_queue_that_moves_is_bounded() {
+    whole_and_split(1, |shop| async move {
+        let longest = longest_first_read(&shop, 60, 800).await;
+        assert!(longest < Duration::from_millis(30_500), "{longest:?}");
+    });
+}
+
+/// Its pauses are too long for the queue of a new kind.
+#[test]
+fn a_crowd_that_pauses_at_one_row_takes_turns_for_nearly_as_long_as_a_wait_may_last() {
     whole_and_split(2, |shop| async move {
         for wave in 1..=2 {
-            let crowd = shop.shoppers(50).await;
+            let crowd = shop.shoppers(20).await;
             join_all(crowd.iter().map(|it| it.check_out(&[0], shop.after(1300)))).await;
-            assert_eq!(crowd[0].sold(0).await, 50 * wave);
+            assert_eq!(crowd[0].sold(0).await, 20 * wave);
         }
     });
 }

@@ -4,9 +4,11 @@ mod absences;
 mod beginnings;
 mod carried_locks;
 mod carried_scripts;
+mod fences;
 mod keys;
 mod made_rows;
 mod queues;
+mod revocations;
 mod sequences;
 mod transfers;
 mod variations;
@@ -102,6 +104,16 @@ impl Story {
             fleet
                 .insist("move", || stack.reshape(fleet, partition, voters.clone(), Some(next)))
                 .await;
+        }
+    }
+
+    /// Each letter moves the leaders, and each digit is a number of partitions to go to.
+    async fn rearrange(&self, steps: &str) {
+        for step in steps.chars() {
+            match step.to_digit(10) {
+                Some(partitions) => self.split_into(partitions as usize, Cut::Hash).await,
+                None => self.move_leaders().await,
+            }
         }
     }
 

@@ -37,7 +37,7 @@ use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
-use rookery_transaction::CommitToken;
+use rookery_transaction::{CommitToken, GlobalTxnId};
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
@@ -83,6 +83,8 @@ pub struct RemoteTransaction {
     locks_at: Option<PartitionId>,
     /// The node that has them.
     locks_node: Option<NodeId>,
+    /// The node that has the snapshot which the next step imports, and may no longer lead.
+    exporter: Option<NodeId>,
     last_step: StepId,
     /// Where the last step is running, if anywhere. It changes while a leader is searched for.
     asked: Mutex<Option<NodeId>>,
@@ -133,6 +135,7 @@ impl RemoteTransaction {
             last_remote_anchor: None,
             locks_at: None,
             locks_node: None,
+            exporter: None,
             tenant,
             edition: None,
             is_login_checked: false,
@@ -282,6 +285,9 @@ impl RemoteTransaction {
         step.loose = !self.holds_locks() && !is_sent_once;
         if transaction.is_none() {
             self.anchor = self.locks_at.unwrap_or(partition);
+            if let Some(id) = step.work.snapshot_to_import().filter(|_| !self.holds_locks()) {
+                Box::pin(self.find_exporter(id)).await;
+            }
         } else if (partition != self.anchor || is_guess) && !is_sent_once {
             // Even where it is already, since only a beginning can be sent on to the right place.
             let shift = self.shift(partition, step, ending, watch, client.as_deref_mut());
@@ -294,6 +300,7 @@ impl RemoteTransaction {
         loop {
             self.follow_tenant()?;
             let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
+            self.exporter = None;
             self.learn(step, &mut reply);
             let may_retry = transaction.is_none()
                 && !reply.effects.refused
@@ -324,6 +331,15 @@ impl RemoteTransaction {
             }
             pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
             watch.check()?;
+        }
+    }
+
+    async fn find_exporter(&mut self, id: u128) {
+        let (coordinator, anchor) =
+            (self.gateway.backend.coordinator(), GlobalTxnId::of_snapshot(id).anchor);
+        self.exporter = coordinator.find_export(anchor, id, self.tenant.account).await;
+        if self.exporter.is_some() {
+            self.anchor = anchor;
         }
     }
 
@@ -670,9 +686,9 @@ impl RemoteTransaction {
     ) -> Result<(NodeId, Reply), RouteError> {
         let Gateway { cluster, backend, .. } = &*self.gateway;
         let me = cluster.network().me();
-        let leader = match self.state {
-            State::Open { node, .. } if node != me => None,
-            state => cluster.ready_leader(self.anchor, matches!(state, State::Open { .. })),
+        let leader = match self.node() {
+            Some(node) if node != me => None,
+            node => cluster.ready_leader(self.anchor, node.is_some()),
         };
         if let Some(leader) = leader {
             *self.asked.lock() = Some(me);
@@ -685,13 +701,18 @@ impl RemoteTransaction {
         Ok((node, reply.unwrap_or_else(|_| unknown())))
     }
 
+    /// Where the next step must go, whoever leads.
+    fn node(&self) -> Option<NodeId> {
+        if let State::Open { node, .. } = self.state { Some(node) } else { self.exporter }
+    }
+
     /// To the node that holds the transaction, or to the leader if none does.
     async fn send_step(
         &self,
         request: Bytes,
         watch: Watch<'_>,
     ) -> Result<(NodeId, Bytes), RouteError> {
-        if let State::Open { node, .. } = self.state {
+        if let Some(node) = self.node() {
             *self.asked.lock() = Some(node);
             let reply =
                 self.gateway.cluster.call_at(node, self.anchor, ServiceId::Backend, request);

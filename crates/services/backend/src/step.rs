@@ -115,6 +115,8 @@ pub(crate) struct Open {
     pub savepoints: Vec<Savepoint>,
     /// Not counting those that PostgreSQL would have committed at once.
     pub has_run_statement: bool,
+    /// It was begun on the snapshot that its first step names.
+    pub has_imported: bool,
     /// The gateway bounds their number.
     pub portals: BTreeMap<PortalId, Portal>,
     /// The statement that is midway, if one is.
@@ -512,13 +514,24 @@ impl Backend {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
         let permit = self.admit(leader, caller, account, step).await?;
-        let begun = {
-            let begin = pin!(self.coordinator.begin(leader, account, step.loose));
-            self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin).await?
+        let imported = match step.work.snapshot_to_import() {
+            Some(id) => {
+                let begin = Box::pin(self.coordinator.begin_on_export(leader.partition(), id, account));
+                self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin).await?
+            }
+            None => Ok(None),
         };
-        let mut kv = match begun.map_err(kv_error)? {
-            Begun::Here(transaction) => transaction,
-            Begun::Elsewhere(home) => return Err(Reply::elsewhere(home).into()),
+        let has_imported = matches!(imported, Ok(Some(_)));
+        let (leader, mut kv) = match imported.map_err(kv_error)? {
+            Some(imported) => *imported,
+            None => {
+                let begin = pin!(self.coordinator.begin(leader, account, step.loose));
+                let begun = self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin);
+                match begun.await?.map_err(kv_error)? {
+                    Begun::Here(transaction) => (leader.clone(), transaction),
+                    Begun::Elsewhere(home) => return Err(Reply::elsewhere(home).into()),
+                }
+            }
         };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
@@ -526,7 +539,8 @@ impl Backend {
                 .then(|| self.owners.list(kv.owner(), advisory_locks.pid, ())),
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             attachment: leader.attachment(),
-            leader: leader.clone(),
+            leader,
+            has_imported,
             link: caller.link.clone(),
             is_local: caller.node == self.network.me(),
             began,

@@ -128,7 +128,7 @@ impl Worker<'_, '_, '_> {
                     .await
                     .map(|()| done(""))?
             }
-            (Work::ImportSnapshot(id), _) => Box::pin(self.import_snapshot(id)).await?,
+            (Work::ImportSnapshot(id), _) => Box::pin(self.import_snapshot(id, work)).await?,
             (Work::ClaimIdempotencyKey(key), _) => {
                 self.session.undoable.idempotency_key = Some((*key).to_owned());
                 done("")
@@ -139,11 +139,11 @@ impl Worker<'_, '_, '_> {
         })
     }
 
-    async fn import_snapshot(&mut self, id: &str) -> Result<Progress> {
-        match u128::from_str_radix(id, 16) {
-            Ok(id) if self.open.kv.import_snapshot(id).await.map_err(kv_error)? => Ok(done("")),
+    async fn import_snapshot(&mut self, id: &str, work: &Work<'_>) -> Result<Progress> {
+        match work.snapshot_to_import() {
+            Some(id) if self.open.has_imported || self.open.kv.import_snapshot(id).await.map_err(kv_error)? => Ok(done("")),
             _ => Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{id}\""))
-                .with_hint("A snapshot ends with the transaction that exported it, and with a failover or a move.")),
+                .with_hint("A snapshot ends with the transaction that exported it, and with the nodes that it was taken at.")),
         }
     }
 
@@ -518,4 +518,11 @@ fn preface(
 
 pub(crate) fn done(tag: impl std::fmt::Display) -> Progress {
     Progress::Done { tag: smol_str::format_smolstr!("{tag}"), rows: 0 }
+}
+
+impl Work<'_> {
+    pub fn snapshot_to_import(&self) -> Option<u128> {
+        let Work::ImportSnapshot(id) = self else { return None };
+        u128::from_str_radix(id, 16).ok()
+    }
 }

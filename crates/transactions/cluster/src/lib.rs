@@ -192,12 +192,13 @@ impl Cluster {
 
     /// One on this node that has been deposed, and still has transactions.
     pub fn former_leader(&self, partition: PartitionId, term: u64) -> Option<Arc<Leader>> {
-        self.former_leaders
-            .lock()
-            .get(&partition)?
-            .iter()
-            .filter_map(Weak::upgrade)
-            .find(|it| it.term() == term)
+        self.former_leaders(partition).into_iter().find(|it| it.term() == term)
+    }
+
+    /// Those that somebody still uses.
+    pub fn former_leaders(&self, partition: PartitionId) -> Vec<Arc<Leader>> {
+        let all = self.former_leaders.lock();
+        all.get(&partition).into_iter().flatten().filter_map(Weak::upgrade).collect()
     }
 
     pub fn take_up_format(&self, format: Format) {

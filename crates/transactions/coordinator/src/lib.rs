@@ -21,6 +21,7 @@
 mod contention;
 mod counts;
 mod export;
+mod import;
 mod repartition;
 mod report;
 mod route;

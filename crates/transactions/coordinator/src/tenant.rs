@@ -173,6 +173,18 @@ impl PresentLeaders for Coordinator {
     }
 }
 
+impl From<LocalTransaction> for TenantTransaction {
+    fn from(whole: LocalTransaction) -> TenantTransaction {
+        TenantTransaction(Kind::Whole(whole))
+    }
+}
+
+impl From<Branches> for TenantTransaction {
+    fn from(branches: Branches) -> TenantTransaction {
+        TenantTransaction(Kind::Split(Box::new(SplitTransaction::new(branches, AnchorChoice::Fast))))
+    }
+}
+
 impl TenantTransaction {
     pub fn kv(&mut self) -> &mut dyn Transaction {
         match &mut self.0 {

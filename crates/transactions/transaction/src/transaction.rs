@@ -296,6 +296,11 @@ impl LocalTransaction {
         Ok(())
     }
 
+    /// The exporter has been confirmed, and whoever imports its view asks for no later one.
+    pub(crate) fn read_exported_view(&mut self, view: Arc<View>) {
+        (self.state, self.mode, self.confirmed) = (view.state.clone(), Mode::ReadOnly(view), true);
+    }
+
     /// Whether it has taken up the one view that it reads from now on.
     pub fn reads_one_view(&self) -> bool {
         matches!(self.mode, Mode::GaveWay(_) | Mode::ReadOnly(_))

@@ -79,7 +79,9 @@ impl Branches {
         let (mut transaction, anchor_guard) = anchored;
         let (owner, layout) = (transaction.owner(), anchor_guard.layout().clone());
         let signals = Arc::<Signals>::default();
-        transaction.enlist(coordinator.nudge_at_anchor(owner, signals.clone()))?;
+        if !kv::Transaction::needs_no_locks(&transaction) {
+            transaction.enlist(coordinator.nudge_at_anchor(owner, signals.clone()))?;
+        }
         let (version, began) = (Some(layout.version), coordinator.env.now());
         let is_timed = site.leader.has_timestamps();
         let anchor = Branch::new(Place::Here(Box::new(transaction)));

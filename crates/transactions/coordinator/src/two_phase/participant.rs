@@ -99,6 +99,9 @@ pub(crate) enum Request {
     SessionWaits(Vec<(GlobalTxnId, GlobalTxnId)>),
     /// From format 9: to the home, from a reader whose own leader no longer hears of changes.
     CatalogSince(kv::SchemaVersion),
+    /// From format 9, as is the next: to any node, about an exported snapshot.
+    HasExport(u128, Account),
+    JoinExport(u128, GlobalTxnId, Account),
 }
 
 impl Request {
@@ -265,6 +268,12 @@ impl Services {
             | Request::SequenceSet(..)
             | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
             Request::StatusOf(id) => reply(leader.status_of(id).await),
+            Request::HasExport(id, account) => {
+                reply(Ok(coordinator.exporter(leader.partition(), id, account).is_some()))
+            }
+            Request::JoinExport(id, owner, account) => {
+                reply(coordinator.join_export(leader.partition(), caller, (id, owner, account)))
+            }
             Request::CatalogSince(known) => reply(catalog_since(&leader, known).await),
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
@@ -468,6 +477,13 @@ impl Coordinator {
         })
     }
 
+    /// A call from this node runs inside its anchor's step, which is paced already. Paced twice,
+    /// the step could wait for a turn that had been given to this call, which only it can run.
+    pub(crate) fn budget_for_guest(&self, from: NodeId, account: Option<Account>) -> Option<Budget> {
+        let payer = self.shares.get().zip(account).filter(|_| from != self.me());
+        payer.map(|(shares, account)| shares.budget(account.tenant))
+    }
+
     async fn work(
         self: &Arc<Self>,
         site: &CoordinatorState,
@@ -489,11 +505,7 @@ impl Coordinator {
                 });
             }
             let transaction = joined?;
-            // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
-            // the step could wait for a turn that had been given to this call, which only it can run.
-            let payer = self.shares.get().zip(account).filter(|_| node != self.me());
-            let budget = payer.map(|(shares, account)| shares.budget(account.tenant));
-            site.admit_guest(caller, transaction, budget);
+            site.admit_guest(caller, transaction, self.budget_for_guest(node, account));
         }
         let budget = site.budget_of(owner);
         if budget.as_ref().is_some_and(Budget::is_evicted) {

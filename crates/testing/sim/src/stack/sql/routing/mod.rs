@@ -10,6 +10,7 @@ mod made_rows;
 mod queues;
 mod revocations;
 mod sequences;
+mod snapshots;
 mod transfers;
 mod variations;
 mod waits;

@@ -116,8 +116,16 @@ impl<'a> CostModel<'a> {
         if rows.is_empty() {
             return;
         }
-        let tied = touches.iter().filter(|it| !self.scheme().goes_where_made(it.traced.index));
-        let anchor = tied.chain(touches).map(|it| self.reach(it)).find(|it| it.is_power_of_two());
+        // Once a statement has made a row, the transaction stays wherever it is by then.
+        let mut so_far = Vec::new();
+        for statement in statements(touches) {
+            so_far.extend(statement);
+            if statement.iter().any(|it| is_made(&it)) {
+                break;
+            }
+        }
+        let tied = so_far.iter().filter(|it| !self.scheme().goes_where_made(it.traced.index));
+        let anchor = tied.chain(&so_far).map(|it| self.reach(it)).find(|it| it.is_power_of_two());
         let anchor = anchor.unwrap_or(1).trailing_zeros() as usize;
         self.made.extend(rows.into_iter().map(|row| (row, anchor)));
     }

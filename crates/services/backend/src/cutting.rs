@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use rookery_cluster::Cluster;
+use serde::de::DeserializeOwned;
+use rookery_cluster::{Cluster, RouteError};
 use rookery_coordinator::Report;
+use rookery_kv::{self as kv, Transaction};
 use rookery_layout::{Account, PartitionId};
 use rookery_partitioner::schema::Schema;
 use rookery_partitioner::{self as cutter, Answer, Background, Cut, Goal};
@@ -19,6 +22,7 @@ use crate::protocol::{Action, Request};
 use crate::{Backend, trace};
 
 const SEARCH_MAX: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Of all traces together, which bounds the cutter's time and memory.
 const TRACE_BYTES_MAX: usize = 96 << 20;
 /// How many foreign keys are followed beyond the rows that were traced.
@@ -36,10 +40,37 @@ pub async fn cut_by_workload(
     hints: &[NodeId],
     goal: Goal,
 ) -> Result<Cut, String> {
-    let request = format::encode(&Request { account, action: Action::<()>::Cut(goal) });
-    let reply = cluster.call(home, hints, ServiceId::Backend, request.into(), SEARCH_MAX).await;
-    let (_, reply) = reply.map_err(|_| NOT_ANSWERING)?;
-    format::decode(&reply).map_err(|error| error.to_string())?
+    let request = Request { account, action: Action::Cut(goal) };
+    let unless_silent = |answer: Result<Cut, String>| {
+        Some(answer).filter(|it| !it.as_ref().is_err_and(|it| it == NOT_ANSWERING))
+    };
+    ask_home(cluster, home, hints, &request, unless_silent).await.ok_or(NOT_ANSWERING)?
+}
+
+/// For a request that changes nothing. It is put to one leader after another, until `accept` takes an answer.
+pub(crate) async fn ask_home<A: DeserializeOwned, T>(
+    cluster: &Cluster,
+    home: PartitionId,
+    hints: &[NodeId],
+    request: &Request<Action<()>>,
+    accept: impl Fn(A) -> Option<T>,
+) -> Option<T> {
+    let (env, request, mut give_up) = (cluster.env(), Bytes::from(format::encode(request)), None);
+    loop {
+        match cluster.call(home, hints, ServiceId::Backend, request.clone(), SEARCH_MAX).await {
+            Ok((_, reply)) => {
+                if let Some(answer) = format::decode(&reply).ok().and_then(&accept) {
+                    return Some(answer);
+                }
+            }
+            Err(RouteError::Lost) => {}
+            Err(RouteError::Gone | RouteError::Unavailable) => return None,
+        }
+        if env.now() >= *give_up.get_or_insert(env.now() + SEARCH_MAX) {
+            return None;
+        }
+        env.sleep(RETRY_PAUSE).await;
+    }
 }
 
 impl Backend {
@@ -50,9 +81,12 @@ impl Backend {
         goal: Goal,
     ) -> Result<Cut, String> {
         let cutter = self.cutter.lock().await;
-        let mut schema = read_schema(leader, account).await.map_err(|it| it.message.clone())?;
-        let me = [self.network.me()];
-        let report = self.coordinator.report(leader.partition(), &me, SEARCH_MAX).await;
+        let rows = read_catalog(leader, account).await.map_err(|error| match error {
+            kv::Error::LeaderLost | kv::Error::LeaderMoved => NOT_ANSWERING.into(),
+            error => kv_error(error).message.clone(),
+        })?;
+        let mut schema = trace::outline(&Catalog::decode(&rows).map_err(|it| it.message.clone())?);
+        let report = self.coordinator.report(leader.partition(), &leader.voters(), SEARCH_MAX).await;
         let report = report.ok_or(NOT_ANSWERING)?;
         add_sizes(&mut schema, &report)?;
         // A trace stays where it was made, so those who used to lead may have some too.
@@ -110,13 +144,11 @@ impl Backend {
     }
 }
 
-async fn read_schema(leader: &Arc<Leader>, account: Account) -> rookery_value::Result<Schema> {
-    use rookery_kv::Transaction;
-    leader.await_schema().await.map_err(kv_error)?;
-    let mut transaction = leader.begin(Some(account)).map_err(kv_error)?;
-    let (_, rows) = transaction.read_catalog().await.map_err(kv_error)?;
-    transaction.confirm().await.map_err(kv_error)?;
-    Ok(trace::outline(&Catalog::decode(&rows)?))
+async fn read_catalog(leader: &Arc<Leader>, account: Account) -> kv::Result<Vec<kv::Pair>> {
+    leader.await_schema().await?;
+    let mut transaction = leader.begin(Some(account))?;
+    let (_, rows) = transaction.read_catalog().await?;
+    transaction.confirm().await.map(|()| rows)
 }
 
 /// Every partition must have answered, or a large table could pass for one small enough to copy.

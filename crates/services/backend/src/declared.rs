@@ -1,16 +1,14 @@
 //! Having a tenant's home say what a declared layout means, since that takes its catalog.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rookery_cluster::Cluster;
 use rookery_layout::{Account, Declaration, PartitionId, Scheme};
-use rookery_runtime::{NodeId, ServiceId, format};
+use rookery_runtime::NodeId;
 use rookery_transaction::Leader;
 
+use crate::cutting::ask_home;
 use crate::protocol::{Action, Request};
-
-const SEARCH_MAX: Duration = Duration::from_secs(10);
 
 /// From any node. An error is one line for the operator, and nothing has changed.
 /// `None` means that the home could not be asked just now.
@@ -23,9 +21,7 @@ pub async fn resolve_layout(
     partitions: Vec<PartitionId>,
 ) -> Option<Result<Scheme, String>> {
     let action = Action::<()>::ResolveLayout(declaration.clone(), partitions);
-    let request = format::encode(&Request { account, action }).into();
-    let reply = cluster.call(home, hints, ServiceId::Backend, request, SEARCH_MAX).await;
-    format::decode(&reply.ok()?.1).ok()?
+    ask_home(cluster, home, hints, &Request { account, action }, |answer: Option<_>| answer).await
 }
 
 pub(crate) async fn answer(

@@ -684,6 +684,9 @@ impl LocalTransaction {
             }
             unless_moved(waited)?;
         }
+        if claim.access == Access::EXCLUSIVE && self.is_in_last_range(&claim, true) {
+            return self.peek();
+        }
         if !is_noted {
             Box::pin(self.note_claim(&claim, true)).await?;
         }
@@ -987,10 +990,7 @@ impl LocalTransaction {
         let covers =
             |last: &LockRequest| last.is_key(index, key) && last.access.covers(claim.access);
         let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
-        // STAND-IN-3.
-        let is_scanned = growth.rows <= 0
-            && self.leader.is_deposed()
-            && self.last_claim.as_ref().is_some_and(|it| it.spans(&claim));
+        let is_scanned = self.leader.is_deposed() && self.is_in_last_range(&claim, growth.rows > 0);
         if !is_scanned && !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
@@ -1174,7 +1174,9 @@ impl Transaction for LocalTransaction {
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
             self.set_standing(index, key, Standing::Absent);
-            self.lists_writes = true;
+            // Within that range it has no lock of its own, and the range's has said already whether to list.
+            self.lists_writes |= !self.leader.is_deposed()
+                || !self.is_in_last_range(&LockRequest::key(index, key, access), true);
         }
         Ok(row)
     }

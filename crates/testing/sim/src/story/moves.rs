@@ -353,6 +353,37 @@ fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
     });
 }
 
+/// CATCH-UP-5.
+#[test]
+fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
+    const NOTES: usize = 6000;
+    once((Workload::Sql, 0), async |fleet| {
+        let fill = format!(
+            "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
+            INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
+        );
+        let (mut session, home) = (connect(&fleet, 3, &fill).await, leader(&fleet, 0).await);
+        let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![0, 1]) };
+        let moving = split(&fleet, cut).shared();
+        let changing = async {
+            while moving.peek().is_none() {
+                // Always the family that its notes are not with.
+                let sizes = home.state().sizes.clone();
+                let by_item = sizes.iter().rfind(|it| it.1.rows >= NOTES as i64).map(|it| it.0.shadow());
+                let marked = by_item.and_then(|it| sizes.get(&it)).map_or(0, |it| -it.rows);
+                let family = u8::from(marked < NOTES as i64);
+                let change = format!("UPDATE items SET family = {family} WHERE id = 99");
+                let changed = fleet.outside.timeout(900 * INSTANT, session.run_script(&change));
+                changed.await.expect("it was held up").unwrap();
+            }
+        };
+        join(moving.clone(), changing).await;
+        let listed = session.query("SELECT FROM notes WHERE item = 99", false).await.unwrap();
+        assert_eq!(listed.len(), NOTES);
+        session.run_script("DELETE FROM items WHERE id = 99").await.unwrap();
+    });
+}
+
 /// MOVE-8. The reader does not heed its nudge, as if it were in a very long call.
 #[test]
 fn a_move_is_called_off_rather_than_abort_a_reader() {

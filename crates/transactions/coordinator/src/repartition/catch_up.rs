@@ -15,6 +15,8 @@
 //!             gives up at either. What it has written by then breaks CATCH-UP-1, and must be undone.
 //! CATCH-UP-4. The limits of a batch are for each source, or the more sources there are, the more of what they
 //!             have read would be dropped. While the tenant waits they are for all together.
+//! CATCH-UP-5. A floating row is right wherever it is. So once a move has to slow its writers, a parent that is given
+//!             another family stays where it was going, and its entries are not carried again.
 //!
 //! Keys come in order of rank, so that rows find their parents there. One that does not is only
 //! placed less well.
@@ -73,6 +75,13 @@ pub(crate) struct Backlog {
 pub(crate) enum Effort {
     Any,
     Brief,
+}
+
+/// What becomes of a parent whose row now says that it belongs elsewhere (CATCH-UP-5).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Families {
+    Follow,
+    Stay,
 }
 
 /// What one batch has taken off the backlog, and about what it has written.
@@ -303,7 +312,7 @@ impl Branches {
         round: u32,
         backlog: &mut Backlog,
         keys_max: usize,
-        effort: Effort,
+        (effort, families): (Effort, Families),
     ) -> kv::Result<Option<Batch>> {
         let keys_max = keys_max.min(BATCH_KEYS_MAX * effort.width(transition));
         let (keys, is_all, notes) = self.changed_keys(transition, round, backlog, keys_max).await?;
@@ -322,7 +331,7 @@ impl Branches {
         let keys = (notes * changes.len()).checked_div(count).unwrap_or(notes);
         let bytes = changes.iter().map(size_bytes).sum::<usize>();
         let done = changes.iter().map(|it| it.0.clone()).collect();
-        let mut gatherings = self.apply_changes(transition, round, changes).await?;
+        let mut gatherings = self.apply_changes(transition, round, changes, families).await?;
         // Their shadows must stay empty until they are copied.
         gatherings.retain(|(index, _), _| !backlog.to_copy.contains_key(index));
         let gathered_bytes = self.gather(transition, round, gatherings, &done, effort).await?;
@@ -429,6 +438,7 @@ impl Branches {
         transition: &Transition,
         round: u32,
         changes: Vec<Change>,
+        families: Families,
     ) -> kv::Result<Gatherings> {
         let destination = |((index, key), found): &Change| {
             found.as_ref().map(|(row, source)| transition.destination((*index, key), row, *source))
@@ -452,6 +462,8 @@ impl Branches {
             }
             let (index, key) = (change.0, &change.1);
             let found = found.map(|(row, source)| (Arc::new(row), source));
+            let settled = places.get(&change).copied().flatten().filter(|_| families == Families::Stay);
+            let destination = settled.map(Destination::Partition).or(destination);
             let wanted = match destination.zip(found.as_ref()) {
                 None => Owners::new(),
                 Some((Destination::Everywhere, _)) => transition.to.partitions[..].into(),
@@ -570,7 +582,7 @@ impl Branches {
                 }
                 strays.drain(..changes.len());
                 bytes += changes.iter().map(size_bytes).sum::<usize>();
-                self.apply_changes(transition, round, changes).await?;
+                self.apply_changes(transition, round, changes, Families::Follow).await?;
             }
         }
         Ok(Some(bytes))

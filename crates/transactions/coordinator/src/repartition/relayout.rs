@@ -62,10 +62,10 @@ use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot, Transition};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing};
+use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing, YOUTH};
 use serde::{Deserialize, Serialize};
 
-use crate::repartition::catch_up::{Ask, BATCH_BYTES, BATCH_KEYS_MAX, Backlog, Batch, Effort};
+use crate::repartition::catch_up::{Ask, BATCH_BYTES, BATCH_KEYS_MAX, Backlog, Batch, Effort, Families};
 use crate::repartition::comparison::Comparison;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Mark, Op};
@@ -94,14 +94,12 @@ const WIDE_ROW_BYTES: usize = 1 << 10;
 /// A batch that takes this long has carried a family, and it is not the pace that holds it back. A bulk
 /// copy counts as one such, since it may have taken hours.
 const SLOW_BATCH: Duration = Duration::from_secs(1);
-/// A large family is carried once for the round that has closed, and once for the writers that were under way.
-/// A shorter delay would end before the handover.
-const CARRIES_PER_DELAY: u32 = 3;
 /// A delay is also at least what a slow batch takes.
 const DELAY_MIN: Duration = Duration::from_millis(10);
-const DELAY_MAX: Duration = Duration::from_secs(20);
+/// THROTTLE-4. Only at this one are those who wait aborted by a handover.
+const DELAY_MAX: Duration = YOUTH;
 /// A delay shows only two rounds later.
-const STALLS_AT_DELAY_MAX: u32 = 4;
+const STALLS_AT_DELAY_MAX: u32 = 6;
 /// A round is sampled no more often than this, than a delay needs to show, or than keeps counting cheap.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_DELAYS: u32 = 2;
@@ -186,6 +184,8 @@ struct Mover {
     stalls_at_delay_max: u32,
     obstacle: Option<String>,
     failed_handovers: u32,
+    /// The first round that it has found open.
+    resumed_in: Option<u32>,
     /// What the next transaction is to record.
     compared: Option<Compared>,
     /// In this round.
@@ -443,6 +443,7 @@ impl Mover {
             stalls_at_delay_max: 0,
             obstacle: None,
             failed_handovers: 0,
+            resumed_in: None,
             compared: None,
             rows_compared: 0,
             has_compared_long: false,
@@ -454,6 +455,10 @@ impl Mover {
     fn keys_max(&self) -> usize {
         let rows_max = self.coordinator.batch_rows_max.load(Ordering::Relaxed);
         rows_max.saturating_mul(2usize.saturating_pow(self.batches / BATCHES_PER_DOUBLING))
+    }
+
+    fn families(&self) -> Families {
+        if self.delay.is_zero() { Families::Follow } else { Families::Stay }
     }
 
     async fn run(&mut self) -> kv::Result<()> {
@@ -631,6 +636,7 @@ impl Mover {
         record: &mut Record,
     ) -> kv::Result<Then> {
         let (all, round) = (transition.partitions(), shadowing.closed_round());
+        self.resumed_in.get_or_insert(shadowing.open_round);
         let compared = self.compared.take().filter(|it| it.shadowing == shadowing);
         let backlog = match &mut record.backlog {
             Some(backlog) => backlog,
@@ -648,7 +654,7 @@ impl Mover {
         };
         if backlog.has_keys() {
             let batch =
-                branches.catch_up(&transition, round, backlog, self.keys_max(), Effort::Any);
+                branches.catch_up(&transition, round, backlog, self.keys_max(), (Effort::Any, self.families()));
             let bytes = self.count_batch(round, batch.await?.expect("only a brief one gives up"));
             if backlog.has_keys() {
                 self.sample_round(branches, &transition, shadowing).await?;
@@ -671,8 +677,9 @@ impl Mover {
             self.bytes_before = usize::MAX;
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
             if !is_shrinking {
-                let longest = if was_copied { SLOW_BATCH } else { DELAY_MAX };
-                self.stall(longest.min(delay_after_round(took, batches, keys)), OUTRUN);
+                // A batch that was slow for a family's sake will not be so again (CATCH-UP-5).
+                let longest = SLOW_BATCH * u32::from(was_copied || self.families() == Families::Stay);
+                self.stall(longest.min(batch_time(took, batches, keys)), OUTRUN);
             }
             self.bytes_before = bytes;
         } else if let Some(then) =
@@ -800,7 +807,9 @@ impl Mover {
         let (all, env) = (transition.partitions(), self.coordinator.env.clone());
         let began = env.now();
         tracing::info!(home = %branches.anchor(), "a move raises the fence");
-        let force = self.failed_handovers >= FENCES_BEFORE_FORCE;
+        // Each failure ends a round, and rounds are counted on from one leader to the next.
+        let force = self.failed_handovers >= FENCES_BEFORE_FORCE
+            || self.resumed_in.is_some_and(|round| round >= 2 * FENCES_BEFORE_FORCE);
         if force && self.coordinator.must_spare(&self.site).await? {
             return Ok(false);
         }
@@ -822,7 +831,7 @@ impl Mover {
         while round.backlog.has_keys() {
             let (backlog, keys_max) = (&mut round.backlog, self.keys_max());
             let written =
-                branches.catch_up(transition, open_round, backlog, keys_max, Effort::Brief).await?;
+                branches.catch_up(transition, open_round, backlog, keys_max, (Effort::Brief, self.families())).await?;
             if written.is_none() || backlog.has_keys() && env.now() > give_up {
                 branches.mark(Mark::RollbackTo(Savepoint(1))); // CATCH-UP-3
                 self.stall(Duration::ZERO, OUTRUN);
@@ -929,11 +938,6 @@ impl Branches {
 /// One that has sifted very many keys counts as several.
 fn batch_time(took: Duration, batches: u32, keys: usize) -> Duration {
     took / batches.max((keys / BATCH_KEYS_MAX) as u32).max(1)
-}
-
-fn delay_after_round(took: Duration, batches: u32, keys: usize) -> Duration {
-    let has_carried = batches == 1 && keys < BATCH_KEYS_MAX && took >= SLOW_BATCH;
-    if has_carried { took * CARRIES_PER_DELAY } else { batch_time(took, batches, keys) }
 }
 
 fn is_well_below(amount: usize, other: usize) -> bool {

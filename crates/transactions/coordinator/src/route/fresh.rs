@@ -17,6 +17,8 @@
 //!          rows that it is about to own are in a shadow, and under no lock.
 //! FRESH-6. The partition that is to have the row still looks for its key, so that no mistake in all
 //!          this can replace a row.
+//! FRESH-7. A partition that has a ceiling for the same streak and layout answers with no more than that. Its keys
+//!          above it were fresh, and will not be drawn again.
 //!
 //! A key of random bits is fresh whatever the ceiling. It needs the survey only for KEYS-2. A key that a
 //! client chose is fresh if a `key_map` proves it new.
@@ -265,8 +267,15 @@ impl CoordinatorState {
         let mut last = Vec::new();
         let integers =
             KeyRange { start: Vec::new(), end: KeyRange::prefixed(&key_of(i64::MAX)).end };
-        for index in survey.under.into_iter().chain([survey.index]) {
+        for index in survey.under.iter().copied().chain([survey.index]) {
             last = last.max(transaction.last_key(index, integers.clone()).await?);
+        }
+        // FRESH-7.
+        let is_alike = |it: &&Ceiling| {
+            it.is_surveyed && (it.streak, it.version) == (survey.streak, survey.version)
+        };
+        if let Some(own) = self.ceilings.all.lock().get(&survey.index).filter(is_alike) {
+            last = last.min(own.key.clone());
         }
         transaction.confirm().await.map(|()| last)
     }

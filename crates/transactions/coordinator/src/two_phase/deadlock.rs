@@ -103,6 +103,23 @@ impl Coordinator {
         }
     }
 
+    /// SOFT-3. Tells the tenant's other partitions who has been waiting here for the last `period`, and so is not idle there.
+    pub(crate) fn report_waiters(self: &Arc<Self>, site: &CoordinatorState, period: Duration) {
+        let (here, waits) = (site.leader.partition(), site.leader.waits(period));
+        let waiters = waits.iter().map(|it| it.waiter);
+        let waiters = Vec::from_iter(waiters.filter(|&it| self.reach(here, it) > Reach::Local));
+        if waiters.is_empty() || self.format() < Format::NINE {
+            return;
+        }
+        let (coordinator, request) = (self.clone(), Request::WaitedElsewhere(waiters, period));
+        let mut others = site.leader.layout().partitions();
+        others.retain(|it| *it != here);
+        self.env.spawn(async move {
+            let telling = join_all(others.iter().map(|&it| coordinator.ask::<()>(it, &request)));
+            _ = coordinator.env.timeout(period, telling).await;
+        });
+    }
+
     fn has_path_through(&self, partition: PartitionId, waits: &[Wait]) -> bool {
         let graph = by_waiter(waits.iter().copied());
         let enters = |it: &&Wait| self.reach(partition, it.waiter) >= Reach::HoldsElsewhere;

@@ -102,6 +102,8 @@ pub(crate) enum Request {
     /// From format 9, as is the next: to any node, about an exported snapshot.
     HasExport(u128, Account),
     JoinExport(u128, GlobalTxnId, Account),
+    /// From format 9: these have waited this long for locks at the sender.
+    WaitedElsewhere(Vec<GlobalTxnId>, Duration),
 }
 
 impl Request {
@@ -273,6 +275,10 @@ impl Services {
             }
             Request::JoinExport(id, owner, account) => {
                 reply(coordinator.join_export(leader.partition(), caller, (id, owner, account)))
+            }
+            Request::WaitedElsewhere(waiters, waited) => {
+                waiters.into_iter().for_each(|it| leader.discount_wait(it, waited));
+                reply(Ok(()))
             }
             Request::CatalogSince(known) => reply(catalog_since(&leader, known).await),
             Request::Relayout(target, order, insistence) => {

@@ -26,6 +26,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit or a guest that has been left alone for this long is looked into.
 const NEGLECT_MAX: Duration = Duration::from_secs(1);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
+const WAITERS_INTERVAL: Duration = Duration::from_millis(400);
 const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const QUIET_MAX: Duration = Duration::from_secs(3);
 /// Unique ids are reserved at the home this many at a time, and again when few are left.
@@ -222,8 +223,12 @@ impl Coordinator {
 
     async fn watch(self: Arc<Self>, site: Arc<CoordinatorState>) {
         let (mut busy_at, mut census_at) = (self.env.now(), Moment::default());
+        let mut waiters_reported_at = busy_at;
         loop {
             let now = self.env.now();
+            if now - waiters_reported_at >= WAITERS_INTERVAL {
+                self.report_waiters(&site, now - std::mem::replace(&mut waiters_reported_at, now));
+            }
             self.settle_neglected(&site);
             self.start_folding(&site);
             self.check_guests(&site, now);

@@ -607,10 +607,15 @@ impl Leader {
     pub(crate) fn note_lock_wait(&self, owner: GlobalTxnId, waited: Duration) {
         self.count_wait(WaitKind::Lock, waited);
         if waited >= STALLED_AFTER {
-            let (mut shared, now) = (self.shared(), self.env.now());
-            shared.update_locks.discount_wait(owner, waited, now);
-            shared.serial_lock.discount_wait(owner, waited, now);
+            self.discount_wait(owner, waited);
         }
+    }
+
+    /// SOFT-3, for a wait here or at another partition.
+    pub fn discount_wait(&self, owner: GlobalTxnId, waited: Duration) {
+        let (mut shared, now) = (self.shared(), self.env.now());
+        shared.update_locks.discount_wait(owner, waited, now);
+        shared.serial_lock.discount_wait(owner, waited, now);
     }
 
     pub fn free_serial_lock(&self, owner: GlobalTxnId) {

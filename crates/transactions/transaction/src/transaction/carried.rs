@@ -123,6 +123,13 @@ impl LocalTransaction {
         Ok(is_granted)
     }
 
+    /// STAND-IN-3. Whether the stand-in need not hear of `claim`.
+    pub(super) fn is_in_last_range(&self, claim: &LockRequest, may_insert: bool) -> bool {
+        let floats = || self.leader.layout().scheme.placement(claim.index).floats();
+        let range = self.last_claim.as_ref().filter(|it| it.spans(claim));
+        range.is_some_and(|it| !(may_insert && (it.is_table_lock() || floats())))
+    }
+
     /// For a call that needs format 8. Until then, `None`.
     pub(crate) async fn forward_if_known(&mut self, call: Call) -> kv::Result<Option<Answer>> {
         let is_known = self.leader.format() >= Format::EIGHT;
@@ -155,7 +162,9 @@ impl LocalTransaction {
     pub(super) fn set_standing(&self, index: kv::IndexId, key: &[u8], standing: Standing) {
         let mut shared = self.leader.shared();
         shared.locks.set_standing(self.owner, index, key, standing);
-        if shared.deposed && self.leader.format() >= Format::EIGHT {
+        let is_in_range = |it: &LockRequest| it.spans(&LockRequest::key(index, key, kv::Access::EXCLUSIVE));
+        let has_own_lock = || self.lists_writes || !self.last_claim.as_ref().is_some_and(is_in_range);
+        if shared.deposed && self.leader.format() >= Format::EIGHT && has_own_lock() {
             shared.post(self.owner, Call::SetStanding(index, key.to_vec().into(), standing));
         }
     }

@@ -77,19 +77,21 @@ fn a_floating_row_is_found_by_asking_one_partition_even_if_it_is_new() {
     play(0, lookups);
 }
 
-/// All go to one partition, since a survey may find a later id at another, and must then doubt the earlier ones.
-async fn sudden_start(it: Story) {
+async fn sudden_start(it: Story, banks: usize) {
     it.float("CREATE TABLE t (id serial PRIMARY KEY, bank int)").await;
     let clients = join_all((0..20).map(|_| it.connect())).await;
     let insert = async |client: usize| {
-        ask(&clients[client], "INSERT INTO t (bank) VALUES (1)").await.unwrap();
+        let bank = client % banks;
+        ask(&clients[client], &format!("INSERT INTO t (bank) VALUES ({bank})")).await.unwrap();
     };
     assert_eq!(it.crossing(async { _ = join_all((0..20).map(&insert)).await }).await, 0.0);
 }
 
 #[test]
 fn inserts_that_arrive_during_a_survey_wait_for_it_and_keep_to_one_partition() {
-    seeds(4).for_each(|seed| play(seed, sudden_start));
+    for banks in [1, 20] {
+        seeds(4).for_each(|seed| play(seed, move |it| sudden_start(it, banks)));
+    }
 }
 
 async fn fail_leaders(it: &Story) {

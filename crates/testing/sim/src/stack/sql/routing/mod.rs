@@ -8,6 +8,7 @@ mod fences;
 mod keys;
 mod made_rows;
 mod queues;
+mod restless;
 mod revocations;
 mod sequences;
 mod snapshots;

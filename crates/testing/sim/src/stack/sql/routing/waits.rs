@@ -115,9 +115,11 @@ async fn carried_bulk_writes(it: Story) {
     ask(&client, "BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     it.move_leaders().await;
     let before = it.requests(&["other"]);
-    ask(&client, "UPDATE t SET v = 1; DELETE FROM t; COMMIT").await.unwrap();
+    ask(&client, "UPDATE t SET v = 1; DELETE FROM t").await.unwrap();
+    ask(&client, "INSERT INTO t SELECT generate_series(1, 10000), 2; COMMIT").await.unwrap();
     let requests = it.requests(&["other"]) - before;
     assert!(requests < 2000, "{requests} requests");
+    assert_eq!(number(&client, "SELECT sum(v) FROM t").await, 20_000);
 }
 
 #[test]

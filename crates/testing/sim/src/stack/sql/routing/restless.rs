@@ -1,0 +1,65 @@
+//! Splits and merges that are ordered while the leaders never stay put.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, select};
+use rookery_cluster::Shape;
+use rookery_control::api::Cut;
+use rookery_transaction::MovePriority;
+
+use super::{Story, ask, number, play, seeds};
+use crate::stack::Stack;
+
+/// As rolling restarts do. An operator could order no move during a split.
+async fn keep_moving(it: &Story, pause_ms: u64) {
+    loop {
+        it.wait(pause_ms).await;
+        if let Some((machine, leader)) = it.fleet.leader_of(it.stack.partitions(0)[0]) {
+            let heir = leader.voters().into_iter().find(|&voter| voter != it.fleet.id(machine));
+            let (voters, insistence) = (leader.voters(), MovePriority::Firm);
+            let shape = Shape { voters, lead: heir, insistence, zones: [].into() };
+            let moving = it.fleet.on(machine, |node| async move {
+                node.cluster.reshape(leader.partition(), &[], &shape, Duration::from_secs(5)).await
+            });
+            moving.await;
+        }
+    }
+}
+
+async fn begin(it: &Story) -> tokio_postgres::Client {
+    let client = it.connect().await;
+    let script = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 19), 0";
+    ask(&client, script).await.unwrap();
+    client
+}
+
+#[test]
+fn a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences() {
+    play(0, async |it| {
+        let writer = begin(&it).await;
+        ask(&writer, "BEGIN; UPDATE t SET n = 1").await.unwrap();
+        let splitting = select(it.split(Cut::Hash).boxed(), keep_moving(&it, 2000).boxed());
+        it.fleet.outside.timeout(Duration::from_secs(40), splitting).await.ok().expect("it never ends");
+    });
+}
+
+#[test]
+fn the_workload_is_examined_whenever_its_leader_moves() {
+    seeds(2).for_each(|seed| {
+        play(seed, async |it| {
+            let client = begin(&it).await;
+            for delay in 0..40 {
+                number(&client, "UPDATE t SET n = n + 1 WHERE id = 0 RETURNING n").await;
+                let explain = async {
+                    it.wait(20 + delay).await;
+                    let explained = it.stack.about(&it.fleet, super::name(0), |it, name| async move {
+                        it.explain_database(&name).await
+                    });
+                    explained.await.unwrap().unwrap();
+                };
+                join(it.move_leaders(), explain).await;
+            }
+        });
+    });
+}

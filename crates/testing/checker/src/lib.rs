@@ -16,8 +16,12 @@
 //!
 //! It knows nothing of the database, so the simulator and the test of real processes share it. Its
 //! memory grows with the square of a history's length: keep one to some thousands of transactions.
+//!
+//! They also share a workload that judges itself ([`depot`]), and a last look at all tables ([`integrity`]).
 
+pub mod depot;
 mod graph;
+pub mod integrity;
 mod outcomes;
 mod replay;
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rookery_checker::{Answer, Attempt, Counter, Status, Step};
+use rookery_checker::{Answer, Attempt, Counter, Status, Step, integrity};
 
 use super::errors::{Error, Intent};
 use super::laws;
@@ -30,6 +30,7 @@ pub async fn audit(tenant: &Arc<Tenant>, records: &Path) -> Result<usize> {
     for session in &mut sessions {
         session.insist("rewrite every row", laws::audit).await?;
     }
+    sessions[0].insist("check every index and constraint", check_integrity).await?;
     let (mut count, mut drawn) = (0, BTreeSet::new());
     for (opened, round) in tenant.rounds.drain() {
         complete(&mut sessions[count % tenant.doors.len()], opened, &round).await?;
@@ -45,6 +46,15 @@ pub async fn audit(tenant: &Arc<Tenant>, records: &Path) -> Result<usize> {
         }
     }
     Ok(count)
+}
+
+async fn check_integrity(session: &mut Session) -> Result<(), Error> {
+    session.intend(Intent::Read, &[]).await?;
+    for check in session.query(integrity::CHECKS, &[]).await?.into_iter().flatten().flatten() {
+        laws::expect(session, &check, &[], 0).await?;
+        session.tenant.logbook.count_effect("an index or a constraint was checked");
+    }
+    Ok(())
 }
 
 /// The alerts are read first, since a check that finds nothing clears them.

@@ -8,14 +8,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::SinkExt;
+use futures::{SinkExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Notification, SimpleQueryMessage, Statement};
 
 use super::errors::{Error, Intent};
@@ -59,6 +59,8 @@ struct Link {
     protocol: Protocol,
     prepared: HashMap<String, Statement>,
     notifications: mpsc::UnboundedReceiver<Notification>,
+    /// In the last command tag.
+    count: Option<u64>,
 }
 
 impl Session {
@@ -115,7 +117,7 @@ impl Session {
                 let protocol =
                     self.pick(&[Protocol::Simple, Protocol::Unnamed, Protocol::Prepared]);
                 let prepared = HashMap::new();
-                self.link = Some(Link { client, socket, protocol, prepared, notifications });
+                self.link = Some(Link { client, socket, protocol, prepared, notifications, count: None });
                 Ok(())
             }
             Err(error) => {
@@ -146,6 +148,12 @@ impl Session {
             sleep(Duration::from_millis(self.dice.random_range(0..millis))).await;
         }
         Ok(table)
+    }
+
+    /// Returns the count in its command tag.
+    pub async fn execute(&mut self, sql: &str, arguments: &[i64]) -> Result<Option<i64>, Error> {
+        self.query(sql, arguments).await?;
+        Ok(self.link.as_ref().and_then(|it| it.count).map(|it| it as i64))
     }
 
     /// A `COPY` of these rows that commits by itself.
@@ -254,21 +262,23 @@ impl Session {
 
 impl Link {
     async fn send(&mut self, sql: &str, arguments: &[i64]) -> Result<Table, tokio_postgres::Error> {
-        let values = arguments.iter().map(|argument| argument as &(dyn ToSql + Sync));
         let rows = match self.protocol {
             Protocol::Simple => return self.send_simply(sql, arguments).await,
             Protocol::Unnamed => {
-                let typed: Vec<_> = values.map(|value| (value, Type::INT8)).collect();
-                self.client.query_typed(sql, &typed).await?
+                let typed: Vec<_> = arguments.iter().map(|&value| (value, Type::INT8)).collect();
+                self.client.query_typed_raw(sql, typed).await?
             }
             Protocol::Prepared => {
                 if !self.prepared.contains_key(sql) {
                     let types = vec![Type::INT8; arguments.len()];
                     self.prepared.insert(sql.into(), self.client.prepare_typed(sql, &types).await?);
                 }
-                self.client.query(&self.prepared[sql], &values.collect::<Vec<_>>()).await?
+                self.client.query_raw(&self.prepared[sql], arguments).await?
             }
         };
+        let mut stream = pin!(rows);
+        let rows: Vec<_> = stream.as_mut().try_collect().await?;
+        self.count = stream.rows_affected();
         Ok(rows.iter().map(|row| (0..row.len()).map(|at| row.get(at)).collect()).collect())
     }
 
@@ -282,17 +292,18 @@ impl Link {
     }
 
     async fn send_simply(
-        &self,
+        &mut self,
         sql: &str,
         arguments: &[i64],
     ) -> Result<Table, tokio_postgres::Error> {
-        let inline = |sql: String, (at, argument): (usize, &i64)| {
-            sql.replace(&format!("${}", at + 1), &argument.to_string())
-        };
-        let sql = arguments.iter().enumerate().rev().fold(sql.to_owned(), inline);
+        let sql = rookery_checker::depot::inline(sql, arguments);
         let cells = |message: &SimpleQueryMessage| match message {
             SimpleQueryMessage::Row(row) => {
                 Some((0..row.len()).map(|at| row.get(at).map(String::from)).collect())
+            }
+            SimpleQueryMessage::CommandComplete(count) => {
+                self.count = Some(*count);
+                None
             }
             _ => None,
         };

@@ -1,10 +1,11 @@
 //! Clients of what needs `fleet upgrade`: functions, triggers, GIN indexes, exclusion constraints and row security
-//! (`bookings`), and LISTEN (`notifications`). Beside them others take `advisory_locks`.
+//! (`bookings`), deferred triggers and concurrent index builds (`depot`), and LISTEN (`notifications`). Beside them others take `advisory_locks`.
 //!
 //! Each has tables of its own, and judges its answers at once.
 
 pub mod advisory_locks;
 mod bookings;
+mod depot;
 mod notifications;
 
 use std::ops::Range;
@@ -27,19 +28,21 @@ pub enum Client {
     LockHolder,
     Notifier,
     Listener,
+    Storekeeper,
+    IndexBuilder,
 }
 
 /// Those of one tenant. Each kind of writer has a rival.
-pub const CLIENTS: [Client; 9] = {
+pub const CLIENTS: [Client; 12] = {
     use Client::*;
-    [Booker, Booker, SlowReader, LockHolder, LockHolder, Notifier, Notifier, Listener, Listener]
+    [Booker, Booker, SlowReader, LockHolder, LockHolder, Notifier, Notifier, Listener, Listener, Storekeeper, Storekeeper, IndexBuilder]
 };
 
 /// Replaces what an earlier run left.
 pub async fn create(session: &mut Session) -> Result<(), Error> {
     session.intend(Intent::Write, &[]).await?;
     session.begin().await?;
-    for sql in [bookings::SCHEMA, advisory_locks::SCHEMA, notifications::SCHEMA].concat() {
+    for sql in [bookings::SCHEMA, advisory_locks::SCHEMA, notifications::SCHEMA, rookery_checker::depot::SCHEMA].concat() {
         session.query(sql, &[]).await?;
     }
     session.commit().await
@@ -54,6 +57,8 @@ impl Client {
                 Client::LockHolder => advisory_locks::count_under_lock(&mut session).await,
                 Client::Notifier => notifications::notify(&mut session).await,
                 Client::Listener => notifications::listen(&mut session).await,
+                Client::Storekeeper => depot::improvise(&mut session).await,
+                Client::IndexBuilder => depot::build(&mut session).await,
             };
             sleep(Duration::from_millis(session.dice.random_range(REST_MILLIS))).await;
         }
@@ -63,5 +68,6 @@ impl Client {
 /// Of a tenant whose clients have left, or of its backup.
 pub async fn audit(session: &mut Session) -> anyhow::Result<()> {
     session.insist("audit the bookings", bookings::audit).await?;
+    session.insist("audit the depots", depot::audit).await?;
     session.insist("take the advisory lock", advisory_locks::audit).await
 }

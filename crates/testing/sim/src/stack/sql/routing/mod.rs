@@ -4,6 +4,7 @@ mod absences;
 mod beginnings;
 mod carried_locks;
 mod carried_scripts;
+mod depot;
 mod fences;
 mod keys;
 mod made_rows;
@@ -39,15 +40,17 @@ struct Story {
     stack: SqlStack,
 }
 
+fn state_of(error: tokio_postgres::Error) -> String {
+    error.code().map_or("lost", |it| it.code()).to_owned()
+}
+
 /// The first column of each row, or the SQLSTATE.
 async fn ask(client: &Client, sql: &str) -> Result<Vec<String>, String> {
     let first = |message| match message {
         SimpleQueryMessage::Row(row) => row.try_get(0).ok().flatten().map(str::to_owned),
         _ => None,
     };
-    let state =
-        |error: tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).to_owned();
-    Ok(client.simple_query(sql).await.map_err(state)?.into_iter().filter_map(first).collect())
+    Ok(client.simple_query(sql).await.map_err(state_of)?.into_iter().filter_map(first).collect())
 }
 
 async fn number(client: &Client, sql: &str) -> i64 {

@@ -101,32 +101,49 @@ impl<'a> CostModel<'a> {
         let mut model = CostModel { evidence, layout, tables, made: FxHashMap::default() };
         if model.scheme().placements.values().any(|it| *it == Placement::WhereMade) {
             let all = &evidence.transactions;
-            all.iter().for_each(|it| model.place_rows_made_by(it));
+            all.iter().for_each(|it| model.place_rows_made_by(evidence.touches(it)));
         }
         model
     }
 
-    fn place_rows_made_by(&mut self, transaction: &Transaction<'_>) {
-        let touches = self.evidence.touches(transaction);
-        let is_made = |it: &&Touch<'_>| {
-            it.traced.act == Act::Insert
-                && *self.scheme().placement(it.traced.index) == Placement::WhereMade
-        };
-        let rows = Vec::from_iter(touches.iter().filter(is_made).map(|it| it.row));
+    /// Schemes are compared as if a row could be made beside those that its transaction uses later, since no
+    /// other placement of it does better. In truth a transaction stays where it is once a statement has made one.
+    pub fn as_it_runs(&self) -> CostModel<'a> {
+        let mut model = CostModel::new(self.evidence, self.scheme().clone());
+        for transaction in &self.evidence.transactions {
+            let touches = self.evidence.touches(transaction);
+            let Some(first) = touches.iter().position(|it| self.is_made(it)) else { continue };
+            let end = first + statements(&touches[first..]).next().map_or(0, <[_]>::len);
+            let anchor = self.tie_of(&touches[..end]);
+            let anchor = anchor.unwrap_or_else(|| self.anywhere(touches[first].traced.key));
+            model
+                .made
+                .extend(touches.iter().filter(|it| self.is_made(it)).map(|it| (it.row, anchor)));
+        }
+        model
+    }
+
+    fn is_made(&self, Touch { traced, .. }: &Touch<'_>) -> bool {
+        traced.act == Act::Insert && *self.scheme().placement(traced.index) == Placement::WhereMade
+    }
+
+    /// The slot of the first row that has a place of its own.
+    fn tie_of(&self, touches: &[Touch<'_>]) -> Option<usize> {
+        let tied = touches.iter().filter(|it| !self.scheme().goes_where_made(it.traced.index));
+        self.first_slot(tied)
+    }
+
+    fn first_slot<'t>(&self, touches: impl Iterator<Item = &'t Touch<'t>>) -> Option<usize> {
+        let slots = touches.map(|it| self.reach(it)).find(|it| it.is_power_of_two())?;
+        Some(slots.trailing_zeros() as usize)
+    }
+
+    fn place_rows_made_by(&mut self, touches: &[Touch<'_>]) {
+        let rows = Vec::from_iter(touches.iter().filter(|it| self.is_made(it)).map(|it| it.row));
         if rows.is_empty() {
             return;
         }
-        // Once a statement has made a row, the transaction stays wherever it is by then.
-        let mut so_far = Vec::new();
-        for statement in statements(touches) {
-            so_far.extend(statement);
-            if statement.iter().any(|it| is_made(&it)) {
-                break;
-            }
-        }
-        let tied = so_far.iter().filter(|it| !self.scheme().goes_where_made(it.traced.index));
-        let anchor = tied.chain(&so_far).map(|it| self.reach(it)).find(|it| it.is_power_of_two());
-        let anchor = anchor.unwrap_or(1).trailing_zeros() as usize;
+        let anchor = self.tie_of(touches).or_else(|| self.first_slot(touches.iter())).unwrap_or(0);
         self.made.extend(rows.into_iter().map(|row| (row, anchor)));
     }
 

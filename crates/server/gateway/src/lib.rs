@@ -212,7 +212,10 @@ impl Gateway {
             some.iter().for_each(|signal| signal.close());
             self.env.sleep(CLOSING_INTERVAL).await;
         }
-        let _ = self.env.timeout(SHUTDOWN_LIMIT.max(self.cluster.grace_left()), self.registry.emptied()).await;
+        let _ = self
+            .env
+            .timeout(SHUTDOWN_LIMIT.max(self.cluster.grace_left()), self.registry.emptied())
+            .await;
     }
 }
 

@@ -384,6 +384,7 @@ impl Hub {
                 () = link.broken() => {}
                 () = timer => {}
                 () = hub.leader.deposed() => {}
+                never = hub.leader.keep_in_use() => match never {},
             }
             on_loss(&mut hub.state.lock());
         });

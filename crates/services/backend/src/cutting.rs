@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use serde::de::DeserializeOwned;
 use rookery_cluster::{Cluster, RouteError};
 use rookery_coordinator::Report;
 use rookery_kv::{self as kv, Transaction};
@@ -17,6 +16,7 @@ use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
 use rookery_sql::kv_error;
 use rookery_transaction::Leader;
+use serde::de::DeserializeOwned;
 
 use crate::protocol::{Action, Request};
 use crate::{Backend, trace};
@@ -86,7 +86,8 @@ impl Backend {
             error => kv_error(error).message.clone(),
         })?;
         let mut schema = trace::outline(&Catalog::decode(&rows).map_err(|it| it.message.clone())?);
-        let report = self.coordinator.report(leader.partition(), &leader.voters(), SEARCH_MAX).await;
+        let report =
+            self.coordinator.report(leader.partition(), &leader.voters(), SEARCH_MAX).await;
         let report = report.ok_or(NOT_ANSWERING)?;
         add_sizes(&mut schema, &report)?;
         // A trace stays where it was made, so those who used to lead may have some too.

@@ -101,12 +101,14 @@ pub fn asks_to_send_once(error: &Error) -> bool {
 
 /// For a step that its leader has given up while it waited.
 pub(crate) fn lost(error: rookery_kv::Error) -> Error {
-    let has_moved = error == rookery_kv::Error::LeaderMoved;
+    let has_moved =
+        matches!(error, rookery_kv::Error::LeaderMoved | rookery_kv::Error::StaleLayout);
     let error = rookery_sql::kv_error(error);
     if has_moved { error.with_routine(REQUEUE) } else { error }
 }
 
-/// Whether the step was ended only so that it queues at its leader's successor. That is no failure, however often it happens.
+/// Whether the step was ended only so that it queues at its leader's successor, or behind a fence. That is no failure,
+/// however often it happens.
 pub fn asks_to_requeue(error: &Error) -> bool {
     error.routine.as_deref() == Some(REQUEUE)
 }

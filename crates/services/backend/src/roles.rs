@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rookery_runtime::format::Format;
 use rookery_sql::catalog::Catalog;
-use rookery_transaction::Leader;
 use rookery_sql::{Session as _, kv_error};
+use rookery_transaction::Leader;
 use rookery_value::Result;
 
 use crate::protocol::Work;
@@ -25,8 +25,9 @@ impl Worker<'_, '_, '_> {
         }
         // A leader that is deposed, or whose partition a merge has left out, hears of no more changes.
         let leader = self.open.leader.clone();
-        let is_current =
-            || !leader.is_deposed() && leader.layout().scheme.partitions.contains(&leader.partition());
+        let is_current = || {
+            !leader.is_deposed() && leader.layout().scheme.partitions.contains(&leader.partition())
+        };
         if is_current() {
             let confirmed = self.confirm_privileges_at(&leader).await;
             if is_current() {
@@ -38,7 +39,9 @@ impl Worker<'_, '_, '_> {
         }
         let (home, known) = (leader.layout().home(), self.sql().0.privileges_upheld_at());
         match self.session.coordinator().catalog_since(home, known).await.map_err(kv_error)? {
-            Some((version, rows)) => self.sql().0.uphold_privileges(version, &Catalog::decode(&rows)?),
+            Some((version, rows)) => {
+                self.sql().0.uphold_privileges(version, &Catalog::decode(&rows)?)
+            }
             None => Ok(()),
         }
     }

@@ -516,7 +516,8 @@ impl Backend {
         let permit = self.admit(leader, caller, account, step).await?;
         let imported = match step.work.snapshot_to_import() {
             Some(id) => {
-                let begin = Box::pin(self.coordinator.begin_on_export(leader.partition(), id, account));
+                let begin =
+                    Box::pin(self.coordinator.begin_on_export(leader.partition(), id, account));
                 self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin).await?
             }
             None => Ok(None),

@@ -107,10 +107,6 @@ impl Control {
         let joining = cells::Joining::new(&cluster, &local_state, settings.cell_nodes)?;
         let (machine, has_names) = (settings.machine.clone(), settings.names.is_some());
         let mirror = Mirror::start(cluster.clone(), local_state.clone(), machine, has_names)?;
-        let weak = Arc::downgrade(&mirror);
-        cluster.set_default_hints(move |id| {
-            weak.upgrade().map(|it| it.holders_of(id)).unwrap_or_default()
-        });
         let agent = Agent::new(
             cluster.clone(),
             mirror.clone(),
@@ -119,6 +115,11 @@ impl Control {
             settings.absent_seeds,
             settings.machine,
         )?;
+        let tenants = Arc::new(Tenants::new(agent.clone(), coordinator.clone()));
+        let weak = Arc::downgrade(&tenants);
+        cluster.set_default_hints(move |id| {
+            weak.upgrade().map(|it| it.holders_of(id)).unwrap_or_default()
+        });
         cluster.network().serve(ServiceId::Agent, agent.clone());
         let timekeeper = agent.clone();
         let cell_time = move || {
@@ -143,7 +144,7 @@ impl Control {
         cluster.env().spawn(cluster.clone().verify_routinely(calls::CHECK_INTERVAL));
         cells::start(&agent);
         let control = Arc::new(Control {
-            tenants: Arc::new(Tenants::new(agent.clone(), coordinator.clone())),
+            tenants,
             names: settings.names.map(|names| Arc::new(Names::new(agent.clone(), names))),
             strikes: Arc::new(Strikes::new(cluster.env().clone())),
             cluster,

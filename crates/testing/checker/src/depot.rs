@@ -78,7 +78,10 @@ pub const CHANGES: &[&[Change]] = &[
         rows: "SELECT '1'",
     }],
     &[
-        Change { sql: "DELETE FROM chaos_goods WHERE id BETWEEN $2 AND $2 + 2", rows: IN_THE_RANGE },
+        Change {
+            sql: "DELETE FROM chaos_goods WHERE id BETWEEN $2 AND $2 + 2",
+            rows: IN_THE_RANGE,
+        },
         Change {
             sql: "INSERT INTO chaos_goods SELECT n, $1, NULL, $3 FROM generate_series($2, $2 + 2) AS n",
             rows: "SELECT '3'",

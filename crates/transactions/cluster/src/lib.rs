@@ -446,7 +446,9 @@ impl Cluster {
     /// Hands every leadership over, and seeks no more. Only a node that goes on running for a while `carries` open transactions.
     pub async fn give_up_leading(&self, heirs: &BTreeMap<PartitionId, NodeId>, carries: bool) {
         self.tell(Event::Retire);
-        self.retiring_since.get_or_init(|| self.env.now());
+        if carries {
+            self.retiring_since.get_or_init(|| self.env.now());
+        }
         let (mut leaders, now) = (self.leaders(), self.env.now());
         // Their pools need the longest to follow.
         leaders.sort_by_cached_key(|leader| leader.unused_for(now));
@@ -465,10 +467,9 @@ impl Cluster {
         futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
     }
 
-    /// How much longer a node that stops lets its open transactions run.
+    /// How much longer a node that stops lets the transactions run that it has carried.
     pub fn grace_left(&self) -> Duration {
-        let now = self.env.now();
-        STOP_GRACE.saturating_sub(now - *self.retiring_since.get().unwrap_or(&now))
+        self.retiring_since.get().map_or(Duration::ZERO, |&it| it + STOP_GRACE - self.env.now())
     }
 
     /// No drain waits for the reader of a view, which needs no leader. But it does need this node,

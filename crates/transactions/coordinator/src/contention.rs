@@ -78,6 +78,7 @@ impl Ask {
 /// Dropping it frees the lock, or ends the wait for it.
 pub struct SerialLock {
     owner: GlobalTxnId,
+    anchor: Arc<Leader>,
     home: Home,
     may_hold: bool,
     /// So a further request only adds to it.
@@ -105,7 +106,7 @@ impl Coordinator {
             true => Home::Here(leader.clone(), self.clone()),
             false => Home::elsewhere(self, partition),
         };
-        SerialLock { owner, home, may_hold: true, was_answered: false }
+        SerialLock { owner, anchor: leader.clone(), home, may_hold: true, was_answered: false }
     }
 
     /// Since the partition's leader began. There are none if it does not say.
@@ -198,7 +199,10 @@ impl SerialLock {
                     true => Ask::TakeScopedSerialLock(applicant, scope, indexes),
                     false => Ask::TakeSerialLock(applicant, indexes),
                 };
-                coordinator.ask_briefly(*partition, ask).await
+                Box::pin(
+                    self.anchor.queue_at_home(self.owner, coordinator.ask_briefly(*partition, ask)),
+                )
+                .await
             }
         };
         self.may_hold =

@@ -75,9 +75,12 @@ impl Coordinator {
         others.retain(|it| *it != anchor);
         let mut branches = Branches::new(self.site(&leader), self.clone(), Some(account), begun)?;
         (branches.mode, *branches.signals.schema.lock()) = (Mode::Snapshot, Some(schema));
-        let (request, mut places) = (Request::JoinExport(id, branches.terms.owner, account), Vec::new());
+        let (request, mut places) =
+            (Request::JoinExport(id, branches.terms.owner, account), Vec::new());
         for partition in others {
-            let Some(node) = self.find_export(partition, id, account).await else { return Ok(None) };
+            let Some(node) = self.find_export(partition, id, account).await else {
+                return Ok(None);
+            };
             branches.members.insert(partition, Branch::new(Place::At(node)));
             places.push((node, partition));
         }

@@ -181,7 +181,10 @@ impl From<LocalTransaction> for TenantTransaction {
 
 impl From<Branches> for TenantTransaction {
     fn from(branches: Branches) -> TenantTransaction {
-        TenantTransaction(Kind::Split(Box::new(SplitTransaction::new(branches, AnchorChoice::Fast))))
+        TenantTransaction(Kind::Split(Box::new(SplitTransaction::new(
+            branches,
+            AnchorChoice::Fast,
+        ))))
     }
 }
 

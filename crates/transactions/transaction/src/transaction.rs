@@ -123,6 +123,8 @@ pub struct LocalTransaction {
     sequence_round: Option<u64>,
     /// The successor's, for the present statement.
     forwarded_ids: std::ops::Range<u64>,
+    /// STAND-IN-3. The latest in which it may do anything without asking.
+    own_ranges: Vec<LockRequest>,
     /// The catalog's version in its stand-in's `candidate`.
     pub(crate) forwarded_candidate: Option<SchemaVersion>,
     calls: usize,
@@ -202,6 +204,7 @@ impl LocalTransaction {
             sequence_round: None,
             forwarded_candidate: None,
             forwarded_ids: 0..0,
+            own_ranges: Vec::new(),
             calls: 0,
         }
     }
@@ -589,7 +592,7 @@ impl LocalTransaction {
             return;
         }
         self.savepoints = savepoint.0;
-        self.last_claim = None;
+        self.forget_claims();
         self.conditional.keep();
         let mut left = Some(usize::MAX);
         while let Some(count) = left {
@@ -684,14 +687,7 @@ impl LocalTransaction {
             }
             unless_moved(waited)?;
         }
-        if claim.access == Access::EXCLUSIVE && self.is_in_last_range(&claim, true) {
-            return self.peek();
-        }
-        if !is_noted {
-            Box::pin(self.note_claim(&claim, true)).await?;
-        }
-        Box::pin(self.forward_lock(claim, LockManner::Wait)).await?;
-        self.peek()
+        Box::pin(self.take_at_stand_in(claim, is_noted)).await
     }
 
     /// Inserts rows that nobody can be looking for until this transaction has committed.
@@ -990,7 +986,10 @@ impl LocalTransaction {
         let covers =
             |last: &LockRequest| last.is_key(index, key) && last.access.covers(claim.access);
         let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
-        let is_scanned = self.leader.is_deposed() && self.is_in_last_range(&claim, growth.rows > 0);
+        // STAND-IN-3.
+        let is_scanned = growth.rows <= 0
+            && self.leader.is_deposed()
+            && self.last_claim.as_ref().is_some_and(|it| it.spans(&claim));
         if !is_scanned && !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
@@ -1087,8 +1086,9 @@ struct Relocking<'a> {
 impl Drop for Relocking<'_> {
     fn drop(&mut self) {
         let Some(kept) = self.kept.take() else { return };
-        let LocalTransaction { leader, owner, mode, last_claim, .. } = self.transaction;
-        (*mode, *last_claim) = (Mode::GaveWay(kept), None);
+        self.transaction.forget_claims();
+        let LocalTransaction { leader, owner, mode, .. } = self.transaction;
+        *mode = Mode::GaveWay(kept);
         let mut shared = leader.shared();
         shared.readers.viewers.insert(*owner);
         leader.release_locks(&mut shared, *owner);
@@ -1174,9 +1174,7 @@ impl Transaction for LocalTransaction {
         let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
         if row.is_none() && has_rows && !access.writes().is_empty() {
             self.set_standing(index, key, Standing::Absent);
-            // Within that range it has no lock of its own, and the range's has said already whether to list.
-            self.lists_writes |= !self.leader.is_deposed()
-                || !self.is_in_last_range(&LockRequest::key(index, key, access), true);
+            self.lists_writes |= !self.is_in_own_range(index, key);
         }
         Ok(row)
     }

@@ -71,6 +71,8 @@ pub struct State {
     dropped: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Those that are arriving, and those that are leaving and no longer among `tenants`.
     pub passages: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// Of those that are or were among `passages`.
+    pub migrants: super::whose::Whose,
     /// Those of `tenants` on which the steward has begun something.
     pub restless: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// The names of `tenants`, if the fleet has a DNS zone.
@@ -156,6 +158,7 @@ impl State {
         let own = record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
         self.own.extend(own.map(|it| (it.id, record.clone())));
         if record.migration.is_some() {
+            self.migrants.note(&record);
             self.passages.insert(record.name.clone(), record.clone());
         }
         if record.leaving_for().is_none() {

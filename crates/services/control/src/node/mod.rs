@@ -11,3 +11,4 @@ pub mod node_sync;
 pub mod probes;
 pub mod stopping;
 pub mod tenants;
+mod whose;

@@ -18,6 +18,7 @@ use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Sighting;
 use crate::directory::rewinding_name;
 use crate::node::agent::Agent;
+use crate::node::whose::Whose;
 use crate::record::TenantRecord;
 use crate::revocations::Withdrawer;
 use crate::{Error, Result};
@@ -68,6 +69,7 @@ pub struct Tenants {
 #[derive(Default)]
 struct RemoteTenants {
     sightings: BTreeMap<String, (Moment, Arc<Sighting>)>,
+    sighted: Whose,
     renewing: BTreeSet<TenantId>,
     /// Each with the name under which it was missed. It may be found again, or under another.
     dropped: BTreeMap<TenantId, String>,
@@ -130,6 +132,29 @@ impl Tenants {
         self.mirrored(name).or_else(sighted)
     }
 
+    /// Where to look for a partition. If its tenant is in another cell, a later call may know better.
+    pub(crate) fn holders_of(self: &Arc<Self>, partition: PartitionId) -> Vec<NodeId> {
+        let migrant = self.agent.mirror.read().migrants.get(partition);
+        let Some((name, id)) = migrant.or_else(|| self.abroad.lock().sighted.get(partition)) else {
+            return self.agent.mirror.holders_of(partition);
+        };
+        let tenant = self.mirrored(&name).or_else(|| self.last_sighted(&name, id));
+        tenant
+            .and_then(|mut it| it.replicas.remove(&partition))
+            .unwrap_or_else(|| self.agent.mirror.holders_of(partition))
+    }
+
+    /// It has the sighting renewed if that is old.
+    fn last_sighted(self: &Arc<Self>, name: &str, id: TenantId) -> Option<Tenant> {
+        let now = self.agent.cluster.env().now();
+        let seen = self.sighting(name).filter(|(_, seen)| seen.record.id == id);
+        let is_dropped = || self.abroad.lock().dropped.get(&id).is_some_and(|it| it == name);
+        if seen.as_ref().is_none_or(|(at, _)| now - *at >= SIGHTING_LIFETIME) && !is_dropped() {
+            self.renew(name.into(), id);
+        }
+        self.describe_sighted(&seen?.1)
+    }
+
     /// For a tenant of this cell, it costs a few atomic loads and a look at the clock.
     pub fn is_current(&self, edition: Edition) -> bool {
         edition.generation == self.agent.mirror.generation_of(edition.id)
@@ -161,11 +186,7 @@ impl Tenants {
             return None;
         }
         let now = self.agent.cluster.env().now();
-        let seen = self.sighting(&known.name).filter(|(_, seen)| seen.record.id == id);
-        if seen.as_ref().is_none_or(|(at, _)| now - *at >= SIGHTING_LIFETIME) {
-            self.renew(known.name.clone(), id);
-        }
-        let tenant = seen.and_then(|(_, it)| self.describe_sighted(&it));
+        let tenant = self.last_sighted(&known.name, id);
         Some((
             tenant.unwrap_or_else(|| known.clone()),
             Edition { id, generation, until: Some(now + GLANCE_PAUSE) },
@@ -246,13 +267,14 @@ impl Tenants {
             (self.agent.cluster.env().now(), self.sighting(name).map(|(_, seen)| seen));
         let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?;
         let seen = seen.filter(|it| !it.record.is_dropped()).map(Arc::new);
-        let RemoteTenants { sightings, dropped, .. } = &mut *self.abroad.lock();
+        let RemoteTenants { sightings, sighted, dropped, .. } = &mut *self.abroad.lock();
         if sightings.get(name).is_some_and(|(at, _)| *at > began) {
             return Ok(seen);
         }
         sightings.remove(name);
         if let Some(seen) = &seen {
             dropped.remove(&seen.record.id);
+            sighted.note(&seen.record);
             if sightings.len() >= SIGHTINGS_MAX {
                 let mut times = Vec::from_iter(sightings.values().map(|(at, _)| *at));
                 let median = *times.select_nth_unstable(SIGHTINGS_MAX / 2).1;

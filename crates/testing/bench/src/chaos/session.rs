@@ -117,7 +117,8 @@ impl Session {
                 let protocol =
                     self.pick(&[Protocol::Simple, Protocol::Unnamed, Protocol::Prepared]);
                 let prepared = HashMap::new();
-                self.link = Some(Link { client, socket, protocol, prepared, notifications, count: None });
+                self.link =
+                    Some(Link { client, socket, protocol, prepared, notifications, count: None });
                 Ok(())
             }
             Err(error) => {

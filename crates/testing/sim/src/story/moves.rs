@@ -369,7 +369,8 @@ fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
             while moving.peek().is_none() {
                 // Always the family that its notes are not with.
                 let sizes = home.state().sizes.clone();
-                let by_item = sizes.iter().rfind(|it| it.1.rows >= NOTES as i64).map(|it| it.0.shadow());
+                let by_item =
+                    sizes.iter().rfind(|it| it.1.rows >= NOTES as i64).map(|it| it.0.shadow());
                 let marked = by_item.and_then(|it| sizes.get(&it)).map_or(0, |it| -it.rows);
                 let family = u8::from(marked < NOTES as i64);
                 let change = format!("UPDATE items SET family = {family} WHERE id = 99");

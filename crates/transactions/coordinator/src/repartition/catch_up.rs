@@ -462,8 +462,8 @@ impl Branches {
             }
             let (index, key) = (change.0, &change.1);
             let found = found.map(|(row, source)| (Arc::new(row), source));
-            let settled = places.get(&change).copied().flatten().filter(|_| families == Families::Stay);
-            let destination = settled.map(Destination::Partition).or(destination);
+            let settled = places.get(&change).filter(|_| families == Families::Stay);
+            let destination = settled.and_then(|it| it.map(Destination::Partition)).or(destination);
             let wanted = match destination.zip(found.as_ref()) {
                 None => Owners::new(),
                 Some((Destination::Everywhere, _)) => transition.to.partitions[..].into(),

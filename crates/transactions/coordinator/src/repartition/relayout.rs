@@ -62,10 +62,14 @@ use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot, Transition};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing, YOUTH};
+use rookery_transaction::{
+    Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing, YOUTH,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::repartition::catch_up::{Ask, BATCH_BYTES, BATCH_KEYS_MAX, Backlog, Batch, Effort, Families};
+use crate::repartition::catch_up::{
+    Ask, BATCH_BYTES, BATCH_KEYS_MAX, Backlog, Batch, Effort, Families,
+};
 use crate::repartition::comparison::Comparison;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Mark, Op};
@@ -612,6 +616,7 @@ impl Mover {
         {
             return branches.record(&record).map(|()| Then::CallOff(Difference::Copy { index }));
         }
+        self.resumed_in = self.resumed_in.or(resumed.map(|it| it.open_round));
         let then = match resumed {
             Some(shadowing) => self.advance(branches, transition, shadowing, &mut record).await?,
             None => {
@@ -636,7 +641,6 @@ impl Mover {
         record: &mut Record,
     ) -> kv::Result<Then> {
         let (all, round) = (transition.partitions(), shadowing.closed_round());
-        self.resumed_in.get_or_insert(shadowing.open_round);
         let compared = self.compared.take().filter(|it| it.shadowing == shadowing);
         let backlog = match &mut record.backlog {
             Some(backlog) => backlog,
@@ -653,8 +657,8 @@ impl Mover {
             }
         };
         if backlog.has_keys() {
-            let batch =
-                branches.catch_up(&transition, round, backlog, self.keys_max(), (Effort::Any, self.families()));
+            let manner = (Effort::Any, self.families());
+            let batch = branches.catch_up(&transition, round, backlog, self.keys_max(), manner);
             let bytes = self.count_batch(round, batch.await?.expect("only a brief one gives up"));
             if backlog.has_keys() {
                 self.sample_round(branches, &transition, shadowing).await?;
@@ -678,8 +682,8 @@ impl Mover {
         } else if is_long || is_shrinking && bytes > NEGLIGIBLE_BYTES {
             if !is_shrinking {
                 // A batch that was slow for a family's sake will not be so again (CATCH-UP-5).
-                let longest = SLOW_BATCH * u32::from(was_copied || self.families() == Families::Stay);
-                self.stall(longest.min(batch_time(took, batches, keys)), OUTRUN);
+                let counts = u32::from(was_copied || self.families() == Families::Stay);
+                self.stall(batch_time(took, batches, keys).min(SLOW_BATCH * counts), OUTRUN);
             }
             self.bytes_before = bytes;
         } else if let Some(then) =
@@ -830,8 +834,15 @@ impl Mover {
         branches.mark(Mark::Savepoint);
         while round.backlog.has_keys() {
             let (backlog, keys_max) = (&mut round.backlog, self.keys_max());
-            let written =
-                branches.catch_up(transition, open_round, backlog, keys_max, (Effort::Brief, self.families())).await?;
+            let written = branches
+                .catch_up(
+                    transition,
+                    open_round,
+                    backlog,
+                    keys_max,
+                    (Effort::Brief, self.families()),
+                )
+                .await?;
             if written.is_none() || backlog.has_keys() && env.now() > give_up {
                 branches.mark(Mark::RollbackTo(Savepoint(1))); // CATCH-UP-3
                 self.stall(Duration::ZERO, OUTRUN);

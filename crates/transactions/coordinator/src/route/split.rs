@@ -637,7 +637,8 @@ impl Transaction for SplitTransaction {
         if index != IndexId::ADVISORY_LOCKS {
             return self.lock_key(index, key, access, wait).await;
         }
-        let only_locks = self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
+        let only_locks =
+            self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
         self.intend_to_write().await?;
         let is_granted = self.lock_key(index, key, access, wait).await;
         self.cell.signals.set_only_locks(only_locks);

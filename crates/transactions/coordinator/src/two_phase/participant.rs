@@ -485,7 +485,11 @@ impl Coordinator {
 
     /// A call from this node runs inside its anchor's step, which is paced already. Paced twice,
     /// the step could wait for a turn that had been given to this call, which only it can run.
-    pub(crate) fn budget_for_guest(&self, from: NodeId, account: Option<Account>) -> Option<Budget> {
+    pub(crate) fn budget_for_guest(
+        &self,
+        from: NodeId,
+        account: Option<Account>,
+    ) -> Option<Budget> {
         let payer = self.shares.get().zip(account).filter(|_| from != self.me());
         payer.map(|(shares, account)| shares.budget(account.tenant))
     }

@@ -25,8 +25,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rookery_kv::{self as kv, SchemaVersion};
-use rookery_runtime::panic::Mutex;
 use rookery_runtime::format::Format;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
 use serde::{Deserialize, Serialize};

@@ -430,8 +430,7 @@ impl LocalTransaction {
                 && (has_young || !shared.barriers.running(owner).is_empty());
             // The last to end may still be committing.
             let is_over = if force { waited_for_old >= 2 * patience } else { waited >= patience };
-            (drained || !awaits_readers && is_over)
-                .then_some(drained)
+            (drained || !awaits_readers && is_over).then_some(drained)
         };
         leader.fencing.notify_waiters();
         leader.until(drained).await

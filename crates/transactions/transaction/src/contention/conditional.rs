@@ -58,7 +58,7 @@ impl LocalTransaction {
     }
 
     pub(crate) async fn downgrade(&mut self, claim: &LockRequest) -> kv::Result<()> {
-        self.last_claim = None;
+        self.forget_claims();
         if let Some(mut shared) = self.leader.lock_unless_moved()? {
             shared.locks.downgrade(self.owner(), claim);
             self.leader.announce(&mut shared);

@@ -454,6 +454,7 @@ impl Shared {
 
     pub(crate) fn awaits_soft_lock(&self, owner: GlobalTxnId) -> bool {
         [&self.update_locks, &self.serial_lock].iter().any(|it| it.waiters.contains_key(&owner))
+            || self.transactions.open.get(&owner).is_some_and(|it| it.queues_at_home)
     }
 
     /// Each with when it began.
@@ -553,7 +554,29 @@ impl Drop for Waiting<'_> {
     }
 }
 
+/// While it lives, a transaction's anchor treats it as one that queues there.
+struct QueuingAtHome<'a>(&'a Leader, GlobalTxnId, Moment);
+
+impl Drop for QueuingAtHome<'_> {
+    fn drop(&mut self) {
+        let mut shared = self.0.shared();
+        shared.transactions.open.entry(self.1).and_modify(|it| it.queues_at_home = false);
+        shared.prolong_youth(self.1, self.0.env.now() - self.2);
+    }
+}
+
 impl Leader {
+    /// FENCE-1. At its anchor, for a request that `owner` makes for the serial lock at another partition.
+    pub async fn queue_at_home<F: Future>(&self, owner: GlobalTxnId, request: F) -> F::Output {
+        let (mut request, since) = (std::pin::pin!(request), self.env.now());
+        if let Ok(answer) = self.env.timeout(STALLED_AFTER, &mut request).await {
+            return answer;
+        }
+        self.shared().transactions.open.entry(owner).and_modify(|it| it.queues_at_home = true);
+        let _queuing = QueuingAtHome(self, owner, since);
+        request.await
+    }
+
     /// The applicant may be anchored at any of the tenant's partitions, and need have no part here.
     pub async fn take_serial_lock(
         &self,

@@ -1,6 +1,7 @@
 //! What a leader does about once a second, and the caches that it drops when it is not used (R8).
 
 use std::any::Any;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +64,14 @@ impl Leader {
         let attachment =
             shared.activity.attachment.get_or_insert_with(|| Arc::new(T::default())).clone();
         attachment.downcast().expect("one service uses a partition")
+    }
+
+    /// For as long as something waits here that is no transaction, and would be lost if the replica left memory.
+    pub async fn keep_in_use(&self) -> Infallible {
+        loop {
+            self.env.next_tick(REMINDER_INTERVAL).await;
+            self.shared().activity.used = true;
+        }
     }
 
     /// A tenant can make it hundreds of megabytes of small pieces, so no task waits for that.

@@ -19,6 +19,8 @@ pub(crate) struct Readers {
     pub gave_way: BTreeMap<GlobalTxnId, RetainedSnapshot>,
     /// FENCE-3. Those that a fence has aborted, each with the view that it may go on in after all.
     pub fenced_off: BTreeMap<GlobalTxnId, Arc<View>>,
+    /// FENCE-3. The viewers that have advisory locks, here or at another partition.
+    pub lock_holders: BTreeSet<GlobalTxnId>,
     pub exported: ExportedViews,
 }
 
@@ -35,6 +37,7 @@ impl Readers {
         self.viewers.remove(&owner);
         self.gave_way.remove(&owner);
         self.fenced_off.remove(&owner);
+        self.lock_holders.remove(&owner);
     }
 }
 
@@ -42,7 +45,7 @@ impl Shared {
     /// For a leader that is deposed. Advisory locks outlast it only if they were carried.
     pub fn reads_on(&self, owner: GlobalTxnId) -> bool {
         self.readers.viewers.contains(&owner)
-            && (!self.locks.has_advisory(owner) || self.forwarder(owner).is_some())
+            && (!self.readers.lock_holders.contains(&owner) || self.forwarder(owner).is_some())
     }
 }
 

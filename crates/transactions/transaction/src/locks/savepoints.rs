@@ -83,7 +83,7 @@ impl Serial {
 }
 
 impl LockRequest {
-    pub(super) fn is_table_lock(&self) -> bool {
+    pub fn is_table_lock(&self) -> bool {
         matches!(self.span, Span::Range(_)) && self.access.is_table_lock()
     }
 

@@ -12,10 +12,10 @@ use rookery_multiraft::View;
 
 use crate::commit::anchor_guard::LAYOUT;
 use crate::commit::outcome::decode;
+use crate::leader::Shared;
 use crate::reading::read::Reader;
 use crate::transfer::forwarded::ForwardedCall;
 use crate::transfer::forwarding::is_remote;
-use crate::leader::Shared;
 use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction};
 
 /// By the id of each snapshot. There is one at most for each transaction that is open.
@@ -48,7 +48,8 @@ impl Shared {
 
 impl Leader {
     pub fn has_export(&self, id: u128, account: Account) -> bool {
-        self.check_tenant(Some(account)).is_ok() && self.shared().export(id, Some(account)).is_some()
+        self.check_tenant(Some(account)).is_ok()
+            && self.shared().export(id, Some(account)).is_some()
     }
 
     /// Begins a transaction that reads the view which was exported here under this id, or a part of `owner` that does.
@@ -100,7 +101,8 @@ impl LocalTransaction {
     /// Notes the view that was exported here under this id and the present layout, and says whether there is one.
     pub fn import_view(&mut self, id: u128) -> kv::Result<bool> {
         let shared = self.leader.lock()?;
-        let export = shared.export(id, self.account).filter(|it| it.0.version == shared.layout.version);
+        let export =
+            shared.export(id, self.account).filter(|it| it.0.version == shared.layout.version);
         self.candidate = export.map(|it| it.1);
         Ok(self.candidate.is_some())
     }

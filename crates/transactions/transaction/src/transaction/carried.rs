@@ -9,7 +9,7 @@ use rookery_multiraft::{Tally, Timestamp, View};
 use rookery_runtime::format::{self, Format};
 
 use crate::commit::outcome::{LANES, TRANSACTIONS};
-use crate::locks::{CarriedLock, LockRequest, Standing};
+use crate::locks::{CarriedLock, LockRequest, Span, Standing};
 use crate::transfer::forwarded::{
     ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
 };
@@ -18,6 +18,7 @@ use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
 
 /// Unique ids are fetched this many at a time, and again when half are used.
 const IDS_FETCHED: u32 = 1 << 17;
+const OWN_RANGES_MAX: usize = 8;
 
 impl LocalTransaction {
     pub(crate) fn forward(&self, call: Call) -> impl Future<Output = kv::Result<Answer>> + use<> {
@@ -123,11 +124,46 @@ impl LocalTransaction {
         Ok(is_granted)
     }
 
-    /// STAND-IN-3. Whether the stand-in need not hear of `claim`.
-    pub(super) fn is_in_last_range(&self, claim: &LockRequest, may_insert: bool) -> bool {
-        let floats = || self.leader.layout().scheme.placement(claim.index).floats();
-        let range = self.last_claim.as_ref().filter(|it| it.spans(claim));
-        range.is_some_and(|it| !(may_insert && (it.is_table_lock() || floats())))
+    /// The rest of [`LocalTransaction::take`].
+    pub(super) async fn take_at_stand_in(
+        &mut self,
+        claim: LockRequest,
+        is_noted: bool,
+    ) -> kv::Result<Arc<View>> {
+        if self.own_ranges.iter().any(|it| it.spans(&claim)) {
+            self.conditional.keep();
+            return self.peek();
+        }
+        if !is_noted {
+            self.note_claim(&claim, true).await?;
+        }
+        self.forward_lock(claim.clone(), LockManner::Wait).await?;
+        if matches!(claim.span, Span::Range(_))
+            && claim.access.covers(kv::Access::EXCLUSIVE)
+            && !self.leader.layout().scheme.placement(claim.index).floats()
+        {
+            self.own_ranges.truncate(OWN_RANGES_MAX - 1);
+            if !self
+                .own_ranges
+                .iter()
+                .any(|it| it.index == claim.index && it.to_range().covers(&claim.to_range()))
+            {
+                self.own_ranges.insert(0, claim);
+            }
+        }
+        self.peek()
+    }
+
+    pub(super) fn is_in_own_range(&self, index: kv::IndexId, key: &[u8]) -> bool {
+        self.own_ranges
+            .iter()
+            .any(|it| it.spans(&LockRequest::key(index, key, kv::Access::EXCLUSIVE)))
+    }
+
+    /// For when it may no longer hold them.
+    pub(crate) fn forget_claims(&mut self) {
+        self.last_claim = None;
+        self.own_ranges.clear();
     }
 
     /// For a call that needs format 8. Until then, `None`.
@@ -162,8 +198,7 @@ impl LocalTransaction {
     pub(super) fn set_standing(&self, index: kv::IndexId, key: &[u8], standing: Standing) {
         let mut shared = self.leader.shared();
         shared.locks.set_standing(self.owner, index, key, standing);
-        let is_in_range = |it: &LockRequest| it.spans(&LockRequest::key(index, key, kv::Access::EXCLUSIVE));
-        let has_own_lock = || self.lists_writes || !self.last_claim.as_ref().is_some_and(is_in_range);
+        let has_own_lock = || self.lists_writes || !self.is_in_own_range(index, key);
         if shared.deposed && self.leader.format() >= Format::EIGHT && has_own_lock() {
             shared.post(self.owner, Call::SetStanding(index, key.to_vec().into(), standing));
         }

@@ -23,6 +23,7 @@ impl LocalTransaction {
         let Some(view) = view.filter(|_| !self.has_buffered_writes()) else { return false };
         shared.heal(self.owner);
         shared.readers.viewers.insert(self.owner);
+        shared.readers.lock_holders.insert(self.owner);
         let kept = RetainedSnapshot { view, reads: Vec::new(), other_statement: None };
         (self.mode, self.is_fenced_off) = (Mode::GaveWay(kept), true);
         true
@@ -35,8 +36,12 @@ impl LocalTransaction {
     /// For a part of a larger transaction, which is about to give way.
     pub(crate) fn become_reader(&mut self) {
         if let Mode::Writing = self.mode {
-            assert!(!self.has_buffered_writes(), "FENCE-3: a transaction that has written gives way");
+            assert!(
+                !self.has_buffered_writes(),
+                "FENCE-3: a transaction that has written gives way"
+            );
             self.mode = Mode::Reading;
+            self.leader.shared().readers.lock_holders.insert(self.owner);
         }
     }
 }

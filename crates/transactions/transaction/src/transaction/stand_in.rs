@@ -10,9 +10,9 @@
 //! STAND-IN-2. It is rolled back once it has not been called for a while. No answer depends on when.
 //! STAND-IN-3. It is asked for the lock of every read and insert, even one that it holds. Asking also tells key maps
 //!             and ceilings of a key, shows that a table's lock was used (UNDO-2), and chooses a view. An update or
-//!             delete within the range that was just locked for it needs none of that. Nor does an insert there, unless
-//!             the index floats or the lock is a table's. Before format 8, a caller may leave out any lock within a
-//!             range that it has asked for.
+//!             delete within the range that was just locked for it needs none of that. Nor does anything within a range
+//!             that it has wholly to itself, unless the index floats. Before format 8, a caller may leave out any lock
+//!             within a range that it has asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -63,6 +63,8 @@ pub(crate) struct OpenPart {
     pub authority: Option<u64>,
     /// FENCE-1. When it was anchored here, for as long as it may be young.
     pub young_since: Option<Moment>,
+    /// It waits for the serial lock, and that is at another partition.
+    pub queues_at_home: bool,
     /// The latest transaction that was begun to hold an advisory lock for this one's session.
     pub lock_holder: Option<GlobalTxnId>,
 }
@@ -144,7 +146,7 @@ impl Shared {
             || part.has_id_elsewhere
             || part.authority.is_some() && part.nudge.is_some();
         let (has_advisory, is_aborted) =
-            (self.locks.has_advisory(owner), self.check_unwounded(owner).is_err());
+            (self.readers.lock_holders.contains(&owner), self.check_unwounded(owner).is_err());
         Some(CarriedTransaction {
             owner,
             terms: part.terms().filter(|_| !is_viewer || may_commit || has_advisory)?,

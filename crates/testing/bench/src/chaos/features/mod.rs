@@ -35,14 +35,34 @@ pub enum Client {
 /// Those of one tenant. Each kind of writer has a rival.
 pub const CLIENTS: [Client; 12] = {
     use Client::*;
-    [Booker, Booker, SlowReader, LockHolder, LockHolder, Notifier, Notifier, Listener, Listener, Storekeeper, Storekeeper, IndexBuilder]
+    [
+        Booker,
+        Booker,
+        SlowReader,
+        LockHolder,
+        LockHolder,
+        Notifier,
+        Notifier,
+        Listener,
+        Listener,
+        Storekeeper,
+        Storekeeper,
+        IndexBuilder,
+    ]
 };
 
 /// Replaces what an earlier run left.
 pub async fn create(session: &mut Session) -> Result<(), Error> {
     session.intend(Intent::Write, &[]).await?;
     session.begin().await?;
-    for sql in [bookings::SCHEMA, advisory_locks::SCHEMA, notifications::SCHEMA, rookery_checker::depot::SCHEMA].concat() {
+    for sql in [
+        bookings::SCHEMA,
+        advisory_locks::SCHEMA,
+        notifications::SCHEMA,
+        rookery_checker::depot::SCHEMA,
+    ]
+    .concat()
+    {
         session.query(sql, &[]).await?;
     }
     session.commit().await

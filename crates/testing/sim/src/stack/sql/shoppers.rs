@@ -1036,24 +1036,24 @@ fn a_queue_moves_while_its_holder_waits_in_one_that_does() {
 
 async fn wait_for_a_row_under_an_update_lock(shop: Shop, product: usize) {
     let sale = format!("UPDATE stock SET sold = sold + 1 WHERE id = {product}");
-        let crowd = shop.shoppers(3).await;
-        crowd[0].run("INSERT INTO orders VALUES (0, 0)").await;
-        let pay = async |number: usize, delay, pause| {
-            shop.after(delay).await;
-            crowd[number].run("BEGIN; SELECT items FROM orders WHERE number = 0").await;
-            crowd[number].run(&sale).await;
-            shop.after(pause).await;
-            crowd[number].run("UPDATE orders SET items = items + 1 WHERE number = 0; COMMIT").await;
-        };
-        for _ in 0..70 {
-            pay(0, 0, 0).await;
-        }
-        crowd[2].run(&format!("BEGIN; {sale}")).await;
-        let slow = async {
-            shop.after(16_000).await;
-            crowd[2].run("COMMIT").await;
-        };
-        join(slow, join(pay(0, 0, 1000), pay(1, 16_300, 0))).await;
+    let crowd = shop.shoppers(3).await;
+    crowd[0].run("INSERT INTO orders VALUES (0, 0)").await;
+    let pay = async |number: usize, delay, pause| {
+        shop.after(delay).await;
+        crowd[number].run("BEGIN; SELECT items FROM orders WHERE number = 0").await;
+        crowd[number].run(&sale).await;
+        shop.after(pause).await;
+        crowd[number].run("UPDATE orders SET items = items + 1 WHERE number = 0; COMMIT").await;
+    };
+    for _ in 0..70 {
+        pay(0, 0, 0).await;
+    }
+    crowd[2].run(&format!("BEGIN; {sale}")).await;
+    let slow = async {
+        shop.after(16_000).await;
+        crowd[2].run("COMMIT").await;
+    };
+    join(slow, join(pay(0, 0, 1000), pay(1, 16_300, 0))).await;
 }
 
 /// If it is split, some of the products are at another partition than the order.

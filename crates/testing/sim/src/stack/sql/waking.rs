@@ -167,3 +167,18 @@ fn a_slow_node_hands_over_the_idle_leaders_that_it_has_in_memory() {
         assert_ne!(it.leader(0).unwrap().0, slow);
     });
 }
+
+#[test]
+fn a_listener_that_is_in_a_block_keeps_its_tenant_in_memory() {
+    play(1, async |it| {
+        let listener = it.log_in(0, 0).await;
+        listener.batch_execute("LISTEN news").await.unwrap();
+        listener.batch_execute("BEGIN").await.unwrap();
+        it.log_in(0, 1).await.batch_execute("NOTIFY news").await.unwrap();
+        it.pause(400).await;
+        assert_eq!([0, 1].map(|tenant| it.leader(tenant).is_some()), [true, false]);
+        listener.batch_execute("COMMIT").await.unwrap();
+        it.pause(10).await;
+        listener.batch_execute("SELECT").await.unwrap();
+    });
+}

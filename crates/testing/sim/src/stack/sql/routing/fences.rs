@@ -102,6 +102,7 @@ fn a_reader_with_advisory_locks_outlasts_splits_merges_and_moves() {
 /// Twelve clients each repeat a transaction on a row of their own, so that several are always open.
 async fn serve_through(it: &Story, pause_ms: u64, work: impl Future<Output = ()>) {
     let (other, clients) = begin(it, "", 12).await;
+    println!("pauses of {pause_ms} ms");
     let work = work.shared();
     let serve = async |id: usize| {
         let statements = [
@@ -112,10 +113,10 @@ async fn serve_through(it: &Story, pause_ms: u64, work: impl Future<Output = ()>
         let mut commits = 0;
         while work.peek().is_none() {
             for statement in &statements {
-                ask(&clients[id], statement).await.unwrap();
+                clients[id].batch_execute(statement).await.unwrap();
                 it.wait(pause_ms).await;
             }
-            ask(&clients[id], "SELECT pg_advisory_unlock_all(); COMMIT").await.unwrap();
+            clients[id].batch_execute("SELECT pg_advisory_unlock_all(); COMMIT").await.unwrap();
             commits += 1;
         }
         commits

@@ -8,6 +8,7 @@ mod depot;
 mod fences;
 mod keys;
 mod made_rows;
+mod migrations;
 mod queues;
 mod restless;
 mod revocations;
@@ -153,9 +154,17 @@ fn play<F: Future<Output = ()> + Send + 'static>(
     seed: u64,
     tell: impl FnOnce(Story) -> F + Send + 'static,
 ) {
+    play_in_cells(1, seed, tell);
+}
+
+fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
+    cells: usize,
+    seed: u64,
+    tell: impl FnOnce(Story) -> F + Send + 'static,
+) {
     let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
     let outside = Process::new(&world, String::new());
-    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let fleet = Fleet::new(&outside, cells * MACHINES, Box::new(stack.clone()));
     let story = Story { fleet: fleet.clone(), stack };
     println!("seed {seed}");
     world.block_on(&outside, async move {

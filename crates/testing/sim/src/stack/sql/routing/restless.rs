@@ -1,4 +1,4 @@
-//! Splits and merges that are ordered while the leaders never stay put.
+//! Splits, cuts and open transactions, while leaders do not stay put.
 
 use std::time::Duration;
 
@@ -40,7 +40,11 @@ fn a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences() 
         let writer = begin(&it).await;
         ask(&writer, "BEGIN; UPDATE t SET n = 1").await.unwrap();
         let splitting = select(it.split(Cut::Hash).boxed(), keep_moving(&it, 2000).boxed());
-        it.fleet.outside.timeout(Duration::from_secs(40), splitting).await.ok().expect("it never ends");
+        it.fleet
+            .outside
+            .timeout(Duration::from_secs(40), async { _ = splitting.await })
+            .await
+            .expect("it never ends");
     });
 }
 
@@ -53,13 +57,51 @@ fn the_workload_is_examined_whenever_its_leader_moves() {
                 number(&client, "UPDATE t SET n = n + 1 WHERE id = 0 RETURNING n").await;
                 let explain = async {
                     it.wait(20 + delay).await;
-                    let explained = it.stack.about(&it.fleet, super::name(0), |it, name| async move {
-                        it.explain_database(&name).await
-                    });
+                    let explained =
+                        it.stack.about(&it.fleet, super::name(0), |it, name| async move {
+                            it.explain_database(&name).await
+                        });
                     explained.await.unwrap().unwrap();
                 };
                 join(it.move_leaders(), explain).await;
             }
         });
+    });
+}
+
+#[test]
+fn a_node_that_stops_gives_the_transactions_that_it_has_carried_seven_seconds() {
+    play(0, async |it| {
+        let Story { fleet, stack } = &it;
+        begin(&it).await;
+        let stopping = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
+        let mut writers = Vec::new();
+        for machine in [stopping, (stopping + 1) % super::MACHINES] {
+            let writer =
+                stack.listing.log_in(fleet, &stack.listing.credentials(0), machine).await.unwrap();
+            ask(&writer, &format!("BEGIN; UPDATE t SET n = 1 WHERE id = {machine}")).await.unwrap();
+            writers.push(writer);
+        }
+        let control = stack.listing.nodes.lock()[&stopping].control.clone();
+        let stop = async {
+            fleet.on(stopping, |_| async move { control.give_up_leading().await }).await;
+            stack.retire(fleet, stopping).await;
+            fleet.crash(stopping);
+        };
+        let finish = async {
+            // By its own clock.
+            fleet
+                .on(stopping, |node| async move {
+                    node.cluster.env().sleep(Duration::from_millis(6800)).await
+                })
+                .await;
+            for writer in &writers {
+                ask(writer, "COMMIT").await.unwrap();
+            }
+        };
+        join(fleet.outside.timeout(Duration::from_secs(12), stop), finish)
+            .await
+            .0
+            .expect("it stops");
     });
 }

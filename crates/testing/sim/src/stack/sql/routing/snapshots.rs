@@ -9,7 +9,16 @@ const SUM: &str = "SELECT sum(n) FROM t";
 
 #[test]
 fn a_snapshot_is_imported_after_moves_splits_and_merges() {
-    let cases = [("", ""), ("", "m"), ("", "mmm"), ("", "3m"), ("4", ""), ("4", "m"), ("4", "1"), ("4", "m2m")];
+    let cases = [
+        ("", ""),
+        ("", "m"),
+        ("", "mmm"),
+        ("", "3m"),
+        ("4", ""),
+        ("4", "m"),
+        ("4", "1"),
+        ("4", "m2m"),
+    ];
     for (before, between) in cases {
         play(0, async move |it| {
             println!("{before}, {between}");
@@ -32,7 +41,10 @@ fn a_snapshot_is_imported_after_moves_splits_and_merges() {
                 it.move_leaders().await;
                 it.wait(4000).await;
                 assert_eq!(ask(&late, &import).await, Err("22023".into()));
-                assert_eq!(number(&worker, "SELECT count(*) FROM t WHERE t::text LIKE '%,1)'").await, 20);
+                assert_eq!(
+                    number(&worker, "SELECT count(*) FROM t WHERE t::text LIKE '%,1)'").await,
+                    20
+                );
                 ask(&worker, "COMMIT").await.unwrap();
                 assert_eq!(number(&worker, SUM).await, 40);
             }

@@ -151,9 +151,9 @@ async fn vary(it: Story, has_header: impl FnOnce(bool) -> bool) {
     let predicted = explained.predicted.unwrap().cross_partition_share;
     let by_chance = 1.0 - 1.0 / PARTITIONS as f64;
     let best = by_chance / GIFT_ODDS as f64;
-    // A header stays where its transaction began, which the prediction leaves out.
+    // A header stays where its transaction began.
     let is_near = match shop.has_header {
-        true => crossing <= by_chance + 0.1,
+        true => crossing <= by_chance + 0.1 && (crossing - predicted).abs() <= 0.25,
         false => crossing <= best + 0.02 && (crossing - predicted).abs() <= 0.03,
     };
     assert!(

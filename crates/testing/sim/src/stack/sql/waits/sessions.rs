@@ -2,6 +2,7 @@
 
 use futures::future::{join, join_all, poll_fn};
 use rookery_kv::IndexId;
+use rookery_layout::Scheme;
 use rookery_transaction::MovePriority;
 use tokio::sync::mpsc;
 use tokio_postgres::{AsyncMessage, Client, NoTls};
@@ -9,6 +10,16 @@ use tokio_postgres::{AsyncMessage, Client, NoTls};
 use super::{Story, play, text};
 
 impl Story {
+    async fn change_layout(&self, scheme: Scheme, order: u64, insistence: MovePriority) {
+        let coordinator = self.stack.listing.nodes.lock()[&0].coordinator.clone();
+        let change = self.fleet.on(0, move |node| async move {
+            while !coordinator.relayout(&scheme, order, insistence, &[]).await.unwrap().done {
+                node.cluster.env().sleep(std::time::Duration::from_millis(100)).await;
+            }
+        });
+        change.await.unwrap();
+    }
+
     /// With the payloads that it hears.
     async fn listen(&self, machine: usize) -> (Client, mpsc::UnboundedReceiver<String>) {
         let (listing, (hear, heard)) = (&self.stack.listing, mpsc::unbounded_channel());
@@ -87,20 +98,24 @@ fn a_change_of_layout_that_takes_a_lock_to_another_partition_ends_its_session() 
         {
             let holder = it.log_in(0).await;
             holder.batch_execute(LOCK).await.unwrap();
-            let coordinator = it.stack.listing.nodes.lock()[&0].coordinator.clone();
-            let change = it.fleet.on(0, move |node| async move {
-                while !coordinator
-                    .relayout(&scheme, order, MovePriority::Firm, &[])
-                    .await
-                    .unwrap()
-                    .done
-                {
-                    node.cluster.env().sleep(std::time::Duration::from_millis(100)).await;
-                }
-            });
-            change.await.unwrap();
+            it.change_layout(scheme, order, MovePriority::Firm).await;
             assert_eq!(text(&it.log_in(1).await, IS_ANY_FREE).await, "t");
             assert_eq!(it.within(5, &holder, "UPDATE t SET v = 1").await, "57P01");
         }
+    });
+}
+
+/// A6.
+#[test]
+fn the_autopilots_cut_does_not_wait_for_a_lock_that_outlasts_it() {
+    play(async |it| {
+        it.split().await;
+        let (holder, present) =
+            (it.log_in(0).await, it.fleet.leader_of(it.home()).unwrap().1.layout());
+        holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+        let cut =
+            it.change_layout(present.scheme.clone(), present.order + 1, MovePriority::Sparing);
+        it.fleet.outside.timeout(std::time::Duration::from_secs(10), cut).await.expect("it waits");
+        assert_eq!(text(&holder, "SELECT pg_advisory_unlock(1)").await, "t");
     });
 }

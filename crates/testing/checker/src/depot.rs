@@ -110,9 +110,9 @@ pub const CHANGES: &[&[Change]] = &[
 pub const BUILDS: &[&str] = &[
     "CREATE INDEX CONCURRENTLY IF NOT EXISTS chaos_weights ON chaos_goods (weight)",
     "CREATE INDEX CONCURRENTLY IF NOT EXISTS chaos_heavy ON chaos_goods ((shelf + weight)) WHERE weight > 3",
-    "CREATE INDEX CONCURRENTLY IF NOT EXISTS chaos_numbers ON chaos_labels (number)",
+    "CREATE INDEX CONCURRENTLY IF NOT EXISTS chaos_tags ON chaos_labels (number)",
     "DROP INDEX CONCURRENTLY IF EXISTS chaos_weights",
-    "DROP INDEX IF EXISTS chaos_heavy, chaos_numbers",
+    "DROP INDEX IF EXISTS chaos_heavy, chaos_tags",
 ];
 
 /// Each counts what is wrong. The rest is left to [`crate::integrity`].

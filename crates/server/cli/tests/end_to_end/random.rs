@@ -11,8 +11,6 @@ use crate::reference::Postgres;
 #[test]
 fn random_sql_has_postgresqls_answers_on_whole_split_and_moving_tenants() {
     let (cluster, postgres) = (Cluster::start(), Postgres::start());
-    // An order to split is refused while it moves a leader.
-    cluster.run("fleet autopilot off");
     let (url, records) = (postgres.create("reference"), cluster.dir.path().display());
     let options = format!("--postgres {url} --records {records} --seeds 3 --transactions 120");
     let report = bench(&cluster, &format!("compare {options}"));

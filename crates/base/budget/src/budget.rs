@@ -93,6 +93,17 @@ impl Budget {
         self.alert(CANCELLED);
     }
 
+    /// The same, unless [`Budget::stop_clock`] was called.
+    pub fn time_out(&self) {
+        if !self.0.is_untimed.load(Relaxed) {
+            self.cancel();
+        }
+    }
+
+    pub fn stop_clock(&self) {
+        self.0.is_untimed.store(true, Relaxed);
+    }
+
     /// Names its present work, so that [`TenantMemory::overrunning`] can find it.
     pub fn label(&self, label: u64) {
         self.0.label.store(label, Relaxed);

@@ -41,6 +41,7 @@ pub struct Slot {
     pub number: usize,
     /// See `Budget::label`.
     pub label: AtomicU64,
+    pub is_untimed: AtomicBool,
     pub waker: AtomicWaker,
     /// The least that it has held since it was last refused.
     pub refused_at_bytes: AtomicI64,
@@ -70,6 +71,7 @@ impl Slot {
         slot.bytes_max.store(0, Relaxed);
         slot.deadline_nanos.store(0, Relaxed);
         slot.due_nanos.store(0, Relaxed);
+        slot.is_untimed.store(false, Relaxed);
         slot.holders.store(1, Relaxed);
         slot
     }

@@ -25,7 +25,7 @@ use crate::catalog::{
     Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
 };
 use crate::error::KvResult;
-use crate::execute::{Searches, Snapshots};
+use crate::execute::{Era, Searches, Snapshots};
 use crate::routine::Nesting;
 use crate::system::Names;
 use crate::write::DeferredChecks;
@@ -133,6 +133,7 @@ pub struct Savepoint {
     duties: Arc<DeferredChecks>,
     advisory_locks: usize,
     notifications: usize,
+    era: Era,
     nesting: Nesting,
 }
 
@@ -144,6 +145,11 @@ impl Savepoint {
 }
 
 impl TransactionState {
+    /// Whether there is anything for [`Context::run_deferred`] to do.
+    pub fn has_deferred(&self) -> bool {
+        !self.duties.is_empty()
+    }
+
     /// The catalog that it last ran with, unless it has changed the schema itself.
     pub fn committed_catalog(&self) -> Option<(kv::SchemaVersion, &Catalog)> {
         let committed = self.committed.as_ref().filter(|_| self.private.is_none())?;
@@ -168,6 +174,7 @@ impl Context<'_> {
             duties: duties.clone(),
             advisory_locks: self.state.advisory.len(),
             notifications: self.state.notifications.len(),
+            era: self.state.snapshots.begin_era(),
             nesting: self.state.nesting.clone(),
         };
         (0..count).map(savepoint).collect()
@@ -180,6 +187,7 @@ impl Context<'_> {
             self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
         }
         self.state.notifications.truncate(savepoint.notifications);
+        self.state.snapshots.undo_since(savepoint.era);
         self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);
         self.state.nesting.clone_from(&savepoint.nesting);
@@ -204,6 +212,7 @@ impl Context<'_> {
             self.kv.set_plain_read(false);
             Box::pin(self.set_constraints(None, false)).await?;
         }
+        self.state.duties.forget_passed();
         Ok(())
     }
 

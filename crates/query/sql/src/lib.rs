@@ -48,7 +48,7 @@ pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules};
 pub use error::{UNCATCHABLE, kv_error, memory_error};
-pub use execute::{SpillQueue, evaluate_fragment};
+pub use execute::{EarlierRows, SpillQueue, evaluate_fragment};
 pub use logins::Logins;
 pub use notification::Notification;
 pub use outcome::{Outcome, Portal, Tag};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rookery_value::{Result, Value};
 
-use crate::execute::{Cursor, Footprint, Frame};
+use crate::execute::{Cursor, Frame, Snapshot};
 use crate::plan::Query;
 use crate::{Context, CopyIn, CopyOut, OutputColumn, Prepared};
 
@@ -46,6 +46,8 @@ pub struct Portal {
     command: &'static str,
     columns: Arc<[OutputColumn]>,
     rows: Rows,
+    /// A cursor's. Reading through it is slower, so most begin to only once it has images.
+    snapshot: Option<Arc<Snapshot>>,
 }
 
 enum Rows {
@@ -61,7 +63,7 @@ impl Portal {
     ) -> Box<Portal> {
         let cursor = query.plan.open();
         let rows = Rows::Running { query, cursor, frame };
-        Box::new(Portal { command: "SELECT", columns, rows })
+        Box::new(Portal { command: "SELECT", columns, rows, snapshot: None })
     }
 
     pub(crate) fn ready(
@@ -69,7 +71,7 @@ impl Portal {
         columns: Arc<[OutputColumn]>,
         rows: Vec<Vec<Value>>,
     ) -> Box<Portal> {
-        Box::new(Portal { command, columns, rows: Rows::Ready(rows.into_iter()) })
+        Box::new(Portal { command, columns, rows: Rows::Ready(rows.into_iter()), snapshot: None })
     }
 
     /// These differ from the plan's if the schema changed while the statement waited for it.
@@ -85,22 +87,27 @@ impl Portal {
     pub fn make_cursor(&mut self, prepared: &Prepared, context: &mut Context<'_>) {
         let Rows::Running { query, cursor, frame } = &mut self.rows else { return };
         frame.catalog = Some(Box::new(context.keep_catalog()));
-        // A fetch from an earlier cursor may call a function that writes.
-        let may_be_overtaken =
-            context.state.snapshots.any_is_open() && context.catalog().routines().next().is_some();
-        if prepared.minds_reading_ahead() || prepared.is_lazy() && may_be_overtaken {
-            let indexes = prepared.indexes().collect();
-            let footprint = Footprint {
-                indexes,
-                has_all_indexes: prepared.calls_routines(),
-                ..Footprint::default()
-            };
-            frame.snapshot.get_or_insert_with(|| context.state.snapshots.take(&footprint));
+        if !prepared.is_lazy() {
+            return;
+        }
+        let take = || Some(context.state.snapshots.take(&prepared.footprint()));
+        self.snapshot = frame.snapshot.clone().or_else(take);
+        if prepared.minds_reading_ahead() {
+            frame.snapshot.clone_from(&self.snapshot);
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
                 frame.skips_changed_rows = true;
             }
         }
+    }
+
+    /// Call it before each row.
+    fn heed_images(&mut self) -> Result<()> {
+        let Rows::Running { frame, .. } = &mut self.rows else { return Ok(()) };
+        if frame.snapshot.is_none() && self.snapshot.as_ref().is_some_and(|it| it.has_images()) {
+            frame.snapshot.clone_from(&self.snapshot);
+        }
+        frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())
     }
 
     /// Says how many more rows the client has asked for.
@@ -117,38 +124,38 @@ impl Portal {
     /// Whether it can be read on after `statement`, which may write, and still show what it would now.
     /// With none, that is after a further slice of a COPY's data.
     pub fn outlasts(&self, statement: Option<&Prepared>, context: &Context<'_>) -> bool {
-        let Rows::Running { frame: Frame { snapshot: Some(snapshot), .. }, .. } = &self.rows else {
-            return false;
-        };
+        let Some(snapshot) = &self.snapshot else { return false };
         let target = statement.and_then(Prepared::bulk_target).filter(|it| snapshot.covers(it.0));
         let coming = target.map_or((0, 0), |(index, rows)| {
             let size = context.kv.size(index);
             (rows, (size.bytes / size.rows.max(1)).max(0) as usize)
         });
         // It would claim rows that nobody has fetched, so it rather fails once its images have no room.
-        self.locks_rows() || !snapshot.is_full(coming)
+        self.locks_rows()
+            || !snapshot.is_full(coming) && !statement.is_some_and(Prepared::undermines_cursors)
     }
 
     /// For one that has been read to its end, and so needs no more before-images.
     pub fn forget_snapshot(&mut self) {
+        self.snapshot.take().inspect(|snapshot| snapshot.close());
         if let Rows::Running { frame, .. } = &mut self.rows {
             frame.snapshot.take().inspect(|snapshot| snapshot.close());
         }
     }
 
     pub async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
+        self.heed_images()?;
         let (query, cursor, frame) = match &mut self.rows {
             Rows::Ready(rows) => return Ok(rows.next()),
             Rows::Running { query, cursor, frame } => (query, cursor, frame),
         };
-        frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
         let found = cursor.next(context, frame).await?;
         // The query's WITH may have written. A cursor's has not, and what is due may be a COPY's.
         if frame.has_writes {
             context.settle().await?;
         }
         if !found {
-            self.rows = Rows::Ready(Default::default());
+            (self.rows, self.snapshot) = (Rows::Ready(Default::default()), None);
             return Ok(None);
         }
         let mut row = Vec::with_capacity(self.columns.len());
@@ -159,9 +166,9 @@ impl Portal {
     /// For reading ahead of a write. The row lacks the outputs that have effects, such as `nextval`,
     /// until it is given to `complete`. Call neither this after its last row, nor `next` after this.
     pub async fn next_partial(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
+        self.heed_images()?;
         match &mut self.rows {
             Rows::Running { query, cursor, frame } if query.postpones() => {
-                frame.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check())?;
                 let found = cursor.next(context, frame).await?;
                 if frame.has_writes {
                     context.settle().await?;

@@ -8,7 +8,7 @@ use rookery_budget::prefetch::{Lines, PrefetchList, Recording};
 use rookery_kv::{ColumnId, IndexId, QueryId, Transaction};
 use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
-use rookery_syntax::ast::NodeEnum;
+use rookery_syntax::ast::{NodeEnum, ObjectType};
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use crate::bind::{Binder, Bound, Variables};
 use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Roles, Routine, Table};
 use crate::domain::Checked;
 use crate::error::KvResult;
-use crate::execute::Frame;
+use crate::execute::{EarlierRows, Footprint, Frame};
 use crate::explain::Explain;
 use crate::expr::Expr;
 use crate::plan::{Doubts, Evidence, Feedback, Output, Query, Step};
@@ -101,9 +101,7 @@ impl Action {
         Ok(match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 let query = binder.query(select, &[])?;
-                if select.larg.is_some() {
-                    binder.order_writes_by_arms();
-                }
+                binder.order_writes(select.larg.is_some());
                 Action::Query(Arc::new(query))
             }
             NodeEnum::UpdateStmt(update)
@@ -214,12 +212,28 @@ impl Prepared {
         matches!(self.action, Action::Query(_)) && self.bound.shape.writes.is_empty()
     }
 
+    /// Whether it may replace or drop what a cursor reads, where PostgreSQL would not refuse it for that.
+    pub(crate) fn undermines_cursors(&self) -> bool {
+        use NodeEnum::*;
+        match &self.statement.tree {
+            Some(DropStmt(drop)) => drop.remove_type() != ObjectType::ObjectTable,
+            Some(AlterTableStmt(alter)) => alter.objtype() != ObjectType::ObjectTable,
+            Some(ReindexStmt(_) | AlterEnumStmt(_) | AlterDomainStmt(_) | DropOwnedStmt(_))
+            | Some(RefreshMatViewStmt(_) | DiscardStmt(_) | AlterOwnerStmt(_)) => true,
+            _ => false,
+        }
+    }
+
+    fn may_use(&self, table: Oid) -> bool {
+        matches!(self.action, Action::Utility) || self.bound.relations.contains(&table)
+    }
+
     pub fn reads_relations(&self) -> bool {
         !self.bound.relations.is_empty()
     }
 
     /// Whether reading its rows before they are fetched could do what a client would notice.
-    pub(crate) fn minds_reading_ahead(&self) -> bool {
+    pub fn minds_reading_ahead(&self) -> bool {
         self.is_lazy() && self.bound.is_volatile
     }
 
@@ -256,6 +270,15 @@ impl Prepared {
 
     pub(crate) fn statement(&self) -> &Statement {
         &self.statement
+    }
+
+    /// That of a cursor over it.
+    pub(crate) fn footprint(&self) -> Footprint {
+        Footprint {
+            tables: tables(&self.catalog, &self.bound).map(|it| it.oid).collect(),
+            indexes: self.indexes().collect(),
+            has_all_indexes: self.calls_routines(),
+        }
     }
 
     pub(crate) fn calls_routines(&self) -> bool {
@@ -405,11 +428,22 @@ impl Context<'_> {
 
     /// Runs a statement with values of the types that [`Prepared::parameters`] gave. One whose type
     /// [`is_named`] may also be given as its text.
-    pub async fn execute(
+    pub fn execute(
         &mut self,
+        prepared: &Arc<Prepared>,
+        parameters: Vec<Value>,
+    ) -> impl Future<Output = Result<Outcome>> {
+        self.execute_on(None, prepared, parameters)
+    }
+
+    /// The same. As in PostgreSQL, a query does not see what was written since `earlier`, and a write does.
+    pub async fn execute_on(
+        &mut self,
+        earlier: Option<EarlierRows>,
         prepared: &Arc<Prepared>,
         mut parameters: Vec<Value>,
     ) -> Result<Outcome> {
+        let earlier = earlier.map(|it| it.0).filter(|it| prepared.is_lazy() && it.has_images());
         if parameters.len() != prepared.parameters().len() {
             let (given, needed) = (parameters.len(), prepared.parameters().len());
             let message = format!("{given} parameters were given, but the statement has {needed}");
@@ -423,9 +457,7 @@ impl Context<'_> {
             self.cache.note_chore(DdlContinuation::Verify(first.clone()));
         }
         if !self.state.searches.is_empty() {
-            let is_utility = matches!(prepared.action, Action::Utility);
-            let uses = |table| is_utility || prepared.bound.relations.contains(&table);
-            Box::pin(self.validate_searches_of(uses)).await?;
+            Box::pin(self.validate_searches_of(|table| prepared.may_use(table))).await?;
         }
         self.tell_searches_of(prepared);
         if let Some(command) = prepared.writing_command() {
@@ -454,6 +486,7 @@ impl Context<'_> {
             if is_in_doubt { Box::pin(self.variant(prepared, &parameters)).await } else { None };
         let prepared = variant.as_ref().unwrap_or(prepared);
         let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
+        frame.snapshot = earlier;
         let columns = || prepared.columns.clone().unwrap_or_default();
         if let Action::Explain(explain) = &prepared.action {
             let lines = Box::pin(explain.run(self, &prepared.bound, frame)).await?;

@@ -23,6 +23,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// The same for another role than the session's. `None` is the database's owner.
     fn search_path_of(&self, role: Option<&str>) -> Arc<[String]>;
 
+    /// The one at the Bind of the statement that now begins, if it has been set since.
+    fn bound_search_path(&self) -> Option<Arc<[String]>>;
+
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 

@@ -36,14 +36,14 @@ use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
-use rookery_runtime::{MESSAGE_BYTES_MAX, NodeId, ServiceId, format};
+use rookery_runtime::{MESSAGE_BYTES_MAX, Moment, NodeId, ServiceId, format};
 use rookery_transaction::{CommitToken, GlobalTxnId};
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
 use crate::lanes::{WritingQueries, seems_to_write};
 use crate::route_cache::Route;
-use crate::watch::Watch;
+use crate::watch::{Watch, is_timeout};
 use crate::wire::client::Client;
 
 /// How long a first step is tried again, from its first failure.
@@ -103,6 +103,8 @@ pub struct RemoteTransaction {
     may_owe_outcome: bool,
     /// The number of the last step before that answer.
     answered_step: u64,
+    /// By `transaction_timeout`.
+    pub transaction_deadline: Option<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -150,6 +152,7 @@ impl RemoteTransaction {
             in_flight: None,
             may_owe_outcome: false,
             answered_step: 0,
+            transaction_deadline: None,
         }
     }
 
@@ -474,8 +477,9 @@ impl RemoteTransaction {
             biased;
             answer = self.take_step(step, watch, &mut is_too_large) => answer,
             never = async {
-                alarm = Some(watch.alarm_or_hang_up(client).await);
-                Box::pin(self.keep_cancelling(&mut was_withdrawn)).await
+                let mut client = client;
+                let alarm = alarm.insert(watch.alarm_or_hang_up(client.as_deref_mut()).await);
+                Box::pin(self.stop_step(alarm, watch, client, &mut was_withdrawn)).await
             } => match never {},
         };
         if let Some(alarm) = alarm.take_if(|_| was_withdrawn && self.is_begun()) {
@@ -601,12 +605,35 @@ impl RemoteTransaction {
         Error::internal("the session met a bug in Rookery")
     }
 
-    async fn keep_cancelling(&self, was_withdrawn: &mut bool) -> Infallible {
+    /// A step may go on past its `statement_timeout`, and then be stopped for another `alarm`.
+    async fn stop_step(
+        &self,
+        alarm: &mut Error,
+        watch: Watch<'_>,
+        client: Option<&mut Client>,
+        was_withdrawn: &mut bool,
+    ) -> Infallible {
+        if is_timeout(alarm) && self.gateway.cluster.format() >= format::Format::NINE {
+            let rest = Watch { deadline: self.transaction_deadline, ..watch };
+            *alarm = tokio::select! {
+                biased;
+                other = rest.alarm_or_hang_up(client) => other,
+                never = self.keep_telling(Action::TimeOut, was_withdrawn) => match never {},
+            };
+        }
+        self.keep_telling(Action::Cancel, was_withdrawn).await
+    }
+
+    async fn keep_telling<'s>(
+        &self,
+        action: fn(StepId) -> Action<&'s Step<'s>>,
+        was_withdrawn: &mut bool,
+    ) -> Infallible {
         loop {
             let node = *self.asked.lock();
             *was_withdrawn |=
                 node.is_some_and(|it| self.gateway.cluster.network().withdraw_calls(it));
-            self.tell(node, Action::Cancel(self.last_step)).await;
+            self.tell(node, action(self.last_step)).await;
             self.gateway.env.sleep(PAUSE_MAX).await;
         }
     }

@@ -453,7 +453,9 @@ impl Session {
     }
 
     fn set_time_limit(&mut self, limit: Option<Duration>) {
-        let limit = limit.into_iter().chain(self.transaction_time_left()).min();
+        let left = self.transaction_time_left();
+        self.remote.transaction_deadline = left.map(|left| self.gateway.env.now() + left);
+        let limit = limit.into_iter().chain(left).min();
         self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
         self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
     }

@@ -113,7 +113,7 @@ impl Watch<'_> {
             return Err(cancelled("user request"));
         }
         if self.deadline.is_some_and(|deadline| self.env.now() >= deadline) {
-            return Err(cancelled("statement timeout"));
+            return Err(timed_out());
         }
         Ok(())
     }
@@ -131,7 +131,7 @@ impl Watch<'_> {
             () = poll_fn(|context| self.signal.poll(&self.signal.cancelled, context)) => {
                 cancelled("user request")
             }
-            () = deadline => cancelled("statement timeout"),
+            () = deadline => timed_out(),
         }
     }
 
@@ -151,6 +151,14 @@ impl Watch<'_> {
             reason = left => reason,
         }
     }
+}
+
+fn timed_out() -> Error {
+    cancelled("statement timeout")
+}
+
+pub fn is_timeout(alarm: &Error) -> bool {
+    alarm.message == timed_out().message
 }
 
 fn cancelled(cause: &str) -> Error {

@@ -57,6 +57,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_admission::Shares;
+use rookery_budget::Budget;
 use rookery_cluster::{Cluster, CopyThrottle, Delays, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::Account;
@@ -157,6 +158,10 @@ impl Backend {
         leader.meter().time(&*self.env, self.step(leader, &self.own_gateway, account, step))
     }
 
+    fn running(&self, account: Account, step: protocol::StepId) -> Option<Budget> {
+        self.open_txns.running(step, &self.shares.memory().tenant(account.tenant.0))
+    }
+
     /// Runs the control plane's work on a tenant's catalog. The error is for the operator.
     async fn examine<F: Future>(
         &self,
@@ -182,8 +187,9 @@ impl LeaderService for Backend {
                     };
                     return self.step(&leader, &caller, &account, &step).await.encode();
                 }
-                Action::Cancel(step) => {
-                    self.open_txns.cancel(step, &self.shares.memory().tenant(account.tenant.0))
+                Action::Cancel(step) => self.running(account, step).iter().for_each(Budget::cancel),
+                Action::TimeOut(step) => {
+                    self.running(account, step).iter().for_each(Budget::time_out)
                 }
                 Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
                 Action::ListMovedLocks { session } => {

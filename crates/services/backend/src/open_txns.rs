@@ -139,8 +139,8 @@ impl OpenTransactions {
     }
 
     /// A step is not listed until it waits. If its first poll is long, the gateway's next try finds it.
-    pub fn cancel(&self, step: StepId, tenant: &TenantMemory) {
+    pub fn running(&self, step: StepId, tenant: &TenantMemory) -> Option<Budget> {
         let listed = self.shard(step.session).lock().running.get(&step).cloned();
-        listed.or_else(|| tenant.overrunning(step.label())).inspect(Budget::cancel);
+        listed.or_else(|| tenant.overrunning(step.label()))
     }
 }

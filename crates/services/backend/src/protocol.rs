@@ -80,6 +80,8 @@ pub enum Action<S> {
     },
     /// From format 9: see [`crate::hand_down`].
     Heritage(crate::heritage::HeritageAction),
+    /// From format 9. Like [`Action::Cancel`], for `statement_timeout`. It does nothing once the deferred checks and triggers have begun.
+    TimeOut(StepId),
 }
 
 /// A transaction goes by the id of its first step.

@@ -127,7 +127,8 @@ impl Worker<'_, '_, '_> {
     }
 
     /// A portal shows the database as it was when it opened, so it must have read all that it will
-    /// read before its own transaction writes again, unless it has before-images to read past that. The effects of its select list wait for their
+    /// read before its own transaction writes again, unless it has room for before-images to read past that.
+    /// The effects of its select list wait for their
     /// rows to be fetched. A row that fails, or that cannot be found without a side effect, ends it,
     /// and only a client that fetches so far hears of that.
     pub async fn finish_portals(&mut self, write: Option<&sql::Prepared>) -> Result<()> {

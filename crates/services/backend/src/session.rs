@@ -46,6 +46,8 @@ pub(crate) struct Session<'a, 'k> {
     pub prepared: Option<Option<Box<Reading>>>,
     /// Those of such a statement, or of one that is being described.
     pub labels: Option<String>,
+    /// See [`Session::note_bind`].
+    bound_search_path: Option<Arc<[String]>>,
     pub effects: Effects,
 }
 
@@ -92,6 +94,7 @@ impl<'a, 'k> Session<'a, 'k> {
             statements: None,
             prepared: None,
             labels: None,
+            bound_search_path: None,
             effects: Effects::default(),
             env,
             view,
@@ -100,6 +103,12 @@ impl<'a, 'k> Session<'a, 'k> {
 
     pub fn settings(&self) -> Settings<&str> {
         self.undoable.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
+    }
+
+    /// As a statement begins. `former` are the settings at its Bind, if those may have changed.
+    pub fn note_bind(&mut self, former: Option<&Settings>) {
+        let path = |it: &Settings| search_path(self.view, it.borrowed(), it.summary().has_role);
+        self.bound_search_path = former.map(|it| path(it).unwrap_or_else(|| PUBLIC.clone()));
     }
 
     /// After one of the same step, which `took` this long.
@@ -228,6 +237,10 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn search_path_of(&self, role: Option<&str>) -> Arc<[String]> {
         search_path_of(self.view, self.settings(), role).unwrap_or_else(|| PUBLIC.clone())
+    }
+
+    fn bound_search_path(&self) -> Option<Arc<[String]>> {
+        self.bound_search_path.clone()
     }
 
     fn lasting_change(&self, name: &str) -> Option<Option<String>> {

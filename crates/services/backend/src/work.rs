@@ -69,6 +69,11 @@ impl Worker<'_, '_, '_> {
         self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.session.is_committing = true;
+            self.open.portals.clear();
+            // As in PostgreSQL, they are no part of any statement.
+            if self.open.state.has_deferred() {
+                self.open.budget.stop_clock();
+            }
             self.sql().0.run_deferred().await?;
             self.claim_idempotency_key(commits).await?;
             if self.open.state.session_has_waited {
@@ -278,6 +283,8 @@ impl Worker<'_, '_, '_> {
         output: &Output,
         lone: bool,
     ) -> Result<Progress> {
+        let is_computed = matches!(query.arguments.bare(), Arguments::Selected(_));
+        let earlier = is_computed.then(|| self.sql().0.keep_rows());
         let (prepared, arguments) = self.bind(query).await?;
         if output.limit == Some(Output::HELD) {
             self.admit_held_cursor(&prepared)?;
@@ -292,12 +299,13 @@ impl Worker<'_, '_, '_> {
         self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
+        self.session.note_bind(query.arguments.bound_under());
         self.session.prepared = match &query.arguments {
             Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
             _ => query.shape.map(|_| None),
         };
         self.keep_labels(query, &prepared);
-        let outcome = self.sql().0.execute(&prepared, arguments).await;
+        let outcome = self.sql().0.execute_on(earlier, &prepared, arguments).await;
         (self.session.prepared, self.session.labels) = (None, None);
         self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
         let outcome = match outcome? {
@@ -350,7 +358,10 @@ impl Worker<'_, '_, '_> {
 
     /// Its calls would come before the statements that precede its FETCH.
     fn admit_held_cursor(&mut self, prepared: &Prepared) -> Result<()> {
-        if prepared.is_lazy() && !prepared.is_pure_read() && self.sql().0.session.in_block() {
+        if prepared.minds_reading_ahead()
+            && !prepared.is_pure_read()
+            && self.sql().0.session.in_block()
+        {
             let what = "in a block, a cursor with SCROLL or WITH HOLD whose functions may write";
             return Err(Error::unsupported(what)
                 .with_hint("Declare the functions STABLE, or the cursor without these options."));

@@ -303,7 +303,7 @@ impl Binder<'_> {
             item.slots().is_empty() || self.level_of(&item.slots()) + 1 < self.scopes.len()
         };
         let is_alike = |item: &Expr| [tested.ty, Type::Unknown].contains(&item.ty);
-        if list.iter().all(is_shared) || list.iter().all(is_alike) {
+        if list.iter().all(is_shared) || list.iter().all(is_alike) && !tested.is_volatile() {
             return self.in_common_type(tested, list);
         }
         let (mut shared, mut lone): (Vec<_>, Vec<_>) = list.into_iter().partition(is_shared);
@@ -352,22 +352,26 @@ impl Binder<'_> {
     /// As in PostgreSQL, each comparison computes its operands anew, volatile ones too.
     fn between(&mut self, tested: &Node, bounds: &[Node], symmetric: bool) -> Result<Expr> {
         let [low, high] = bounds else { return tree::given(None) };
-        if is_row(tested) && !symmetric {
-            let terms = vec![self.binary(">=", tested, low)?, self.binary("<=", tested, high)?];
-            return Ok(Expr::junction(Op::And, terms));
+        let nodes = [tested, low, high];
+        let mut bound = None;
+        if !is_row(tested) || symmetric {
+            let volatiles = self.volatiles;
+            let operands = [self.bind(tested)?, self.bind(low)?, self.bind(high)?];
+            // Copies of a subquery would share its result.
+            let is_shared = self.volatiles > volatiles && operands.iter().any(Expr::has_subquery);
+            bound = (!is_shared).then_some(operands);
         }
-        let (tested, low, high) = (self.bind(tested)?, self.bind(low)?, self.bind(high)?);
-        let mut within = |low: &Expr, high: &Expr| {
-            let above = self.operator(">=", vec![tested.clone(), low.clone()], -1)?;
-            let below = self.operator("<=", vec![tested.clone(), high.clone()], -1)?;
-            Ok(Expr::junction(Op::And, vec![above, below]))
+        let mut compare = |symbol, at: usize| match &bound {
+            Some(operands) => {
+                self.operator(symbol, vec![operands[0].clone(), operands[at].clone()], -1)
+            }
+            None => self.binary(symbol, tested, nodes[at]),
         };
-        let forward = within(&low, &high);
-        if symmetric {
-            Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?]))
-        } else {
-            forward
-        }
+        let mut within = |low, high| {
+            Ok(Expr::junction(Op::And, vec![compare(">=", low)?, compare("<=", high)?]))
+        };
+        let forward = within(1, 2);
+        if symmetric { Ok(Expr::junction(Op::Or, vec![forward?, within(2, 1)?])) } else { forward }
     }
 
     /// ANY or ALL of an array.

@@ -148,6 +148,8 @@ struct Nests {
     may_write: bool,
     /// A STABLE function may read any table, and must see what this statement does.
     may_read: bool,
+    /// The tenant's functions that it calls, but for the VOLATILE ones.
+    not_volatile: BTreeSet<Oid>,
     has_triggers: bool,
     tables_read: BTreeSet<Oid>,
 }
@@ -330,7 +332,7 @@ impl<'a> Binder<'a> {
 
     /// NEST-1 and NEST-5, in `crate::routine`.
     fn footprint(&self) -> Option<Footprint> {
-        let Nests { may_write, may_read, has_triggers, tables_read } = &self.nests;
+        let Nests { may_write, may_read, has_triggers, tables_read, .. } = &self.nests;
         // The AFTER triggers of a query's WITH, and of its cascades, fire before the query has ended.
         let may_write =
             *may_write || self.catalog.may_have_triggers && !self.shape.writes.is_empty();
@@ -414,6 +416,9 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
+        if crate::routine::may_reach_effects(self.catalog, &self.nests.not_volatile) {
+            (self.effects, self.nests.may_write, self.nests.may_read) = (true, true, true);
+        }
         self.shape.footprint = self.footprint();
         self.shape.skips_changed_rows &= self.nests.may_write && self.shape.targets.is_empty();
         self.shape.has_plain_subqueries =

@@ -106,6 +106,7 @@ impl Binder<'_> {
         self.volatiles += usize::from(is_volatile);
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;
+        self.nests.not_volatile.extend((!is_volatile).then_some(routine.oid));
         self.invocation(routine, &choice, arguments, !node.func_variadic).map(Some)
     }
 

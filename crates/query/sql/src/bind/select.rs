@@ -143,14 +143,20 @@ impl Binder<'_> {
             let unchanged = self.unless_changed(&claims)?;
             relation = relation.then(Stage::Lock(claims));
             if unchanged.is_some() {
-                relation =
-                    relation.compute(self.pin_volatile(&mut projection.outputs)).filter(unchanged);
+                relation = relation
+                    .compute(self.pin_outputs(&mut projection.outputs, Expr::is_volatile))
+                    .filter(unchanged);
             }
         }
         let offset = self.row_count(select.limit_offset.as_deref(), Clause::Offset, &relation)?;
         let count = self.row_count(select.limit_count.as_deref(), Clause::Limit, &relation)?;
         if offset.is_some() {
-            relation = relation.compute(self.pin_volatile(&mut projection.outputs));
+            // As in PostgreSQL, a row that is skipped can fail.
+            let is_computed = |it: &Expr| {
+                it.is_volatile()
+                    || it.as_apply().is_some() && !it.ty.is_row() && !it.slots().is_empty()
+            };
+            relation = relation.compute(self.pin_outputs(&mut projection.outputs, is_computed));
         }
         if offset.is_some() || count.is_some() {
             let ties =
@@ -333,13 +339,17 @@ impl Binder<'_> {
         pinned
     }
 
-    /// Moves volatile outputs to slots, so that they are also computed for rows that a later stage drops.
-    fn pin_volatile(&mut self, outputs: &mut [Output]) -> Vec<(Slot, Expr)> {
+    /// Moves some outputs to slots, so that they are also computed for rows that a later stage drops.
+    fn pin_outputs(
+        &mut self,
+        outputs: &mut [Output],
+        which: impl Fn(&Expr) -> bool,
+    ) -> Vec<(Slot, Expr)> {
         let pin = |expr: &mut Expr| {
             let slot = self.new_slot();
             (slot, std::mem::replace(expr, expr.in_slot(slot)))
         };
-        outputs.iter_mut().map(|it| &mut it.expr).filter(|it| it.is_volatile()).map(pin).collect()
+        outputs.iter_mut().map(|it| &mut it.expr).filter(|it| which(it)).map(pin).collect()
     }
 
     fn row_count(

@@ -74,14 +74,16 @@ impl Binder<'_> {
         self.shape.writes.extract_if(.., is_unread).map(|(_, write)| write).collect()
     }
 
-    /// For a set operation. PostgreSQL runs a WITH query that writes when it is first read, and at the end the others, last first.
-    /// Only arms are sure to be read in the order of their text.
-    pub fn order_writes_by_arms(&mut self) {
-        if !self.has_nested_mention {
-            let first_mention = |cache| self.writes_read.iter().position(|it| *it == cache);
-            self.shape.writes.reverse();
-            self.shape.writes.sort_by_key(|it| first_mention(it.0).unwrap_or(usize::MAX));
+    /// PostgreSQL runs a WITH query that writes when it is first read, and at the end the others, last first.
+    /// Only the arms of a set operation are sure to be read in the order of their text.
+    pub fn order_writes(&mut self, has_arms: bool) {
+        let first_mention = |cache| self.writes_read.iter().position(|it| *it == cache);
+        let writes = &mut self.shape.writes;
+        let unread = Vec::from_iter(writes.extract_if(.., |it| first_mention(it.0).is_none()));
+        if has_arms && !self.has_nested_mention {
+            writes.sort_by_key(|it| first_mention(it.0));
         }
+        writes.extend(unread.into_iter().rev());
     }
 
     pub(super) fn with_queries(

@@ -256,10 +256,17 @@ impl<'a, 'c> Editor<'a, 'c> {
             );
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
-        let waiting = changed.iter().find(|&&oid| {
-            self.context.state.duties.wait_on(oid)
-                && !only_loses_parents(before, &self.catalog, oid)
-        });
+        let duties = &self.context.state.duties;
+        let is_pending = |oid| match self.command {
+            "DROP INDEX" | "REINDEX" => false,
+            "ALTER TABLE" | "CREATE INDEX" | "DROP TABLE" | "TRUNCATE TABLE" => {
+                duties.wait_on(oid) || duties.have_passed_on(oid)
+            }
+            _ => duties.wait_on(oid),
+        };
+        let waiting = changed
+            .iter()
+            .find(|&&oid| is_pending(oid) && !only_loses_parents(before, &self.catalog, oid));
         if let Some(&oid) = waiting.filter(|_| !self.is_cosmetic) {
             let (command, name) = (self.command, &before.table(oid).name);
             let message =

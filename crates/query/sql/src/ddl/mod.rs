@@ -125,10 +125,15 @@ async fn change_schema(
     statement: &Statement,
     arguments: Arguments<'_>,
 ) -> Result<Option<u64>> {
-    editor.is_cosmetic = matches!(
-        statement.tree,
+    editor.is_cosmetic = match &statement.tree {
         Some(NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_))
-    );
+        | Some(NodeEnum::CreatePolicyStmt(_) | NodeEnum::AlterPolicyStmt(_))
+        | Some(NodeEnum::AlterObjectSchemaStmt(_)) => true,
+        Some(NodeEnum::DropStmt(drop)) => {
+            matches!(drop.remove_type(), ObjectType::ObjectTrigger | ObjectType::ObjectPolicy)
+        }
+        _ => false,
+    };
     let mut attempt = 0;
     loop {
         let saved = async {

@@ -97,7 +97,11 @@ impl Shape {
         if context.state.nesting.is_read_only {
             frame.snapshot.clone_from(&context.state.nesting.snapshot);
         } else {
-            frame.snapshot = self.footprint.as_ref().map(|it| context.state.snapshots.take(it));
+            match (&frame.snapshot, &self.footprint) {
+                (Some(earlier), Some(footprint)) => earlier.use_tables(footprint),
+                (None, Some(it)) => frame.snapshot = Some(context.state.snapshots.take(it)),
+                (_, None) => {}
+            }
             context.state.nesting.running = frame.snapshot.as_ref().map(Arc::downgrade);
         }
         for (cache, write) in &self.writes {
@@ -144,6 +148,11 @@ impl Frame {
     fn held(&mut self) -> &Arc<Mutex<Held>> {
         let holding = || self.allowance.as_ref().map(Allowance::holding);
         self.held.get_or_insert_with(|| Arc::new(Mutex::new(Held { bytes: 0, holding: holding() })))
+    }
+
+    /// Whether other statements may come between its rows.
+    pub(super) fn is_cursor(&self) -> bool {
+        self.catalog.is_some()
     }
 
     pub fn slots(&self) -> &[Value] {

@@ -50,7 +50,8 @@ pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
 pub use search::Searches;
-pub(crate) use snapshot::{Footprint, Snapshot, Snapshots};
+pub use snapshot::EarlierRows;
+pub(crate) use snapshot::{Era, Footprint, Snapshot, Snapshots};
 pub use spill::SpillQueue;
 
 use crate::context::Context;

@@ -52,9 +52,11 @@ impl Morsels {
     ) -> Option<Box<Morsels>> {
         let (stretch, format) = (Stretch::Range(range.clone()), context.session.format());
         let is_split = context.kv.spread().is_some();
+        // A cursor may have to read the rest through before-images.
+        let needs_order = plan.consumer == Consumer::Ordered
+            || frame.is_cursor() && plan.consumer != Consumer::Aggregate;
         if let Some(spread) = context.kv.spread()
-            && (plan.consumer == Consumer::Ordered
-                || spread.partitions_for(plan.index(), &stretch).is_empty())
+            && (needs_order || spread.partitions_for(plan.index(), &stretch).is_empty())
         {
             return None;
         }
@@ -83,6 +85,10 @@ impl Morsels {
         };
         let (columns, (morsel, values, states)) = (packer.columns, Default::default());
         Some(Box::new(Morsels { source, columns, groups: true, morsel, values, states }))
+    }
+
+    pub fn are_in_order(&self) -> bool {
+        matches!(self.source, Source::Threads(_))
     }
 
     /// Puts the present morsel's next row in the frame, and says how many of the scan's tests it has passed.

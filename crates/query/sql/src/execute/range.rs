@@ -1,7 +1,7 @@
 //! Turning a path into keys, once the values that it compares with are known.
 
 use rookery_kv::{Direction, KeyRange, Stretch};
-use rookery_value::{Result, Value};
+use rookery_value::{Result, Type, Value};
 use smallvec::{SmallVec, smallvec};
 
 use super::Frame;
@@ -9,7 +9,7 @@ use super::frame::Charge;
 use crate::catalog::row::push_part;
 use crate::catalog::{Index, IndexPart};
 use crate::context::Context;
-use crate::plan::{Choice, Edge, Scan, Span};
+use crate::plan::{Choice, Edge, Pattern, Scan, Span};
 
 /// Most keys fit, so that building one allocates once.
 const KEY_BYTES_USUAL: usize = 32;
@@ -84,6 +84,11 @@ async fn add_span(
         return Ok(());
     }
     let pattern = span.lower.as_ref().and_then(|it| it.pattern).zip(lower.as_ref());
+    if let Some((Pattern::Regex, (pattern, _))) = pattern {
+        // An invalid one is an error, though the index may have no row to try it on.
+        let matches = rookery_function::resolve_operator("~", &[Type::Text; 2])?;
+        matches.evaluate(&[Value::text(""), pattern.clone()], context.functions())?;
+    }
     let beginning = pattern.and_then(|(kind, it)| Some(kind.fixed_prefix(it.0.as_str()?).into()));
     let stretch = |prefix: Vec<u8>| match index.parts.get(span.equal.len()) {
         _ if span.is_point(index) => Stretch::Point(prefix),

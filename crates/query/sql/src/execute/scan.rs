@@ -140,14 +140,16 @@ impl Scanning {
             Arc::make_mut(&mut self.plan).access = access;
         }
         // As in PostgreSQL, a condition on outer rows alone may be there to keep a key from being computed.
-        let may_match = match all_hold(&self.plan.guards, context, frame).await {
-            // They are in the filter too, which fails if there is a row.
-            Err(error) if error.state.class() == "22" => true,
-            held => held?,
-        };
-        if !may_match {
-            self.stretches = Some(Stretches::new());
-            return Ok(false);
+        for guard in &self.plan.guards {
+            let holds = match guard.holds(context, frame).await {
+                // It is in the filter too, which fails if there is a row. A subquery or a function cannot be run on after an error.
+                Err(error) if error.state.class() == "22" && guard.is_pure() => break,
+                holds => holds?,
+            };
+            if !holds {
+                self.stretches = Some(Stretches::new());
+                return Ok(false);
+            }
         }
         if !self.plan.path.terms.is_empty() {
             let like = self.kv_scan(KeyRange::EMPTY);
@@ -172,6 +174,18 @@ impl Scanning {
         Ok(stretches
             .iter()
             .any(|it| matches!(it, Stretch::Range(range) if spread.is_remote(index, range))))
+    }
+
+    /// Its transaction may have written since the scan began. What is at hand was read before that.
+    fn follow_cursor(&mut self, frame: &Frame) {
+        if self.snapshot.is_none() && frame.snapshot.is_some() {
+            self.snapshot.clone_from(&frame.snapshot);
+            (self.rows, self.fragment, self.may_sift) = Default::default();
+            (self.morsels_from, self.folds_at_once) = (None, false);
+        }
+        if let Some(rows) = frame.rows_to_fetch.filter(|_| self.is_fetched) {
+            self.batch_rows = Some(rows.clamp(1, LIMITED_BATCH_ROWS_MAX));
+        }
     }
 
     fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
@@ -269,6 +283,10 @@ impl Scanning {
                     return Ok(true);
                 }
                 frame.take_turns(context).await;
+            }
+            if self.snapshot.is_some() {
+                assert!(morsels.are_in_order(), "the rest of a cursor's scan is one range");
+                break;
             }
             let Some(rows) = morsels.advance(scan, context).await? else { break };
             self.count_entries(rows as u64, context, frame);
@@ -508,9 +526,7 @@ impl Operator for Scanning {
         if self.stretches.is_none() && self.start(context, frame).await? {
             self.push_down(context, frame);
         }
-        if let Some(rows) = frame.rows_to_fetch.filter(|_| self.is_fetched) {
-            self.batch_rows = Some(rows.clamp(1, LIMITED_BATCH_ROWS_MAX));
-        }
+        self.follow_cursor(frame);
         loop {
             if let Some(passed) = self.passed.take()
                 && all_hold(&self.plan.filter[passed..], context, frame).await?

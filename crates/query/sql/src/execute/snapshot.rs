@@ -1,16 +1,18 @@
 //! Letting a cursor read on after its own transaction has written.
 //!
 //! A cursor shows the database as it was when it opened. Others' writes are kept out by its locks.
-//! Most cursors keep out their own transaction's by being read to their end first, but one that locks
-//! rows or has effects would then do so for rows that nobody has fetched. So for such a one, each
-//! later write leaves a *before-image*, which the cursor lays over what it reads. A statement whose
-//! functions or triggers write does the same.
+//! Each later write of its own transaction leaves a *before-image*, which the cursor lays over what it reads.
+//! A statement whose functions or triggers write does the same.
+//!
+//! An image outlasts a rollback to a savepoint. To tell whether its write has, it names that write's *era*.
+//! A new one begins at each savepoint and each rollback.
 //!
 //! Images that outgrow memory go to disk, as one sorted *run* for each index. An image says how a row
 //! was before the writes of its own run, so those of one row are laid over it from the latest back.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -48,7 +50,11 @@ pub(crate) struct Footprint {
     pub has_all_indexes: bool,
 }
 
-type ByKey = BTreeMap<Vec<u8>, Image>;
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Era(u64);
+
+/// With the era of the first write that had not been undone when the last was made.
+type ByKey = BTreeMap<Vec<u8>, (Image, Era)>;
 
 #[derive(Default)]
 struct Images {
@@ -77,8 +83,8 @@ struct Block {
     images: SpillQueue,
 }
 
-/// An image on disk: its key, the columns if it is an update's, and the cells unless there was no row.
-type Record = (Vec<u8>, Option<Vec<ColumnId>>, Option<Vec<u8>>);
+/// An image on disk: its key, the columns if it is an update's, the cells unless there was no row, and its era.
+type Record = (Vec<u8>, Option<Vec<ColumnId>>, Option<Vec<u8>>, u64);
 
 enum Image {
     Absent,
@@ -89,7 +95,17 @@ enum Image {
 
 /// Those of a transaction's open cursors.
 #[derive(Default)]
-pub(crate) struct Snapshots(Vec<Weak<Snapshot>>);
+pub(crate) struct Snapshots {
+    all: Vec<Weak<Snapshot>>,
+    era: Era,
+    /// That of the latest write which left an image.
+    last_written: Option<Era>,
+    /// In ascending order.
+    undone: Vec<Range<Era>>,
+}
+
+/// The rows as they were before a statement's arguments were computed.
+pub struct EarlierRows(pub(crate) Arc<Snapshot>);
 
 impl Snapshot {
     /// Whether any query can read through it, whatever is written meanwhile.
@@ -99,12 +115,26 @@ impl Snapshot {
 }
 
 impl Snapshots {
-    pub fn any_is_open(&self) -> bool {
-        self.0.iter().any(|it| it.strong_count() > 0)
+    pub fn begin_era(&mut self) -> Era {
+        self.era.0 += 1;
+        self.era
+    }
+
+    pub fn undo_since(&mut self, first: Era) {
+        let next = self.begin_era();
+        if self.last_written >= Some(first) {
+            self.undone.truncate(self.undone.partition_point(|it| it.start < first));
+            self.undone.push(first..next);
+        }
+    }
+
+    fn is_undone(&self, era: Era) -> bool {
+        let place = self.undone.partition_point(|it| it.end <= era);
+        self.undone.get(place).is_some_and(|it| it.contains(&era))
     }
 
     pub fn any_uses(&self, table: Oid) -> bool {
-        self.0.iter().filter_map(Weak::upgrade).any(|it| it.0.lock().tables.contains(&table))
+        self.all.iter().filter_map(Weak::upgrade).any(|it| it.0.lock().tables.contains(&table))
     }
 
     pub fn take(&mut self, footprint: &Footprint) -> Arc<Snapshot> {
@@ -112,16 +142,19 @@ impl Snapshots {
         let (tables, has_all_indexes) = (footprint.tables.clone(), footprint.has_all_indexes);
         let images = Images { by_index, tables, has_all_indexes, ..Images::default() };
         let snapshot = Arc::new(Snapshot(Mutex::new(images)));
-        self.0.retain(|it| it.strong_count() > 0);
-        self.0.push(Arc::downgrade(&snapshot));
+        self.all.retain(|it| it.strong_count() > 0);
+        if self.all.is_empty() {
+            self.undone.clear();
+        }
+        self.all.push(Arc::downgrade(&snapshot));
         snapshot
     }
 
-    pub fn note_insert(&self, index: IndexId, key: &[u8]) {
+    pub fn note_insert(&mut self, index: IndexId, key: &[u8]) {
         self.note(index, key, |earlier| earlier.unwrap_or(Image::Absent));
     }
 
-    pub fn note_update(&self, index: IndexId, key: &[u8], old: &[u8], patch: &[u8]) {
+    pub fn note_update(&mut self, index: IndexId, key: &[u8], old: &[u8], patch: &[u8]) {
         self.note(index, key, |earlier| {
             let (mut columns, former) = match earlier {
                 None => Default::default(),
@@ -136,7 +169,7 @@ impl Snapshots {
         });
     }
 
-    pub fn note_delete(&self, index: IndexId, key: &[u8], old: &[u8]) {
+    pub fn note_delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) {
         self.note(index, key, |earlier| {
             let old = Some(old.to_vec());
             let former = earlier.map_or(old.clone(), |it| it.restore(old));
@@ -145,19 +178,21 @@ impl Snapshots {
     }
 
     /// An image outlasts a rollback to a savepoint, and stays true, since its row stays locked.
-    fn note(&self, index: IndexId, key: &[u8], image: impl Fn(Option<Image>) -> Image) {
-        for snapshot in self.0.iter().filter_map(Weak::upgrade) {
+    fn note(&mut self, index: IndexId, key: &[u8], image: impl Fn(Option<Image>) -> Image) {
+        for snapshot in self.all.iter().filter_map(Weak::upgrade) {
             let Images { by_index, bytes, has_all_indexes, .. } = &mut *snapshot.0.lock();
             if *has_all_indexes && *bytes <= BYTES_MAX {
                 by_index.entry(index).or_default();
             }
             let Some(images) = by_index.get_mut(&index) else { continue };
             let size = |image: &Image| image.bytes(key);
-            let earlier = images.remove(key);
+            let (earlier, era) = images.remove(key).unzip();
+            let era = era.filter(|&it| !self.is_undone(it)).unwrap_or(self.era);
+            self.last_written = Some(self.era);
             *bytes -= earlier.as_ref().map_or(0, size);
             let image = image(earlier);
             *bytes += size(&image);
-            images.insert(key.to_vec(), image);
+            images.insert(key.to_vec(), (image, era));
             if *bytes > BYTES_MAX {
                 by_index.clear();
             }
@@ -174,23 +209,23 @@ impl Image {
         IMAGE_OVERHEAD_BYTES + key.len() + cells
     }
 
-    fn to_record(&self, key: &[u8]) -> Record {
+    fn to_record(&self, key: &[u8], Era(era): Era) -> Record {
         match self {
-            Image::Absent => (key.to_vec(), None, None),
-            Image::Deleted(row) => (key.to_vec(), None, Some(row.clone())),
+            Image::Absent => (key.to_vec(), None, None, era),
+            Image::Deleted(row) => (key.to_vec(), None, Some(row.clone()), era),
             Image::Updated(columns, former) => {
-                (key.to_vec(), Some(columns.clone()), Some(former.clone()))
+                (key.to_vec(), Some(columns.clone()), Some(former.clone()), era)
             }
         }
     }
 
-    fn from_record((key, columns, cells): Record) -> (Vec<u8>, Image) {
+    fn from_record((key, columns, cells, era): Record) -> (Vec<u8>, (Image, Era)) {
         let image = match (columns, cells) {
             (_, None) => Image::Absent,
             (None, Some(row)) => Image::Deleted(row),
             (Some(columns), Some(former)) => Image::Updated(columns, former),
         };
-        (key, image)
+        (key, (image, Era(era)))
     }
 
     fn restore(&self, present: Option<Vec<u8>>) -> Option<Vec<u8>> {
@@ -213,8 +248,8 @@ impl Images {
     fn records_after(&self, index: IndexId, last: Option<&[u8]>) -> Vec<Record> {
         let (mut records, mut bytes) = (Vec::new(), 0);
         let rest = (last.map_or(Unbounded, Excluded), Unbounded);
-        for (key, image) in self.by_index[&index].range::<[u8], _>(rest) {
-            records.push(image.to_record(key));
+        for (key, (image, era)) in self.by_index[&index].range::<[u8], _>(rest) {
+            records.push(image.to_record(key, *era));
             bytes += image.bytes(key);
             if bytes > BLOCK_BYTES {
                 break;
@@ -253,6 +288,11 @@ impl Run {
 impl Snapshot {
     pub fn covers(&self, index: IndexId) -> bool {
         self.0.lock().by_index.contains_key(&index)
+    }
+
+    /// NEST-5, in `crate::routine`.
+    pub fn use_tables(&self, footprint: &Footprint) {
+        self.0.lock().tables = footprint.tables.clone();
     }
 
     pub fn has_images(&self) -> bool {
@@ -365,7 +405,7 @@ impl Snapshot {
         self.check()?;
         let mut rows = BTreeMap::from_iter(present);
         let mut restore = |images: &ByKey| {
-            for (key, image) in images.range::<[u8], _>(range.bounds()) {
+            for (key, (image, _)) in images.range::<[u8], _>(range.bounds()) {
                 let former = image.restore(rows.remove(key));
                 rows.extend(former.map(|row| (key.clone(), row)));
             }
@@ -383,23 +423,40 @@ impl Snapshot {
 impl Context<'_> {
     /// Call it after noting a write. The write does not fail for want of room for its image.
     pub(crate) async fn spill_images(&mut self) {
-        let open = self.state.snapshots.0.iter().filter_map(Weak::upgrade);
+        let open = self.state.snapshots.all.iter().filter_map(Weak::upgrade);
         for snapshot in Vec::from_iter(open.filter(|it| it.0.lock().wants_to_spill())) {
             let is_spilled = Box::pin(snapshot.spill(self)).await.is_ok();
             snapshot.0.lock().cannot_spill = !is_spilled;
         }
     }
 
-    /// Whether the transaction has left a row as it was at `snapshot`. An image alone cannot tell, since it outlasts a rollback.
+    /// For [`Context::execute_on`].
+    pub fn keep_rows(&mut self) -> EarlierRows {
+        let footprint = Footprint { has_all_indexes: true, ..Footprint::default() };
+        EarlierRows(self.state.snapshots.take(&footprint))
+    }
+
+    /// Whether the transaction has not written a row since `snapshot`, or has undone that.
     pub(crate) async fn is_unchanged(
         &mut self,
         snapshot: Option<&Snapshot>,
         (index, key): (IndexId, &[u8]),
     ) -> Result<bool> {
         let Some(snapshot) = snapshot else { return Ok(true) };
-        let present = self.kv.get(index, key, Access::EXISTS, Sees::Everything).await.sql()?;
-        let present = Vec::from_iter(present.map(|row| (key.to_vec(), row)));
-        Ok(snapshot.restore_all(index, &KeyRange::only(key), present.clone()).await? == present)
+        snapshot.check()?;
+        let snapshots = &self.state.snapshots;
+        let is_written = |all: &ByKey| all.get(key).is_some_and(|it| !snapshots.is_undone(it.1));
+        if snapshot.0.lock().by_index.get(&index).is_some_and(is_written) {
+            return Ok(false);
+        }
+        for run in snapshot.runs(index) {
+            if let Some(place) = run.first_block(&KeyRange::only(key), Direction::Forward)
+                && is_written(&*run.read(place).await?)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// A query's read of one key.

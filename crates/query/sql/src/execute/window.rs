@@ -2,6 +2,7 @@
 //! Under a LIMIT, a window that never looks ahead reads only as far as the present row's peers.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +40,8 @@ struct Partition {
     peers: usize,
     /// One for each call.
     running: Vec<Option<Running>>,
+    /// By the number of a call of `ntile`, the first row that gave it an argument. Its buckets begin there.
+    first_tiled: BTreeMap<usize, usize>,
     charge: Charge,
 }
 
@@ -306,7 +309,7 @@ impl Partition {
         [before, own, after]: [Range<usize>; 3],
     ) -> Result<Value> {
         let mut rows = before.chain(own).chain(after);
-        let deciding = if *function == WindowFunction::Ntile { 0 } else { at };
+        let deciding = self.first_tiled.get(&number).copied().unwrap_or(at);
         let arguments = self.arguments(number, deciding).await?.to_vec();
         let (total, peers) = (self.rows.len(), self.peers);
         Ok(match (function, &arguments[..]) {
@@ -321,7 +324,9 @@ impl Partition {
             }
             (WindowFunction::Ntile, [Value::Int(buckets)]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTILE_FUNCTION;
-                Value::Int(bucket(at, total, positive(*buckets, "ntile", state)?) as i64 + 1)
+                let buckets = positive(*buckets, "ntile", state)?;
+                self.first_tiled.insert(number, deciding);
+                Value::Int(bucket(at - deciding, total, buckets) as i64 + 1)
             }
             (WindowFunction::Lag | WindowFunction::Lead, [_, rest @ ..]) => {
                 let Some(steps) = rest.first().map_or(Some(1), Value::as_int) else {

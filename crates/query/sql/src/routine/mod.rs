@@ -13,6 +13,7 @@ mod iteration;
 mod nesting;
 mod query;
 mod raise;
+mod reach;
 mod variable;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use rookery_value::{Error, Result, Type, Value};
 
 pub use nesting::Nesting;
 pub use query::admit_nested;
+pub use reach::may_reach_effects;
 pub use variable::{Collations, Datum};
 
 use crate::Context;

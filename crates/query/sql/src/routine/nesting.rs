@@ -5,7 +5,7 @@
 //!         does (`crate::execute::Snapshot`).
 //! NEST-2. A function that is not VOLATILE begins no statement, and reads through its caller's images.
 //!         So it sees what its caller sees, or in a trigger, what the triggering statement does. It may not write.
-//!         Nor may a VOLATILE one beneath it, unless the statement keeps images of all that is written.
+//!         Nor may a VOLATILE one beneath it, unless the statement keeps images of all that is written (`reach`).
 //! NEST-3. A row that a nested statement has changed is not then written from its older image. That is
 //!         27000, as in PostgreSQL (`TableWriter::refuse_if_changed`).
 //! NEST-4. Each statement settles its own checks and AFTER triggers, and no other's.

@@ -121,7 +121,8 @@ impl Assignments {
             writer.generate(context, new, Some(changes.1))?;
             self.checks.enforce_on(context, frame, row, new).await?;
         }
-        let old = super::writer::Found { key, stored, values: frame.row(row) };
+        let (values, snapshot) = (frame.row(row), frame.snapshot.as_deref());
+        let old = super::writer::Found { key, stored, values, snapshot };
         writer.finish_update(context, changes, old, new, buffers).await.map(|()| true)
     }
 

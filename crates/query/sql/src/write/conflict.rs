@@ -173,6 +173,11 @@ impl OnConflict {
                 _ => return Err(second_time()),
             }
         }
+        if context.has_nested_writes()
+            && !Box::pin(context.is_unchanged(frame.snapshot.as_deref(), (rows, &key))).await?
+        {
+            return Err(second_time());
+        }
         let mut new = frame.row(target).to_vec();
         frame.row_mut(&upsert.excluded).swap_with_slice(&mut new);
         row::decode(&writer.table, &stored, upsert.access.reads(), frame.row_mut(target))?;

@@ -66,6 +66,8 @@ pub struct DeferredChecks {
     deferred: Queue,
     /// The tables whose writes left the deferred ones.
     waiting: BTreeSet<Oid>,
+    /// By constraint, the tables whose deferred checks have passed ahead of their time.
+    passed: BTreeMap<Oid, Oid>,
     /// What SET CONSTRAINTS said of all constraints, and then of some: true is DEFERRED.
     defer_all: Option<bool>,
     defer: BTreeMap<Oid, bool>,
@@ -78,6 +80,20 @@ impl DeferredChecks {
 
     pub fn wait_on(&self, table: Oid) -> bool {
         self.waiting.contains(&table)
+    }
+
+    pub fn have_passed_on(&self, table: Oid) -> bool {
+        self.passed.values().any(|&it| it == table)
+    }
+
+    pub(super) fn note_pending(&mut self, table: Oid, constraint: Oid, timing: Timing) {
+        if self.defers(constraint, timing) {
+            self.passed.insert(constraint, table);
+        }
+    }
+
+    pub fn forget_passed(&mut self) {
+        self.passed.clear();
     }
 
     fn defers(&self, constraint: Oid, timing: Timing) -> bool {
@@ -152,6 +168,7 @@ impl Context<'_> {
         if !defer {
             duties.due.checks = std::mem::take(&mut duties.deferred);
             duties.waiting.clear();
+            duties.passed.retain(|it, _| some.is_some_and(|some| !some.contains(it)));
         }
         self.settle().await
     }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rookery_function::Volatility;
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
 use rookery_runtime::format::Format;
 use rookery_value::cast::{self, CastContext};
@@ -18,7 +19,7 @@ use super::{Buffers, TableWriter, batch, default_of, violation};
 use crate::Context;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
-use crate::execute::Frame;
+use crate::execute::{Frame, Snapshot};
 use crate::expr::{Expr, is_identical};
 use crate::plan::{Grouping, Planner, Relation, Stage, TableSource};
 
@@ -121,6 +122,7 @@ impl Link {
         buffer: &mut Vec<u8>,
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
+        self.note_pending(context);
         if self.parent_exists(context, &key, buffer).await? {
             return Ok(());
         }
@@ -128,6 +130,16 @@ impl Link {
         context
             .owe(DeferredCheck::Orphan { table, constraint, row_key: row_key.to_vec(), key })
             .await
+    }
+
+    pub async fn is_orphan(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
+        let Some(key) = self.needed_parent(context, values)? else { return Ok(false) };
+        Ok(!self.parent_exists(context, &key, &mut Vec::new()).await?)
+    }
+
+    /// PostgreSQL would make a deferred check later, and let nobody alter the child until then.
+    pub(super) fn note_pending(&self, context: &mut Context<'_>) {
+        context.state.duties.note_pending(self.child.oid, self.key.oid, self.key.timing);
     }
 
     /// The read that will look for a child's parent. An error is left for the check to meet.
@@ -333,6 +345,7 @@ impl Link {
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
         let event = if deletes { super::trigger::DELETE } else { change.event() };
+        let (outer, _images) = (context.state.nesting.running.clone(), self.begin_cascade(context));
         writer.begin(context, event).await?;
         let mut scan = self.scan_children(context, old).await;
         while let Some(keys) = self.next_children(context, &mut scan, old).await? {
@@ -348,7 +361,7 @@ impl Link {
                     }));
                 }
                 row::decode(&self.child, stored, access.reads(), &mut values)?;
-                let found = Found { key, stored, values: &values };
+                let found = Found { key, stored, values: &values, snapshot: None };
                 if deletes {
                     writer.delete(context, found, &mut buffers).await?;
                     continue;
@@ -360,7 +373,19 @@ impl Link {
                 writer.update(context, &change, found, &mut changed, &mut buffers).await?;
             }
         }
+        context.state.nesting.running = outer;
         context.queue_ends(self.child.oid, Some(event.0)).await
+    }
+
+    /// NEST-2, in `crate::routine`. To a BEFORE trigger that is not VOLATILE, a cascade is a statement.
+    fn begin_cascade(&self, context: &mut Context<'_>) -> Option<Arc<Snapshot>> {
+        let before = self.child.triggers.iter().filter(|it| it.is_before);
+        let mut functions = before.filter_map(|it| context.catalog().routine(it.function));
+        functions.find(|it| it.volatility != Volatility::Volatile)?;
+        context.kv.begin_statement();
+        let images = context.keep_rows().0;
+        context.state.nesting.running = Some(Arc::downgrade(&images));
+        Some(images)
     }
 
     /// What the action puts in one column of a child's key.

@@ -188,7 +188,8 @@ impl Merge {
         if let Change::Update(set) = change {
             set.apply(context, frame, &self.target, &mut new).await?;
         }
-        let old = Found { key: &key, stored: &stored, values: frame.row(&self.target) };
+        let (values, snapshot) = (frame.row(&self.target), frame.snapshot.as_deref());
+        let old = Found { key: &key, stored: &stored, values, snapshot };
         let is_written = match change {
             Change::Update(set) => {
                 set.store_checked(

@@ -227,7 +227,7 @@ impl Modify {
     }
 
     fn found<'a>(&self, frame: &'a Frame) -> Found<'a> {
-        let row = &self.target;
-        Found { key: frame.key(row), stored: frame.stored(row), values: frame.row(row) }
+        let (row, snapshot) = (&self.target, frame.snapshot.as_deref());
+        Found { key: frame.key(row), stored: frame.stored(row), values: frame.row(row), snapshot }
     }
 }

@@ -24,6 +24,7 @@ use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::catalog::{Catalog, Formula, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
+use crate::execute::Snapshot;
 use crate::expr::{Expr, is_identical};
 use crate::system::Names;
 
@@ -76,6 +77,8 @@ pub struct Found<'a> {
     pub key: &'a [u8],
     pub stored: &'a [u8],
     pub values: &'a [Value],
+    /// What it was read through.
+    pub(crate) snapshot: Option<&'a Snapshot>,
 }
 
 /// Kept from row to row, to save allocations.
@@ -312,6 +315,7 @@ impl TableWriter {
             self.after_row(context, INSERT, [None, Some(values)], true).await?;
         }
         for link in &self.parents {
+            link.note_pending(context);
             link.child_written(context, row_key, values, key).await?;
         }
         if self.has_triggers() {
@@ -375,7 +379,9 @@ impl TableWriter {
         let is_same = |row: Vec<u8>| {
             cells::iter(&row).filter(is_locked).eq(cells::iter(old.stored).filter(is_locked))
         };
-        if present.is_some_and(is_same) {
+        if present.is_some_and(is_same)
+            && context.is_unchanged(old.snapshot, (self.table.rows, old.key)).await?
+        {
             return Ok(());
         }
         Err(violation::already_modified(verb))

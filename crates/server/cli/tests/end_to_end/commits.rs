@@ -3,7 +3,7 @@
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use crate::harness::{Cluster, eventually, open_write, sql};
+use crate::harness::{Cluster, connect, eventually, open_write, sql};
 use crate::wire::Wire;
 
 /// What a deferred trigger does for the row with id 1.
@@ -105,4 +105,36 @@ fn a_session_that_is_slow_to_drop_its_temporary_tables_leaves_no_lock() {
     let left = "SELECT count(*) FROM pg_class WHERE relname = 'scratch'";
     eventually("the table's end", || (sql(&url, left) == "0").then_some(()));
     sql(&url, "CREATE TABLE later (id int)");
+}
+
+#[test]
+fn deferred_triggers_heed_a_cancel_but_not_the_timeout_of_a_statement() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(
+        &url,
+        "CREATE TABLE t (seconds float);
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(new.seconds); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()",
+    );
+    for node in 0..3 {
+        let mut client = connect(&cluster.url_at(&url, node)).unwrap();
+        let begin = |seconds| {
+            format!("BEGIN; INSERT INTO t VALUES ({seconds}); SET LOCAL statement_timeout = '2s'")
+        };
+        client.batch_execute(&begin(3)).unwrap();
+        client.batch_execute("COMMIT").unwrap();
+
+        client.batch_execute(&begin(600)).unwrap();
+        let token = client.cancel_token();
+        let commit = std::thread::spawn(move || client.batch_execute("COMMIT").unwrap_err());
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        eventually("the cancel", || {
+            token.cancel_query(postgres::NoTls).unwrap();
+            commit.is_finished().then_some(())
+        });
+        let error = commit.join().unwrap();
+        assert!(error.as_db_error().unwrap().message().ends_with("user request"), "{error:?}");
+    }
+    assert_eq!(sql(&url, "SELECT sum(seconds) FROM t"), "9");
 }

@@ -15,6 +15,7 @@ mod commands;
 mod commits;
 mod contention;
 mod crashes;
+mod cursors;
 mod cuts;
 mod damage;
 mod dns;

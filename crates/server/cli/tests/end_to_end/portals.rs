@@ -11,9 +11,9 @@ const SCHEMA: &str = "CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE names (
     CREATE TABLE one.t AS SELECT 1 AS a; CREATE TABLE two.t AS SELECT 2 AS a;
     CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE one.t SET a = a + 100 RETURNING 0'";
 const REPATH: &str = "bind p s / sync / query SET search_path = two / execute p / sync";
-const CONVERSATIONS: [&str; 14] = [
+const CONVERSATIONS: [&str; 16] = [
     "query BEGIN; SET search_path = one / parse s TRUNCATE t / $REPATH / query TABLE two.t",
-    "query BEGIN; SET search_path = one / parse s SELECT 1 AS a INTO u / $REPATH / query TABLE two.u",
+    "query BEGIN; SET search_path = one / parse s SELECT a INTO u FROM t / $REPATH / query TABLE two.u",
     "query BEGIN; SET search_path = one / parse s TABLE t / $REPATH",
     "query BEGIN; SET search_path = one / parse s DELETE FROM t / $REPATH / query TABLE two.t",
     "query SET client_encoding = LATIN1 / parse - SET client_encoding = UTF8 / $RUN / parse - SELECT length('Müller') / $RUN / sync",
@@ -25,6 +25,8 @@ const CONVERSATIONS: [&str; 14] = [
     "query SET DateStyle = 'SQL, DMY' / query DECLARE c CURSOR WITH HOLD FOR SELECT date '2020-01-02', NULL, ARRAY[date '2020-03-04'] / query SET DateStyle = 'SQL, MDY' / query FETCH c",
     "query SET client_encoding = LATIN1 / query DECLARE c CURSOR WITH HOLD FOR SELECT chr(233) / query SET client_encoding = UTF8 / query FETCH c",
     "query DECLARE c CURSOR WITH HOLD FOR SELECT timestamptz '2020-01-02 03:04Z' / query SET TimeZone = 'Asia/Tokyo' / query FETCH c",
+    "query SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata' / query DECLARE c CURSOR WITH HOLD FOR SELECT t, ARRAY[t] FROM to_timestamp(1e9) t / query SET extra_float_digits = 0 / query FETCH c",
+    "query SET DateStyle = Postgres; SET TimeZone = 'Asia/Shanghai' / query DECLARE c CURSOR WITH HOLD FOR SELECT t, tstzrange(t, NULL) FROM to_timestamp(1e9) t / query SET TimeZone = UTC / query FETCH c",
     "query PREPARE p (int) AS SELECT $1 / query BEGIN; DECLARE c CURSOR FOR TABLE one.t; EXECUTE p (bump()); FETCH c",
 ];
 

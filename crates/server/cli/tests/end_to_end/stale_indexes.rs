@@ -143,3 +143,18 @@ fn no_write_waits_for_the_build_of_an_old_index_that_nothing_speaks_against() {
     // The lock keeps the verification from ending. A build would fail.
     sql(&url, "BEGIN; LOCK account; INSERT INTO account VALUES (4, 'Cy')");
 }
+
+#[test]
+fn a_foreign_key_that_format_7_broke_is_no_longer_called_valid() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "orphans", "orphans");
+    let invalid = eventually("the orphans to be found", || {
+        assert_ne!(sql(&url, "SELECT count(offer) FROM line, cart"), "0");
+        let names = sql(&url, "SELECT conname FROM pg_constraint WHERE NOT convalidated");
+        Some(names).filter(|it| !it.is_empty())
+    });
+    assert_eq!(invalid, "line_offer_fkey");
+    let validate = "ALTER TABLE line VALIDATE CONSTRAINT line_offer_fkey";
+    assert_eq!(state(&url, validate), "23503");
+    sql(&url, &format!("DELETE FROM line WHERE offer IS NOT NULL; {validate}"));
+}

@@ -88,10 +88,11 @@ impl Restyling {
         }
         let mut written = from.decode(cell)?;
         if !is_binary && has_styles(ty) {
-            // A zone's abbreviation may be ambiguous.
-            let read = text::parse(&written, ty, &self.from).ok();
-            let read = read
-                .filter(|it| text::to_string(it, ty, &self.from) == written)
+            // A zone's abbreviation may be unknown, or mean another's when it is read.
+            let read = [&*written, &without_abbreviations(&written)]
+                .into_iter()
+                .filter_map(|it| text::parse(it, ty, &self.from).ok())
+                .find(|it| text::to_string(it, ty, &self.from) == written)
                 .ok_or_else(|| {
                     Error::unsupported(
                         "fetching this value in another style than its cursor was declared in",
@@ -101,6 +102,20 @@ impl Restyling {
         }
         Ok(to.encode(&written)?.into_owned())
     }
+}
+
+/// Of the words that follow a digit, only a zone's and `BC` end in a capital.
+fn without_abbreviations(times: &str) -> String {
+    let mut kept = String::new();
+    for piece in times.split_inclusive(' ') {
+        let rest = piece.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+        let word = &piece[..piece.len() - rest.len()];
+        let is_zone = word != "BC"
+            && word.ends_with(|it: char| it.is_ascii_uppercase())
+            && kept.trim_end().ends_with(|it: char| it.is_ascii_digit());
+        kept += if is_zone { rest } else { piece };
+    }
+    kept
 }
 
 fn has_styles(ty: Type) -> bool {

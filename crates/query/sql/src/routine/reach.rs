@@ -1,0 +1,80 @@
+//! Whether a function that is not VOLATILE may yet have effects.
+//!
+//! It may call a VOLATILE one, or `nextval`, and its statement must be ready for that before it begins (NEST-2).
+//! A quoted body's names are looked up only as it runs, so this goes by its words, and errs towards yes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_function::Volatility;
+
+use crate::catalog::{Catalog, Entry, Oid, View};
+use crate::expr::Effect;
+
+/// What the texts that have been reached so far contain.
+#[derive(Default)]
+struct Mentions {
+    words: BTreeSet<String>,
+    oids: BTreeSet<Oid>,
+}
+
+fn words(text: &str) -> impl Iterator<Item = String> {
+    let all = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    all.filter(|it| !it.is_empty()).map(str::to_lowercase)
+}
+
+impl Mentions {
+    fn add(&mut self, text: &str) {
+        rookery_budget::checkpoint();
+        self.words.extend(words(text));
+    }
+
+    /// Stored SQL spells a function by its oid.
+    fn add_stored(&mut self, text: &str) {
+        self.add(text);
+        let numbers = text.split(|it: char| !it.is_ascii_digit());
+        self.oids.extend(numbers.filter_map(|it| it.parse().ok()).map(Oid));
+    }
+
+    fn add_query(&mut self, query: &Arc<View>) {
+        self.add_stored(&query.sql);
+        self.oids.extend(query.sources.iter().map(|it| it.oid));
+    }
+
+    fn has(&self, oid: Oid, name: &str) -> bool {
+        self.oids.contains(&oid) || words(name).all(|it| self.words.contains(&it))
+    }
+}
+
+pub fn may_reach_effects(catalog: &Catalog, called: &BTreeSet<Oid>) -> bool {
+    let mut mentions = Mentions { oids: called.clone(), ..Mentions::default() };
+    let (mut reached, mut has_grown) = (BTreeSet::new(), !called.is_empty());
+    while has_grown {
+        let count = reached.len();
+        for entry in catalog.entries() {
+            let mut is_new = |oid, name| mentions.has(oid, name) && reached.insert(oid);
+            match entry {
+                Entry::Routine(routine) if is_new(routine.oid, &routine.name) => {
+                    if routine.volatility == Volatility::Volatile {
+                        return true;
+                    }
+                    mentions.add(&routine.body);
+                    let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
+                    statements.for_each(|it| mentions.add_query(it));
+                    let defaults = routine.parameters.iter().flat_map(|it| &it.default);
+                    defaults.for_each(|it| mentions.add_stored(it));
+                }
+                Entry::View(view) if is_new(view.oid, &view.name) => mentions.add_query(view),
+                Entry::Table(it) if !it.policies.is_empty() && is_new(it.oid, &it.name) => {
+                    let conditions = it.policies.iter().flat_map(|policy| policy.conditions());
+                    conditions.for_each(|it| mentions.add_query(it));
+                }
+                _ => {}
+            }
+        }
+        has_grown = reached.len() > count;
+    }
+    let has_effects =
+        |word: &String| word == "execute" || Effect::named(word).any(|it| !it.is_pure());
+    mentions.words.iter().any(has_effects)
+}

@@ -1,0 +1,73 @@
+//! Cursors that are read on after their own transaction has written.
+
+use postgres::error::SqlState;
+use postgres::{Client, SimpleQueryMessage};
+
+use crate::harness::{Cluster, connect, open_write, sql};
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, k int, v int); CREATE INDEX ON t (k);
+    INSERT INTO t SELECT g, g * 7 % 6000, g FROM generate_series(1, 6000) g;
+    CREATE FUNCTION v_of(int) RETURNS int STABLE LANGUAGE sql AS 'SELECT v FROM t WHERE id = $1'";
+const QUERIES: [&str; 9] = [
+    "SELECT id, v FROM t",
+    "SELECT id, v FROM t WHERE v % 3 <> 0",
+    "SELECT id, v FROM t ORDER BY id DESC",
+    "SELECT k, v FROM t WHERE k < 3000 ORDER BY k LIMIT 2500",
+    "SELECT id, k FROM t ORDER BY k OFFSET 10",
+    "SELECT DISTINCT v / 2, 0 FROM t",
+    "SELECT v / 2, count(*) FROM t GROUP BY 1",
+    "SELECT a.id, b.v FROM t a JOIN t b ON b.id = a.k",
+    "SELECT id, v_of(k) FROM t WHERE id < 400",
+];
+const WRITES: &str =
+    "UPDATE t SET v = -v, k = k + 1 WHERE id % 50 = 0; DELETE FROM t WHERE id % 70 = 1;
+    INSERT INTO t SELECT g, g % 6000, 1 FROM generate_series(7000, 7050) g";
+
+fn rows(client: &mut Client, statements: &str) -> Vec<String> {
+    let row = |message| match message {
+        SimpleQueryMessage::Row(row) => Some(format!("{:?}", (row.get(0), row.get(1)))),
+        _ => None,
+    };
+    let mut rows =
+        Vec::from_iter(client.simple_query(statements).unwrap().into_iter().filter_map(row));
+    rows.sort();
+    rows
+}
+
+#[test]
+fn a_cursor_shows_no_later_write_however_far_it_has_been_read() {
+    let cluster = Cluster::start();
+    let urls = [cluster.create("whole"), cluster.create("split")];
+    urls.iter().for_each(|url| drop(sql(url, SCHEMA)));
+    cluster.run("db split split --partitions 3 --by hash");
+    for url in urls {
+        let mut client = connect(&url).unwrap();
+        for query in QUERIES {
+            let before = rows(&mut client, query);
+            for fetch in ["", "FETCH 1 c;", "FETCH 300 c;", "FETCH 2000 c;"] {
+                let script = format!(
+                    "BEGIN; DECLARE c CURSOR FOR {query}; {fetch} {WRITES}; FETCH 5 c;
+                    UPDATE t SET v = 0 WHERE id % 100 < 2; FETCH ALL c; ROLLBACK"
+                );
+                assert!(rows(&mut client, &script) == before, "{script} at {url}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cursor_outlasts_another_statement_that_is_cancelled() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT 1 AS id, 0 AS n; CREATE TABLE log (note text)");
+    for slow in ["INSERT INTO log SELECT pg_sleep(600)", "DO 'BEGIN PERFORM pg_sleep(600); END'"] {
+        let (mut client, mut writer) =
+            (connect(&url).unwrap(), open_write(&url, "UPDATE t SET n = 1"));
+        let before = rows(&mut client, "TABLE t");
+        rows(&mut client, "BEGIN; INSERT INTO log VALUES (''); DECLARE c CURSOR FOR TABLE t");
+        rows(&mut client, "SAVEPOINT s; SET LOCAL statement_timeout = 300");
+        assert_eq!(client.simple_query(slow).unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+        rows(&mut writer, "ROLLBACK");
+        assert_eq!(rows(&mut client, "ROLLBACK TO s; FETCH ALL c; ROLLBACK"), before);
+    }
+}

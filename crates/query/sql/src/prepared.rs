@@ -474,6 +474,7 @@ impl Context<'_> {
             spread.recount().await;
         }
         self.resolve_names(prepared, &mut parameters).await?;
+        self.session.end_planning();
         if let Action::Utility = prepared.action {
             let (types, variables) = (prepared.parameters(), prepared.variables.clone());
             let arguments = ddl::Arguments { types, variables, values: parameters };
@@ -525,6 +526,10 @@ impl Context<'_> {
 
     /// Beneath a function that is not VOLATILE no statement begins, and none may write (NEST-2).
     async fn begin(&mut self, prepared: &Prepared) -> Result<()> {
+        // PostgreSQL looks at these only as they run.
+        if matches!(prepared.action, Action::CopyIn(_) | Action::CopyOut(_)) {
+            self.session.end_planning();
+        }
         if !self.state.nesting.is_read_only {
             self.state.nesting.forget_unbuilt();
             if !prepared.stale.is_empty() {

@@ -26,6 +26,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// The one at the Bind of the statement that now begins, if it has been set since.
     fn bound_search_path(&self) -> Option<Arc<[String]>>;
 
+    /// Until this is called, that stands in for [`Session::search_path`].
+    fn end_planning(&mut self);
+
     /// `None` if the database's owner has logged in, and has set no role.
     fn identity(&self) -> Option<crate::Identity<'_>>;
 

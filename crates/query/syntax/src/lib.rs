@@ -26,7 +26,7 @@ pub use class::{
 pub use classify::set as classify_set;
 pub use lift::{Literal, LiteralKind};
 pub use normalize::{COMPARED_BYTES_MAX, Normalized, normalize};
-pub use script::{Piece, is_utility, parse_script, split, unquoted_body};
+pub use script::{Piece, parse_script, split, unquoted_body};
 pub use statement::{Statement, parse};
 
 /// Drops from the caches what has not been used since the last call. A tree is a hundred times the

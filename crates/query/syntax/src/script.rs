@@ -165,13 +165,3 @@ impl<'a> Span<'a> {
         Some(span)
     }
 }
-
-/// Whether a statement is other than a query, INSERT, UPDATE, DELETE or MERGE.
-pub fn is_utility(statement: &str) -> bool {
-    let words = || Lexer::new(statement).filter(|it| it.kind == Kind::Word);
-    let planned = ["select", "values", "table", "with", "insert", "update", "delete", "merge"];
-    let makes_a_table = words().zip(words().skip(1)).any(|(before, word)| {
-        word.is_word("into") && !before.is_word("insert") && !before.is_word("merge")
-    });
-    makes_a_table || !words().next().is_some_and(|first| planned.iter().any(|it| first.is_word(it)))
-}

@@ -37,7 +37,7 @@ use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{MESSAGE_BYTES_MAX, Moment, NodeId, ServiceId, format};
-use rookery_transaction::{CommitToken, GlobalTxnId};
+use rookery_transaction::{CommitToken, GlobalTxnId, Timestamp};
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
@@ -88,6 +88,8 @@ pub struct RemoteTransaction {
     last_step: StepId,
     /// Where the last step is running, if anywhere. It changes while a leader is searched for.
     asked: Mutex<Option<NodeId>>,
+    /// That of the leader of its last step, by TIME-5 in `rookery_transaction`.
+    clock: Mutex<Timestamp>,
     state: State,
     /// Some step of the transaction has seemed to write.
     may_write: bool,
@@ -143,6 +145,7 @@ impl RemoteTransaction {
             is_login_checked: false,
             last_step,
             asked: Mutex::default(),
+            clock: Mutex::default(),
             state,
             may_write: false,
             writing_queries: WritingQueries::default(),
@@ -717,13 +720,22 @@ impl RemoteTransaction {
             Some(node) if node != me => None,
             node => cluster.ready_leader(self.anchor, node.is_some()),
         };
+        let clock = *self.clock.lock();
         if let Some(leader) = leader {
             *self.asked.lock() = Some(me);
-            return Ok((me, backend.step_here(&leader, &self.tenant.account, step).await));
+            leader.hear_clock(clock);
+            let reply = backend.step_here(&leader, &self.tenant.account, step).await;
+            *self.clock.lock() = leader.clock();
+            return Ok((me, reply));
         }
-        let request = self.encode(Action::Step(step));
+        let is_timed = self.tenant.replicas.len() > 1 && cluster.format() >= format::Format::NINE;
+        let request =
+            self.encode(if is_timed { Action::StepAfter(clock, step) } else { Action::Step(step) });
         *is_too_large = request.len() > REQUEST_BYTES_MAX;
-        let (node, bytes) = self.send_step(request, watch).await?;
+        let (node, mut bytes) = self.send_step(request, watch).await?;
+        if is_timed && let Some(clock) = Reply::take_clock(&mut bytes) {
+            *self.clock.lock() = clock;
+        }
         let reply = Reply::decode(bytes).inspect_err(|_| cluster.network().sever(node));
         Ok((node, reply.unwrap_or_else(|_| unknown())))
     }

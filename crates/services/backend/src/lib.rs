@@ -158,8 +158,22 @@ impl Backend {
         leader.meter().time(&*self.env, self.step(leader, &self.own_gateway, account, step))
     }
 
-    fn running(&self, account: Account, step: protocol::StepId) -> Option<Budget> {
-        self.open_txns.running(step, &self.shares.memory().tenant(account.tenant.0))
+    async fn remote_step(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        step: Step<'_>,
+        request: &[u8],
+    ) -> Reply {
+        match self.charge_request(caller, account, &step, request) {
+            Ok(_reservation) => self.step(leader, caller, &account, &step).await,
+            Err(error) => Reply::failure(error),
+        }
+    }
+
+    fn stop(&self, account: Account, step: protocol::StepId, how: fn(&Budget)) {
+        self.open_txns.running(step, &self.shares.memory().tenant(account.tenant.0)).inspect(how);
     }
 
     /// Runs the control plane's work on a tenant's catalog. The error is for the operator.
@@ -177,20 +191,17 @@ impl Backend {
 #[async_trait]
 impl LeaderService for Backend {
     async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
+        let take = |step, account| self.remote_step(&leader, &caller, account, step, &request);
         let mut reply = Vec::new();
         match format::decode::<Request<Action<Step>>>(&request) {
             Ok(Request { account, action }) => match action {
-                Action::Step(step) => {
-                    let _request = match self.charge_request(&caller, account, &step, &request) {
-                        Ok(reservation) => reservation,
-                        Err(error) => return Reply::failure(error).encode(),
-                    };
-                    return self.step(&leader, &caller, &account, &step).await.encode();
+                Action::Step(step) => return take(step, account).await.encode(),
+                Action::StepAfter(clock, step) => {
+                    leader.hear_clock(clock);
+                    return take(step, account).await.encode_at(leader.clock());
                 }
-                Action::Cancel(step) => self.running(account, step).iter().for_each(Budget::cancel),
-                Action::TimeOut(step) => {
-                    self.running(account, step).iter().for_each(Budget::time_out)
-                }
+                Action::Cancel(step) => self.stop(account, step, Budget::cancel),
+                Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
                 Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
                 Action::ListMovedLocks { session } => {
                     reply = format::encode(&self.open_txns.moved_locks(session))

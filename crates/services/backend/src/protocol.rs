@@ -12,7 +12,7 @@ use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::{DdlContinuation, Drawn};
-use rookery_transaction::{CommitToken, PasswordId, Revocation};
+use rookery_transaction::{CommitToken, PasswordId, Revocation, Timestamp};
 use rookery_value::{Error, Notice, Result, SqlState, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -82,6 +82,8 @@ pub enum Action<S> {
     Heritage(crate::heritage::HeritageAction),
     /// From format 9. Like [`Action::Cancel`], for `statement_timeout`. It does nothing once the deferred checks and triggers have begun.
     TimeOut(StepId),
+    /// From format 9, for a split tenant: a step that commits, if at all, after this timestamp. It is answered with [`Reply::encode_at`].
+    StepAfter(Timestamp, S),
 }
 
 /// A transaction goes by the id of its first step.
@@ -481,6 +483,20 @@ impl Reply {
         let mut wire = std::mem::take(&mut self.wire).into();
         self.append_to(&mut wire);
         wire.into()
+    }
+
+    /// Followed by its leader's clock.
+    pub fn encode_at(self, clock: Timestamp) -> Bytes {
+        let mut bytes = Vec::from(self.encode());
+        bytes.put_u64(clock.0);
+        bytes.into()
+    }
+
+    /// Takes that off again.
+    pub fn take_clock(bytes: &mut Bytes) -> Option<Timestamp> {
+        let (rest, &clock) = bytes.split_last_chunk()?;
+        bytes.truncate(rest.len());
+        Some(Timestamp(u64::from_be_bytes(clock)))
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<Reply, FormatError> {

@@ -46,8 +46,9 @@ pub(crate) struct Session<'a, 'k> {
     pub prepared: Option<Option<Box<Reading>>>,
     /// Those of such a statement, or of one that is being described.
     pub labels: Option<String>,
-    /// See [`Session::note_bind`].
+    /// See [`Session::begin_planning`].
     bound_search_path: Option<Arc<[String]>>,
+    pub is_planning: bool,
     pub effects: Effects,
 }
 
@@ -95,6 +96,7 @@ impl<'a, 'k> Session<'a, 'k> {
             prepared: None,
             labels: None,
             bound_search_path: None,
+            is_planning: false,
             effects: Effects::default(),
             env,
             view,
@@ -105,10 +107,14 @@ impl<'a, 'k> Session<'a, 'k> {
         self.undoable.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
     }
 
-    /// As a statement begins. `former` are the settings at its Bind, if those may have changed.
-    pub fn note_bind(&mut self, former: Option<&Settings>) {
-        let path = |it: &Settings| search_path(self.view, it.borrowed(), it.summary().has_role);
-        self.bound_search_path = former.map(|it| path(it).unwrap_or_else(|| PUBLIC.clone()));
+    /// A portal is planned only when it first runs, but its names mean what they did under the `former` settings, at its Bind.
+    pub fn begin_planning(&mut self, former: Option<&Settings>) -> Result<()> {
+        let former = former.and_then(|it| self.settings().with_path_of(it, self.view.user));
+        let path = |it: Settings| search_path(self.view, it.borrowed(), it.summary().has_role);
+        self.bound_search_path =
+            former.transpose()?.map(|it| path(it).unwrap_or_else(|| PUBLIC.clone()));
+        self.is_planning = true;
+        Ok(())
     }
 
     /// After one of the same step, which `took` this long.
@@ -232,7 +238,12 @@ impl Session<'_, '_> {
 
 impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
-        self.undoable.search_path.as_ref().unwrap_or(&PUBLIC)
+        let former = self.bound_search_path.as_ref().filter(|_| self.is_planning);
+        former.or(self.undoable.search_path.as_ref()).unwrap_or(&PUBLIC)
+    }
+
+    fn end_planning(&mut self) {
+        self.is_planning = false;
     }
 
     fn search_path_of(&self, role: Option<&str>) -> Arc<[String]> {

@@ -56,7 +56,11 @@ impl Worker<'_, '_, '_> {
         {
             self.open.kv.declare_read_only();
         }
+        if let Work::Execute(query, _) | Work::Open(query, _) = work {
+            self.session.begin_planning(query.arguments.bound_under())?;
+        }
         let mut progress = self.perform(work, then).await;
+        self.session.is_planning = false;
         if self.session.undoable.summary.has_role
             && !matches!(work, Work::Nothing)
             && progress.as_ref().err().is_none_or(sql::may_show_catalog)
@@ -299,7 +303,6 @@ impl Worker<'_, '_, '_> {
         self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
-        self.session.note_bind(query.arguments.bound_under());
         self.session.prepared = match &query.arguments {
             Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
             _ => query.shape.map(|_| None),
@@ -316,15 +319,7 @@ impl Worker<'_, '_, '_> {
             }
             outcome => outcome,
         };
-        match self.open.state.stands_alone.take() {
-            // A sequel would commit all that came before it, and its pipeline may yet fail.
-            Some(command) if self.open.has_run_statement || self.session.follows_command() => {
-                let message = format!("{command} cannot be executed within a pipeline");
-                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-            }
-            Some(_) => {}
-            None => self.open.has_run_statement = true,
-        }
+        self.count_statement()?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
         preface(self.wire, columns, query.shape, output)?;
@@ -354,6 +349,19 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    fn count_statement(&mut self) -> Result<()> {
+        match self.open.state.stands_alone.take() {
+            // A sequel would commit all that came before it, and its pipeline may yet fail.
+            Some(command) if self.open.has_run_statement || self.session.follows_command() => {
+                let message = format!("{command} cannot be executed within a pipeline");
+                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            Some(_) => {}
+            None => self.open.has_run_statement = true,
+        }
+        Ok(())
     }
 
     /// Its calls would come before the statements that precede its FETCH.

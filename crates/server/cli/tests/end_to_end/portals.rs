@@ -9,13 +9,16 @@ use crate::wire::Wire;
 
 const SCHEMA: &str = "CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE names (name text);
     CREATE TABLE one.t AS SELECT 1 AS a; CREATE TABLE two.t AS SELECT 2 AS a;
+    CREATE FUNCTION by_path() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE t); END';
     CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE one.t SET a = a + 100 RETURNING 0'";
 const REPATH: &str = "bind p s / sync / query SET search_path = two / execute p / sync";
-const CONVERSATIONS: [&str; 16] = [
+const CONVERSATIONS: [&str; 18] = [
     "query BEGIN; SET search_path = one / parse s TRUNCATE t / $REPATH / query TABLE two.t",
     "query BEGIN; SET search_path = one / parse s SELECT a INTO u FROM t / $REPATH / query TABLE two.u",
     "query BEGIN; SET search_path = one / parse s TABLE t / $REPATH",
     "query BEGIN; SET search_path = one / parse s DELETE FROM t / $REPATH / query TABLE two.t",
+    "query BEGIN; SET search_path = one / parse s SELECT a, public.by_path(), current_schema() FROM t / $REPATH",
+    "query BEGIN; SET search_path = one / parse s COPY t TO STDOUT / $REPATH",
     "query SET client_encoding = LATIN1 / parse - SET client_encoding = UTF8 / $RUN / parse - SELECT length('Müller') / $RUN / sync",
     "query BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 10) / execute c 3 / sync / query FETCH ABSOLUTE 5 c",
     "parse - DELETE FROM names RETURNING * / bind - - / execute - 5 / execute - 5 / sync",

@@ -512,13 +512,12 @@ impl Session {
         if matches!(work, Work::Execute(..) | Work::Open(..) | Work::Describe { .. }) {
             self.reading = None;
         }
-        let with_former_path = self.with_path_of_bind(&work)?;
         let view = SessionView {
             database: &self.database,
             user: &self.user,
             password: (!self.has_parted).then_some(self.password),
             pid: self.seat.pid,
-            settings: with_former_path.as_ref().unwrap_or(self.settings.current()).borrowed(),
+            settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
             follows_command: self.block.has_run_command,
             drawn: std::mem::take(&mut self.drawn),

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use rookery_backend::protocol::{self, Arguments, PortalId, Progress, Query, Work};
 use rookery_backend::settings::Settings;
 use rookery_backend::wire::{Formats, Preface};
-use rookery_syntax::{Class, Direction, Excerpt, is_utility};
+use rookery_syntax::{Class, Direction, Excerpt};
 use rookery_value::{Error, Result, SqlState, Text};
 
 use crate::outcome::Ending;
@@ -225,15 +225,6 @@ impl Session {
             _ => Rows::Bound(binding),
         };
         Ok(())
-    }
-
-    /// A portal is planned only when it first runs, but its names mean what they did at its Bind, unless it has no plan.
-    /// These are the settings for that step, if the path has changed since.
-    pub fn with_path_of_bind(&self, work: &Work<'_>) -> Result<Option<Settings>> {
-        let (Work::Execute(query, _) | Work::Open(query, _)) = work else { return Ok(None) };
-        let former = query.arguments.bound_under();
-        let changed = former.and_then(|it| self.settings.current().with_path_of(it, &self.user));
-        changed.filter(|_| !is_utility(query.text)).transpose()
     }
 
     /// CLOSE. Returns its tag.

@@ -9,8 +9,11 @@
 //!         of every partition, as read after the last lock was granted there.
 //! TIME-2. A partition's clock has reached a commit's timestamp before it frees or lends that commit's locks.
 //! TIME-3. That outlasts its leader. A new one starts at the greatest timestamp in the log, and in a split
-//!         tenant [`UNLOGGED_MAX`] above it. A partition that was only read logs a timestamp beyond that.
+//!         tenant [`UNLOGGED_MAX`] above it, unless it was handed over to. A partition that was only read logs a timestamp beyond that.
 //! TIME-4. All the prepares and decisions of a commit carry its one timestamp.
+//! TIME-5. Commits that share no partition are still in the order in which they were made, if the wall clocks agree
+//!         or one session made them. For a new leader does not begin ahead of the time of day, and a session
+//!         brings along the clock of its last step (`Action::StepAfter`, in the backend).
 //!
 //! For example, T reads x at A and writes y at B, with timestamp 50. A frees x before B has logged anything,
 //! and U overwrites it. A's clock is at 50 by then, so U has 51, and no cut holds U without T.
@@ -28,7 +31,7 @@ use crate::leader::{OnApply, Shared, unless_moved};
 use crate::transfer::forwarded::ForwardedCall;
 use crate::{CommitToken, Leader, LocalTransaction};
 
-/// TIME-3. It is also how far ahead of the time of day a new leader's timestamps may be.
+/// TIME-3. It is also how long a new leader may wait for the time of day to catch up.
 const UNLOGGED_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -43,17 +46,32 @@ impl Clock {
         self.0.fetch_max(to.0, SeqCst);
     }
 
-    /// TIME-3. Call it once the layout is known.
+    /// TIME-3, after a failover. Call it once the layout is known.
     pub fn inherit(&self, shared: &Shared) {
-        let unlogged = if shared.layout.is_whole() { Duration::ZERO } else { UNLOGGED_MAX };
-        self.advance(shared.state.timestamp + unlogged);
+        self.advance(shared.state.timestamp + unlogged(shared));
     }
+}
+
+fn unlogged(shared: &Shared) -> Duration {
+    if shared.layout.is_whole() { Duration::ZERO } else { UNLOGGED_MAX }
 }
 
 impl Leader {
     /// No commit that has freed a lock here has a greater timestamp.
     pub fn clock(&self) -> Timestamp {
         self.clock.read()
+    }
+
+    /// TIME-5.
+    pub fn hear_clock(&self, other: Timestamp) {
+        self.clock.advance(other);
+    }
+
+    /// TIME-5. How far ahead of the time of day a successor would begin, if it were not handed over to.
+    pub(crate) fn successors_lead(&self, shared: &Shared) -> Duration {
+        let (start, now) = (shared.state.timestamp + UNLOGGED_MAX, self.env.wall_clock());
+        let lead = Duration::from_micros(start.0.saturating_sub(Timestamp::from(now).0));
+        lead.min(unlogged(shared))
     }
 
     pub fn has_timestamps(&self) -> bool {

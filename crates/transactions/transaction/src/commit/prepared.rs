@@ -257,11 +257,17 @@ impl Leader {
         let handed_over_at =
             carried.as_ref().filter(|it| it.list.is_for(self)).map(|_| self.env.now());
         let mut prepared_runs = Vec::new();
-        let mut shared = self.lock()?;
         if let Some(layout) = layout {
-            shared.layout = layout;
+            self.lock()?.layout = layout;
         }
-        self.clock.inherit(&shared);
+        if handed_over_at.is_none() {
+            self.clock.inherit(&*self.lock()?);
+            let lead = self.successors_lead(&*self.lock()?);
+            if !lead.is_zero() {
+                self.env.sleep(lead).await;
+            }
+        }
+        let mut shared = self.lock()?;
         for (key, row) in rows {
             let timestamp = timestamp_in(&row);
             let (owner, record) = (GlobalTxnId::from_key(&key), Arc::<Record>::new(decode(&row)?));

@@ -241,7 +241,9 @@ impl Leader {
             true => std::mem::take(&mut shared.services).into_cells(),
             false => Vec::new(),
         };
-        let is_unused = shared.transactions.open.is_empty() && shared.prepared.is_empty();
+        let is_unused = shared.transactions.open.is_empty()
+            && shared.prepared.is_empty()
+            && self.successors_lead(shared).is_zero();
         let mut round = 0;
         if !(is_unused && shared.serial_lock.is_empty() && services.is_empty()) {
             let now = self.env.now();

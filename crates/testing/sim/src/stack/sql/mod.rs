@@ -189,6 +189,20 @@ fn name(tenant: usize) -> String {
 }
 
 impl SqlStack {
+    /// Gives each partition's lead to its next replica.
+    #[cfg(test)]
+    async fn move_leaders(&self, fleet: &Fleet) {
+        for partition in self.partitions(0) {
+            let mut voters = fleet.insist("find the voters", || voters_of(fleet, partition)).await;
+            voters.sort();
+            let former = fleet.id(fleet.leader_of(partition).unwrap().0);
+            let next = voters.iter().copied().find(|&it| it > former).unwrap_or(voters[0]);
+            fleet
+                .insist("move", || self.reshape(fleet, partition, voters.clone(), Some(next)))
+                .await;
+        }
+    }
+
     pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
         let (zones, moves_in_small_batches, has_names, shared_mirrors, listing) =
             Default::default();

@@ -253,6 +253,46 @@ fn each_moment_is_restored_exactly_across_bulk_loads_changes_of_schema_and_moves
     play(0, story, |_, _| {});
 }
 
+/// Row after row is inserted, each at a partition of its own choosing, by one session or by several in turn.
+#[test]
+fn a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began() {
+    let story = async |bank: Arc<Bank>, sessions: usize, skew_micros: i64| {
+        bank.open(3).await;
+        bank.run("CREATE TABLE turn (n int PRIMARY KEY)").await;
+        bank.fleet
+            .machines()
+            .for_each(|it| bank.fleet.set_clock_error(it, it as i64 * skew_micros));
+        bank.archive().await;
+        bank.wait(5).await;
+        let (is_open, mut times) = (AtomicBool::new(true), Vec::new());
+        let insert = async {
+            let mut all = Vec::from_iter((0..sessions).map(|_| bank.session(0)));
+            for n in (1..).take_while(|_| is_open.load(Relaxed)) {
+                let insert = format!("INSERT INTO turn VALUES ({n})");
+                all[n % sessions].run_script(&insert).await.unwrap();
+                times.push(bank.time());
+            }
+        };
+        let upset = async {
+            for _ in 0..3 {
+                bank.stack.move_leaders(&bank.fleet).await;
+            }
+            bank.wait(skew_micros.signum() as u64).await;
+            is_open.store(false, Relaxed);
+        };
+        join(insert, upset).await;
+        bank.wait(5).await;
+        for &moment in times.iter().step_by(times.len().div_ceil(10)) {
+            let copy = bank.restore_at(&written(moment)).await.unwrap();
+            let holes = bank.read(copy, "SELECT coalesce(max(n), 0) - count(*) FROM turn").await;
+            assert_eq!(holes, [["0"]], "{sessions} sessions, at {moment}");
+        }
+    };
+    for (sessions, skew_micros) in [(7, 0), (1, 100_000)] {
+        play(0, |bank| story(bank, sessions, skew_micros), |_, _| {});
+    }
+}
+
 /// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
 #[test]
 fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {

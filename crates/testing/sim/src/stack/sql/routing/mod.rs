@@ -26,10 +26,9 @@ use rookery_control::api::{Cut, SplitDatabase};
 use rookery_layout::{Declaration, DeclaredPlacement};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use super::{SqlStack, name, voters_of};
+use super::{SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
-use crate::stack::Stack;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 5;
@@ -99,18 +98,8 @@ impl Story {
         client
     }
 
-    /// Gives each partition's lead to its next replica.
     async fn move_leaders(&self) {
-        let Story { fleet, stack } = self;
-        for partition in stack.partitions(0) {
-            let mut voters = fleet.insist("find the voters", || voters_of(fleet, partition)).await;
-            voters.sort();
-            let former = fleet.id(fleet.leader_of(partition).unwrap().0);
-            let next = voters.iter().copied().find(|&it| it > former).unwrap_or(voters[0]);
-            fleet
-                .insist("move", || stack.reshape(fleet, partition, voters.clone(), Some(next)))
-                .await;
-        }
+        self.stack.move_leaders(&self.fleet).await;
     }
 
     /// Each letter moves the leaders, and each digit is a number of partitions to go to.

@@ -10,7 +10,7 @@ transaction's cursor, which PostgreSQL refuses.
 **Fix.** Every cursor keeps before-images, and begins to read through them once there are some. It also holds its tables in use, so DDL on them gets
 55006.
 
-A cursor is still read ahead before the DDL that PostgreSQL allows and that may replace what it reads, and when its images have no room.
+A cursor is still read ahead before DDL if it calls functions, and when its images have no room.
 
 **Test.** `cursors::`, and `tests/sql/tables_in_use.slt`.
 

@@ -9,6 +9,9 @@ use crate::execute::{Cursor, Frame, Snapshot};
 use crate::plan::Query;
 use crate::{Context, CopyIn, CopyOut, OutputColumn, Prepared};
 
+/// Each keeps a copy of every row that is written.
+const CURSORS_WITH_IMAGES_MAX: usize = 4;
+
 pub enum Outcome {
     Done(Tag),
     Rows(Box<Portal>),
@@ -48,6 +51,7 @@ pub struct Portal {
     rows: Rows,
     /// A cursor's. Reading through it is slower, so most begin to only once it has images.
     snapshot: Option<Arc<Snapshot>>,
+    minds_reading_ahead: bool,
 }
 
 enum Rows {
@@ -63,7 +67,13 @@ impl Portal {
     ) -> Box<Portal> {
         let cursor = query.plan.open();
         let rows = Rows::Running { query, cursor, frame };
-        Box::new(Portal { command: "SELECT", columns, rows, snapshot: None })
+        Box::new(Portal {
+            command: "SELECT",
+            columns,
+            rows,
+            snapshot: None,
+            minds_reading_ahead: false,
+        })
     }
 
     pub(crate) fn ready(
@@ -71,7 +81,13 @@ impl Portal {
         columns: Arc<[OutputColumn]>,
         rows: Vec<Vec<Value>>,
     ) -> Box<Portal> {
-        Box::new(Portal { command, columns, rows: Rows::Ready(rows.into_iter()), snapshot: None })
+        Box::new(Portal {
+            command,
+            columns,
+            rows: Rows::Ready(rows.into_iter()),
+            snapshot: None,
+            minds_reading_ahead: false,
+        })
     }
 
     /// These differ from the plan's if the schema changed while the statement waited for it.
@@ -92,7 +108,8 @@ impl Portal {
         }
         let take = || Some(context.state.snapshots.take(&prepared.footprint()));
         self.snapshot = frame.snapshot.clone().or_else(take);
-        if prepared.minds_reading_ahead() {
+        self.minds_reading_ahead = prepared.minds_reading_ahead();
+        if self.minds_reading_ahead {
             frame.snapshot.clone_from(&self.snapshot);
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
@@ -122,17 +139,25 @@ impl Portal {
     }
 
     /// Whether it can be read on after `statement`, which may write, and still show what it would now.
-    /// With none, that is after a further slice of a COPY's data.
-    pub fn outlasts(&self, statement: Option<&Prepared>, context: &Context<'_>) -> bool {
+    /// With none, that is after a further slice of a COPY's data. So many `others` do already.
+    pub fn outlasts(
+        &self,
+        statement: Option<&Prepared>,
+        others: usize,
+        context: &Context<'_>,
+    ) -> bool {
         let Some(snapshot) = &self.snapshot else { return false };
         let target = statement.and_then(Prepared::bulk_target).filter(|it| snapshot.covers(it.0));
         let coming = target.map_or((0, 0), |(index, rows)| {
             let size = context.kv.size(index);
             (rows, (size.bytes / size.rows.max(1)).max(0) as usize)
         });
+        // Its functions would be planned by the new schema.
+        let is_better_read = others >= CURSORS_WITH_IMAGES_MAX
+            || snapshot.is_whole() && statement.is_some_and(Prepared::is_utility);
         // It would claim rows that nobody has fetched, so it rather fails once its images have no room.
         self.locks_rows()
-            || !snapshot.is_full(coming) && !statement.is_some_and(Prepared::undermines_cursors)
+            || !(snapshot.is_full(coming) || is_better_read && !self.minds_reading_ahead)
     }
 
     /// For one that has been read to its end, and so needs no more before-images.

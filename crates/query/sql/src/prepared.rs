@@ -8,7 +8,7 @@ use rookery_budget::prefetch::{Lines, PrefetchList, Recording};
 use rookery_kv::{ColumnId, IndexId, QueryId, Transaction};
 use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
-use rookery_syntax::ast::{NodeEnum, ObjectType};
+use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -212,20 +212,12 @@ impl Prepared {
         matches!(self.action, Action::Query(_)) && self.bound.shape.writes.is_empty()
     }
 
-    /// Whether it may replace or drop what a cursor reads, where PostgreSQL would not refuse it for that.
-    pub(crate) fn undermines_cursors(&self) -> bool {
-        use NodeEnum::*;
-        match &self.statement.tree {
-            Some(DropStmt(drop)) => drop.remove_type() != ObjectType::ObjectTable,
-            Some(AlterTableStmt(alter)) => alter.objtype() != ObjectType::ObjectTable,
-            Some(ReindexStmt(_) | AlterEnumStmt(_) | AlterDomainStmt(_) | DropOwnedStmt(_))
-            | Some(RefreshMatViewStmt(_) | DiscardStmt(_) | AlterOwnerStmt(_)) => true,
-            _ => false,
-        }
+    pub(crate) fn is_utility(&self) -> bool {
+        matches!(self.action, Action::Utility)
     }
 
     fn may_use(&self, table: Oid) -> bool {
-        matches!(self.action, Action::Utility) || self.bound.relations.contains(&table)
+        self.is_utility() || self.bound.relations.contains(&table)
     }
 
     pub fn reads_relations(&self) -> bool {
@@ -275,7 +267,8 @@ impl Prepared {
     /// That of a cursor over it.
     pub(crate) fn footprint(&self) -> Footprint {
         Footprint {
-            tables: tables(&self.catalog, &self.bound).map(|it| it.oid).collect(),
+            tables: self.bound.tables_read.iter().copied().collect(),
+            is_cursor: true,
             indexes: self.indexes().collect(),
             has_all_indexes: self.calls_routines(),
         }

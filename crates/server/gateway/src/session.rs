@@ -493,6 +493,8 @@ impl Session {
                 ran.map_err(|error| piece.locate(script, error))?;
             }
             if !rest.is_empty() {
+                // A COMMIT may have outlasted its timeout.
+                self.set_time_limit(None);
                 self.watch().check()?;
                 self.flush_if_full().await?;
             }

@@ -133,9 +133,10 @@ impl Worker<'_, '_, '_> {
     /// and only a client that fetches so far hears of that.
     pub async fn finish_portals(&mut self, write: Option<&sql::Prepared>) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
+        let mut others = 0;
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
-            if portal.may_need_finishing() && !portal.rows.outlasts(write, &self.sql().0) {
+            if portal.may_need_finishing() && !portal.rows.outlasts(write, others, &self.sql().0) {
                 let mut finished = sql::SpillQueue::default();
                 self.session.is_reading_ahead = true;
                 portal.failure = loop {
@@ -151,6 +152,7 @@ impl Worker<'_, '_, '_> {
                 portal.rows.forget_snapshot();
                 portal.finished = Some(Box::new(finished));
             }
+            others += usize::from(portal.may_need_finishing());
             self.open.portals.insert(id, portal);
         }
         Ok(())

@@ -158,6 +158,7 @@ struct Nests {
 pub struct Bound {
     /// For the first privilege that its role lacks.
     denial: Option<Error>,
+    pub tables_read: BTreeSet<Oid>,
     /// A table whose policies it is held to.
     filtered: Option<Oid>,
     pub shape: Shape,
@@ -343,6 +344,7 @@ impl<'a> Binder<'a> {
             tables: tables_read.iter().chain(&self.shape.targets).copied().collect(),
             indexes: read.flat_map(|&table| self.catalog.table(table).stores()).collect(),
             has_all_indexes: may_write && *may_read,
+            is_cursor: false,
         })
     }
 
@@ -440,6 +442,7 @@ impl<'a> Binder<'a> {
             denial: self.authority.denial,
             filtered: self.authority.filtered,
             uses_tables: !(self.nests.tables_read.is_empty() && self.shape.targets.is_empty()),
+            tables_read: self.nests.tables_read,
             literals: literals.into_values().collect(),
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
             shape: self.shape,

@@ -219,6 +219,17 @@ impl<'a, 'c> Editor<'a, 'c> {
         for job in std::mem::take(&mut self.jobs) {
             job.run(self.context).await?;
         }
+        for &oid in &changed {
+            let Some((old, new)) = table_in(&before, oid).zip(table_in(&self.catalog, oid)) else {
+                continue;
+            };
+            let built = new.secondary().filter(|it| !old.stores().contains(&it.entries));
+            for index in built.filter(|_| old.rows == new.rows) {
+                self.context.state.snapshots.note_build(new.rows, index.entries);
+                // A STABLE function may read it next, and begins no statement.
+                self.context.kv.begin_statement();
+            }
+        }
         self.rebase();
         Ok(())
     }
@@ -248,7 +259,13 @@ impl<'a, 'c> Editor<'a, 'c> {
             self.names().require_format(Format::EIGHT, &feature)?;
         }
         // NEST-5, in `crate::routine`.
-        let used = changed.iter().find(|&&oid| self.context.state.snapshots.any_uses(oid));
+        // Nothing here stands in their way, but PostgreSQL refuses these under a cursor, or while any check is pending.
+        let is_strict = |oid| {
+            matches!(self.command, "ALTER TABLE" | "CREATE INDEX" | "DROP TABLE" | "TRUNCATE TABLE")
+                && !only_loses_parents(before, &self.catalog, oid)
+        };
+        let snapshots = &self.context.state.snapshots;
+        let used = changed.iter().find(|&&oid| snapshots.any_uses(oid, is_strict(oid)));
         if let Some(&oid) = used.filter(|_| !self.is_cosmetic) {
             let (command, name) = (self.command, &before.table(oid).name);
             let message = format!(
@@ -257,17 +274,25 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         let duties = &self.context.state.duties;
-        let is_pending = |oid| match self.command {
-            "DROP INDEX" | "REINDEX" => false,
-            "ALTER TABLE" | "CREATE INDEX" | "DROP TABLE" | "TRUNCATE TABLE" => {
-                duties.wait_on(oid) || duties.have_passed_on(oid)
-            }
-            _ => duties.wait_on(oid),
+        let is_pending = |oid| {
+            duties.wait_on(oid) && !matches!(self.command, "DROP INDEX" | "REINDEX")
+                || duties.have_passed_on(oid) && is_strict(oid)
         };
         let waiting = changed
             .iter()
-            .find(|&&oid| is_pending(oid) && !only_loses_parents(before, &self.catalog, oid));
-        if let Some(&oid) = waiting.filter(|_| !self.is_cosmetic) {
+            .copied()
+            .find(|&oid| is_pending(oid) && !only_loses_parents(before, &self.catalog, oid));
+        // A parent's pending check would go with the key.
+        let keys =
+            changed.iter().filter_map(|&oid| table_in(before, oid)).flat_map(|it| &it.foreign_keys);
+        let dropped = keys.filter(|it| {
+            self.command == "ALTER TABLE"
+                && duties.wait_on(it.parent)
+                && self.catalog.constraint(it.oid).is_none()
+        });
+        if let Some(oid) =
+            waiting.or(dropped.map(|it| it.parent).next()).filter(|_| !self.is_cosmetic)
+        {
             let (command, name) = (self.command, &before.table(oid).name);
             let message =
                 format!("cannot {command} \"{name}\" because it has pending trigger events");

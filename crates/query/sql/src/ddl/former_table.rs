@@ -23,6 +23,7 @@ impl FormerTable {
     pub fn show(context: &mut Context<'_>, former: &Arc<Table>) -> FormerTable {
         let present = context.catalog().table(former.oid).clone();
         let footprint = Footprint {
+            is_cursor: false,
             tables: [former.oid].into(),
             indexes: vec![former.rows],
             has_all_indexes: false,

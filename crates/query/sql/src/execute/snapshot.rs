@@ -48,6 +48,8 @@ pub(crate) struct Footprint {
     pub indexes: Vec<IndexId>,
     /// It needs them of any other too.
     pub has_all_indexes: bool,
+    /// It only reads, and could go on whatever became of its tables.
+    pub is_cursor: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +69,9 @@ struct Images {
     cannot_spill: bool,
     has_all_indexes: bool,
     tables: Arc<[Oid]>,
+    is_cursor: bool,
+    /// They were built from rows that it does not show.
+    unreadable: Vec<IndexId>,
 }
 
 struct Run {
@@ -133,14 +138,36 @@ impl Snapshots {
         self.undone.get(place).is_some_and(|it| it.contains(&era))
     }
 
-    pub fn any_uses(&self, table: Oid) -> bool {
-        self.all.iter().filter_map(Weak::upgrade).any(|it| it.0.lock().tables.contains(&table))
+    pub fn any_uses(&self, table: Oid, counts_cursors: bool) -> bool {
+        let uses = |it: &Images| it.tables.contains(&table) && (counts_cursors || !it.is_cursor);
+        self.all.iter().filter_map(Weak::upgrade).any(|it| uses(&it.0.lock()))
+    }
+
+    /// The `entries` have just been made from the present `rows`, and so are no newer than those.
+    pub fn note_build(&self, rows: IndexId, entries: IndexId) {
+        for snapshot in self.all.iter().filter_map(Weak::upgrade) {
+            let Images { by_index, runs, bytes, unreadable, .. } = &mut *snapshot.0.lock();
+            let built = by_index.remove(&entries).into_iter().flatten();
+            *bytes -= built.map(|(key, (image, _))| image.bytes(&key)).sum::<usize>();
+            runs.retain(|it| it.index != entries);
+            if by_index.get(&rows).is_some_and(|it| !it.is_empty())
+                || runs.iter().any(|it| it.index == rows)
+            {
+                unreadable.push(entries);
+            }
+        }
     }
 
     pub fn take(&mut self, footprint: &Footprint) -> Arc<Snapshot> {
         let by_index = footprint.indexes.iter().map(|&index| (index, BTreeMap::new())).collect();
         let (tables, has_all_indexes) = (footprint.tables.clone(), footprint.has_all_indexes);
-        let images = Images { by_index, tables, has_all_indexes, ..Images::default() };
+        let images = Images {
+            by_index,
+            tables,
+            has_all_indexes,
+            is_cursor: footprint.is_cursor,
+            ..Images::default()
+        };
         let snapshot = Arc::new(Snapshot(Mutex::new(images)));
         self.all.retain(|it| it.strong_count() > 0);
         if self.all.is_empty() {
@@ -403,6 +430,13 @@ impl Snapshot {
         present: Vec<Pair>,
     ) -> Result<Vec<Pair>> {
         self.check()?;
+        if self.0.lock().unreadable.contains(&index) {
+            let message =
+                "an active query cannot use an index that was built after its table had changed";
+            return Err(
+                Error::new(SqlState::OBJECT_IN_USE, message).with_routine(crate::UNCATCHABLE)
+            );
+        }
         let mut rows = BTreeMap::from_iter(present);
         let mut restore = |images: &ByKey| {
             for (key, (image, _)) in images.range::<[u8], _>(range.bounds()) {

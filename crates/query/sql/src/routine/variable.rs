@@ -196,13 +196,8 @@ impl Context<'_> {
                 let value =
                     self.replaced(name, Datum { typmod, ..Datum::new(value, ty) }, rest, new)?;
                 self.check_domain(&value, domain, &checked)?;
-                let may_pass_limits = matches!(value, Value::Array(_) | Value::Record(..))
-                    || value.memory_bytes() > fields[at].1.memory_bytes();
                 Arc::make_mut(&mut fields)[at].1 = value;
-                match may_pass_limits {
-                    true => Value::named_record(fields.iter().cloned(), names),
-                    false => Ok(Value::Record(fields, names)),
-                }
+                Value::named_record(fields.iter().cloned(), names)
             }
             [Key::Item(key), rest @ ..] => {
                 self.with_item((name, "_pg_assign"), whole, key.clone(), rest, new)

@@ -377,11 +377,16 @@ impl Link {
         context.queue_ends(self.child.oid, Some(event.0)).await
     }
 
-    /// NEST-2, in `crate::routine`. To a BEFORE trigger that is not VOLATILE, a cascade is a statement.
+    /// NEST-2, in `crate::routine`. A cascade is a statement to a function that is not VOLATILE, in a BEFORE trigger or a WHEN.
     fn begin_cascade(&self, context: &mut Context<'_>) -> Option<Arc<Snapshot>> {
-        let before = self.child.triggers.iter().filter(|it| it.is_before);
-        let mut functions = before.filter_map(|it| context.catalog().routine(it.function));
+        let called = self.child.triggers.iter().flat_map(|trigger| {
+            let in_condition =
+                trigger.condition.iter().flat_map(|it| crate::catalog::named_in(&it.sql));
+            in_condition.chain(trigger.is_before.then_some(trigger.function))
+        });
+        let mut functions = called.filter_map(|it| context.catalog().routine(it));
         functions.find(|it| it.volatility != Volatility::Volatile)?;
+        drop(functions);
         context.kv.begin_statement();
         let images = context.keep_rows().0;
         context.state.nesting.running = Some(Arc::downgrade(&images));

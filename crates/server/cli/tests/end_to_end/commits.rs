@@ -123,7 +123,7 @@ fn deferred_triggers_heed_a_cancel_but_not_the_timeout_of_a_statement() {
             format!("BEGIN; INSERT INTO t VALUES ({seconds}); SET LOCAL statement_timeout = '2s'")
         };
         client.batch_execute(&begin(3)).unwrap();
-        client.batch_execute("COMMIT").unwrap();
+        client.batch_execute("COMMIT; SELECT").unwrap();
 
         client.batch_execute(&begin(600)).unwrap();
         let token = client.cancel_token();

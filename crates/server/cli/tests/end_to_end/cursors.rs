@@ -44,7 +44,7 @@ fn a_cursor_shows_no_later_write_however_far_it_has_been_read() {
         let mut client = connect(&url).unwrap();
         for query in QUERIES {
             let before = rows(&mut client, query);
-            for fetch in ["", "FETCH 1 c;", "FETCH 300 c;", "FETCH 2000 c;"] {
+            for fetch in ["", "FETCH 1 c;", "FETCH 300 c;", "FETCH 2000 c;", "FETCH 1 c; REINDEX TABLE t;"] {
                 let script = format!(
                     "BEGIN; DECLARE c CURSOR FOR {query}; {fetch} {WRITES}; FETCH 5 c;
                     UPDATE t SET v = 0 WHERE id % 100 < 2; FETCH ALL c; ROLLBACK"
@@ -70,4 +70,15 @@ fn a_cursor_outlasts_another_statement_that_is_cancelled() {
         rows(&mut writer, "ROLLBACK");
         assert_eq!(rows(&mut client, "ROLLBACK TO s; FETCH ALL c; ROLLBACK"), before);
     }
+}
+
+#[test]
+fn idle_cursors_do_not_multiply_the_memory_of_a_write() {
+    let cluster = Cluster::start_with("--node-memory 1GiB");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT repeat('x', 1000) AS note FROM generate_series(1, 10000)");
+    let declare = |n| format!("DECLARE c{n} CURSOR FOR SELECT 1 FROM t LIMIT 1; MOVE c{n};");
+    let cursors = String::from_iter((0..100).map(declare));
+    sql(&url, &format!("BEGIN; {cursors} UPDATE t SET note = ''; COMMIT"));
+    assert_eq!(sql(&url, "SELECT max(length(note)) FROM t"), "0");
 }

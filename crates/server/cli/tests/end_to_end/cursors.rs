@@ -44,7 +44,9 @@ fn a_cursor_shows_no_later_write_however_far_it_has_been_read() {
         let mut client = connect(&url).unwrap();
         for query in QUERIES {
             let before = rows(&mut client, query);
-            for fetch in ["", "FETCH 1 c;", "FETCH 300 c;", "FETCH 2000 c;", "FETCH 1 c; REINDEX TABLE t;"] {
+            for fetch in
+                ["", "FETCH 1 c;", "FETCH 300 c;", "FETCH 2000 c;", "FETCH 1 c; REINDEX TABLE t;"]
+            {
                 let script = format!(
                     "BEGIN; DECLARE c CURSOR FOR {query}; {fetch} {WRITES}; FETCH 5 c;
                     UPDATE t SET v = 0 WHERE id % 100 < 2; FETCH ALL c; ROLLBACK"

@@ -89,8 +89,15 @@ pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
     let Ok([Candidate { overload, positions, patterns }]) = <[_; 1]>::try_from(candidates) else {
         return Err(notation.ambiguous(name, given));
     };
-    let element = element_type(&patterns, given).filter(|it| *it != Type::Unknown);
-    let element = element.or(overload.as_ref().default_element).unwrap_or(Type::Unknown);
+    let signature = overload.as_ref();
+    let omitted = signature.default_types.iter().filter(|it| !positions.contains(&it.0));
+    let omitted = omitted.map(|&(position, ty)| (signature.parameters[position].pattern, ty));
+    let (all, types): (Vec<_>, Vec<_>) =
+        patterns.iter().copied().zip(given.iter().copied()).chain(omitted).unzip();
+    let element = element_type(&all, &types).ok_or_else(|| {
+        let message = format!("the polymorphic arguments and defaults of {name} are not all alike");
+        Error::new(SqlState::DATATYPE_MISMATCH, message)
+    })?;
     let arguments = patterns.iter().zip(given).map(|(&p, &given)| instantiate(p, given, element));
     let arguments = arguments.collect::<Result<_>>()?;
     let result = instantiate(overload.as_ref().result, Type::Unknown, element)?;

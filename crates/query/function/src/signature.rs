@@ -17,8 +17,8 @@ pub struct Signature {
     pub(crate) variadic: bool,
     pub(crate) result: Pattern,
     pub(crate) columns: Vec<(&'static str, Type)>,
-    /// The type of a polymorphic parameter's default, for a call whose arguments do not tell.
-    pub default_element: Option<Type>,
+    /// The position of each polymorphic parameter that has a default, and the type of that.
+    pub default_types: Vec<(usize, Type)>,
 }
 
 #[derive(Debug)]
@@ -61,7 +61,7 @@ impl Signature {
                 variadic,
                 result,
                 columns: Vec::new(),
-                default_element: None,
+                default_types: Vec::new(),
             };
         };
         let column = |text: &'static str| {
@@ -70,7 +70,7 @@ impl Signature {
         };
         let columns: Vec<_> = columns.trim_end_matches(')').split(", ").map(column).collect();
         let result = Pattern::Exactly(if let [only] = columns[..] { only.1 } else { Type::Record });
-        Signature { name, parameters, variadic, result, columns, default_element: None }
+        Signature { name, parameters, variadic, result, columns, default_types: Vec::new() }
     }
 
     /// That of a tenant's own function. Each parameter comes with its name, and whether it has a default.
@@ -90,7 +90,7 @@ impl Signature {
             variadic,
             result,
             columns: Vec::new(),
-            default_element: None,
+            default_types: Vec::new(),
         }
     }
 

@@ -60,10 +60,16 @@ impl Cache {
         };
         let has_expired = role.valid_until.is_some_and(|it| it < now.0);
         let password = role.password.clone().filter(|it| it.set_under == owner && !has_expired);
+        // As in PostgreSQL, a session does without a role that it may no longer become.
+        let may_become = |name| {
+            catalog.roles().named(name, owner).is_some_and(|it| catalog.roles().may_become(oid, it))
+        };
+        let settings =
+            role.settings.iter().filter(|(name, value)| name != "role" || may_become(value));
         Ok(password.map(|it| RoleLogin {
             role: oid,
             verifier: it.verifier,
-            settings: role.settings.clone(),
+            settings: settings.cloned().collect(),
             refusal,
         }))
     }

@@ -1,6 +1,10 @@
 //! Time zones, from a database that is compiled in so that every node agrees.
 
-use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use jiff::tz::{AmbiguousOffset, Offset};
+use rookery_budget::Lazy;
 use serde::{Deserialize, Serialize};
 
 use super::abbreviation::{self, Meaning};
@@ -15,6 +19,10 @@ const NAME_BYTES_MAX: usize = 255;
 const MOSCOW_STANDARD_TIME: (&str, i32) = ("MSK", 3 * 3600);
 /// When a POSIX rule that does not say has summer time: as in the United States.
 const DEFAULT_SUMMER: &str = ",M3.2.0,M11.1.0";
+
+/// Each is read when it is first used. In jiff's own database, zones that have agreed since 1970 share one history.
+static LISTED: Lazy<BTreeMap<&str, OnceLock<Option<jiff::tz::TimeZone>>>> =
+    Lazy::new(|| tzdb_data::TZ_NAMES.iter().map(|&name| (name, OnceLock::new())).collect());
 
 /// Serialized as its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,8 +83,9 @@ impl TimeZone {
     }
 
     fn listed(name: &str) -> Option<TimeZone> {
-        let rules = TimeZoneDatabase::bundled().get(name).ok()?;
-        Some(TimeZone { name: rules.iana_name()?.into(), rules })
+        let name = tzdb_data::normalize_name(name.as_bytes())?;
+        let read = || jiff::tz::TimeZone::tzif(name, tzdb_data::find_raw(name.as_bytes())?).ok();
+        Some(TimeZone { name: name.into(), rules: LISTED.get(name)?.get_or_init(read).clone()? })
     }
 
     fn posix(name: &str) -> Option<TimeZone> {

@@ -77,11 +77,17 @@ impl Binder<'_> {
                 || rookery_function::signatures().any(|it| it.name == name)
         };
         let names = self.all_names();
-        if names.type_at(&path).is_none()
-            || matches!(path[..], [name] if names.is_of_stored_text() || is_function(name))
-        {
-            return Ok(None);
-        }
+        let path = match path[..] {
+            [name] if names.is_of_stored_text() || is_function(name) => None,
+            // Like a temporary function, a temporary type is called only by its schema.
+            [name] => names
+                .lasting_schemas()
+                .find(|it| names.type_at(&[it, name]).is_some())
+                .map(|schema| vec![schema.clone(), name.to_owned()]),
+            _ => names.type_at(&path).map(|_| path.iter().map(|it| it.to_string()).collect()),
+        };
+        let Some(path) = &path else { return Ok(None) };
+        let path = Vec::from_iter(path.iter().map(String::as_str));
         let ty = tree::given(self.own_type(&path, node.location))?;
         if self.catalog.domain_of(ty).is_some() {
             return Err(Error::unsupported("a cast to a domain that is written as a call"));

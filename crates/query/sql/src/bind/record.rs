@@ -208,23 +208,22 @@ impl Binder<'_> {
     fn json_column(&mut self, object: &Expr, key: &Expr, column: &Field) -> Result<Expr> {
         let (&Field { ty, typmod, .. }, mut arguments) =
             (column, vec![object.clone(), key.clone()]);
-        if object.ty == Type::Hstore {
-            let text = self.operator("->", arguments, -1)?;
-            return Ok(fit(
-                self.coerce(text, ty, CastContext::Explicit)?,
-                typmod,
-                CastContext::Assignment,
-            ));
-        }
-        if let Some(fields) = self.catalog.fields(ty) {
+        let is_hstore = object.ty == Type::Hstore;
+        if !is_hstore && let Some(fields) = self.catalog.fields(ty) {
             let inner = self.operator("->", arguments.clone(), -1)?;
             let inner = inner.unless_null(self.operator("->>", arguments, -1)?);
             return self.populated_row(Expr::null(ty), &fields, inner);
         }
-        arguments.push(Expr::constant(ty.oid().into(), Type::Oid));
-        let text = self.function("_pg_json_column", arguments, &[])?;
+        let text = if is_hstore {
+            self.operator("->", arguments, -1)?
+        } else {
+            arguments.push(Expr::constant(ty.oid().into(), Type::Oid));
+            self.function("_pg_json_column", arguments, &[])?
+        };
         let value = match ty.element().unwrap_or(ty) {
-            Type::Row(_) => return Err(Error::unsupported("filling an array of rows from JSON")),
+            Type::Row(_) if !is_hstore => {
+                return Err(Error::unsupported("filling an array of rows from JSON"));
+            }
             Type::Interval => {
                 let reader = if ty.is_array() { "_pg_intervals" } else { "_pg_interval" };
                 let fields = Expr::constant(typmod.0.into(), Type::Int4);

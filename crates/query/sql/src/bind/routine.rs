@@ -58,33 +58,27 @@ impl Binder<'_> {
         if overloads.is_empty() || node.over.is_some() || node.agg_within_group {
             return Ok(None);
         }
+        let without_defaults = self.overloads(&path, !node.func_variadic);
         for overload in &mut overloads {
             if let Overload::Own(routine, signature) = overload
                 && node.args.len() < routine.arguments().count()
             {
-                signature.default_element = self.default_element(routine)?;
+                signature.default_types = self.default_types(routine)?;
             }
         }
         let (arguments, names) = self.arguments(&node.args)?;
         let types = Vec::from_iter(arguments.iter().map(|it| self.learnt(it.clone()).ty));
         let name = path.join(".");
         let is_fixed = |it: &&Overload| !matches!(it, Overload::Own(own, _) if own.is_variadic());
-        let choice = choose_named(&name, &overloads, &types, &names).or_else(|error| {
-            choose_named(&name, overloads.iter().filter(is_fixed), &types, &names)
-                .map_err(|_| error)
-        })?;
+        let choose = |overloads| {
+            choose_named(&name, overloads, &types, &names).or_else(|error| {
+                choose_named(&name, <[Overload]>::iter(overloads).filter(is_fixed), &types, &names)
+                    .map_err(|_| error)
+            })
+        };
+        let choice = self.reconcile(choose(&overloads[..]), choose(&without_defaults[..]))?;
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
         refuse_aggregate_syntax(&name, node)?;
-        let is_polymorphic =
-            |&at: &usize| routine.arguments().nth(at).is_some_and(|it| it.ty.is_polymorphic());
-        if choice.overload.as_ref().default_element.is_some()
-            && !choice.positions.iter().any(is_polymorphic)
-        {
-            self.require_format_to_store(
-                Format::EIGHT,
-                "a definition that uses a polymorphic default",
-            )?;
-        }
         if routine.is_procedure != is_procedure {
             let (fault, word) = if is_procedure { ("is not", "SELECT") } else { ("is", "CALL") };
             let message =
@@ -126,16 +120,42 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn default_element(&mut self, routine: &Routine) -> Result<Option<Type>> {
-        let mut polymorphic = routine.arguments().filter(|it| it.ty.is_polymorphic());
-        let Some((default, declared)) =
-            polymorphic.find_map(|it| Some((it.default.as_ref()?, it.ty)))
-        else {
-            return Ok(None);
-        };
+    fn default_types(&mut self, routine: &Routine) -> Result<Vec<(usize, Type)>> {
+        let polymorphic = routine.arguments().enumerate().filter(|it| it.1.ty.is_polymorphic());
+        let defaults =
+            polymorphic.filter_map(|(position, it)| Some((position, it.default.as_ref()?)));
         let bind = |binder: &mut Self, node: &_| binder.expr(node, Clause::Default);
-        let ty = self.stored_expression(default, None, bind)?.ty;
-        Ok(if declared.item().is_some() { ty.element() } else { Some(ty) })
+        defaults
+            .map(|(position, sql)| Ok((position, self.stored_expression(sql, None, bind)?.ty)))
+            .collect()
+    }
+
+    /// Earlier releases took a polymorphic type from the arguments alone, and cast the defaults to it. What they stored must
+    /// still bind, and their indexes hold what that gave.
+    fn reconcile<'o>(
+        &self,
+        present: Result<Choice<'o, Overload>>,
+        former: Result<Choice<'o, Overload>>,
+    ) -> Result<Choice<'o, Overload>> {
+        let (is_stored, is_of_index) =
+            (self.names().is_of_stored_text(), self.scope().clause == Clause::Index);
+        match (&present, &former) {
+            (Ok(_), Err(_)) => self
+                .require_format_to_store(
+                    Format::EIGHT,
+                    "a definition that uses a polymorphic default",
+                )
+                .and(present),
+            (Err(_), Ok(_)) if is_stored => former,
+            (Ok(new), Ok(old)) if is_of_index && new.element != old.element => match is_stored {
+                true => former,
+                false => Err(Error::unsupported(
+                    "in an index, a default that decides a polymorphic type",
+                )
+                .with_hint("Give that argument, in queries too.")),
+            },
+            _ => present,
+        }
     }
 
     /// All that a name stands for, unless they are all built in. An earlier one hides a later one like it.

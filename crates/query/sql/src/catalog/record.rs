@@ -40,6 +40,8 @@ enum Extension {
     BoundBody(super::BoundBody),
     // Since format 9.
     Clauses(super::InertClauses),
+    /// In place of `VerifiedIndex`, for one that computes with a time zone.
+    VerifiedZones(Oid),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -57,7 +59,11 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
         for extension in extensions {
             match extension {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
-                Extension::VerifiedIndex(oid) => table.index_mut(oid).is_verified = true,
+                Extension::VerifiedIndex(oid) => {
+                    let index = table.index_mut(oid);
+                    index.is_verified = index.settled_in() == Format::EIGHT;
+                }
+                Extension::VerifiedZones(oid) => table.index_mut(oid).is_verified = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
                 Extension::InvertedIndex { oid, is_filling } => {
                     let index = table.index_mut(oid);
@@ -118,7 +124,7 @@ impl Extension {
                 Format::SEVEN
             }
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
-            Clauses(_) => Format::NINE,
+            Clauses(_) | VerifiedZones(_) => Format::NINE,
         }
     }
 }
@@ -133,7 +139,10 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(
             inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
         )
-        .chain(verified.map(|index| Extension::VerifiedIndex(index.oid)))
+        .chain(verified.map(|index| match index.settled_in() {
+            Format::EIGHT => Extension::VerifiedIndex(index.oid),
+            _ => Extension::VerifiedZones(index.oid),
+        }))
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
         .chain(table.indexes.iter().filter_map(|it| {
             Some(Extension::SortKeys { index: it.oid, version: it.sort_key_version? })

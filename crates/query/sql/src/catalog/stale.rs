@@ -80,7 +80,21 @@ impl Index {
     }
 
     fn is_in_doubt(&self, in_force: Format) -> bool {
-        in_force >= Format::EIGHT && !self.is_verified && self.is_complete() && self.has_entries()
+        !self.is_verified
+            && in_force >= self.settled_in()
+            && self.is_complete()
+            && self.has_entries()
+    }
+
+    /// The format in which it can be verified. Before format 9, many a time zone had another's times before 1970.
+    pub(crate) fn settled_in(&self) -> Format {
+        let has_zone = |formula: &Formula| {
+            let sql = formula.sql.to_ascii_lowercase().replace('"', "");
+            let mut zones =
+                ["at time zone ", "timezone("].into_iter().flat_map(|it| sql.split(it).skip(1));
+            zones.any(|it| !it.starts_with("'utc'"))
+        };
+        if self.formulas().any(has_zone) { Format::NINE } else { Format::EIGHT }
     }
 
     /// Nothing but a build shows that no two of its rows conflict.
@@ -142,7 +156,9 @@ impl Catalog {
             let converts = sql.contains("::") || sql.contains("||");
             calls(&sql).all(is_built_in) && (!converts || formula.columns.iter().all(is_text))
         };
-        index.awaits_verification(in_force) && index.formulas().all(is_steady)
+        index.awaits_verification(in_force)
+            && index.settled_in() == Format::EIGHT
+            && index.formulas().all(is_steady)
     }
 
     pub(crate) fn must_build(&self, table: &Table, index: &Index, in_force: Format) -> bool {

@@ -554,7 +554,7 @@ impl Index {
     /// For one that is getting new storage.
     pub(crate) fn adopt(&mut self, format: Format) {
         self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
-        (self.is_filling, self.is_verified) = (false, format >= Format::EIGHT);
+        (self.is_filling, self.is_verified) = (false, format >= self.settled_in());
         self.sort_key_version = self.sort_key_version.map(|_| rookery_function::SORT_KEY_VERSION);
     }
 

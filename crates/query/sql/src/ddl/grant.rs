@@ -215,6 +215,12 @@ impl Editor<'_, '_> {
             (_, ObjectType::ObjectType, _) if let Some(own) = self.find_domain(&path) => {
                 Ok(own.oid)
             }
+            (_, ObjectType::ObjectType, _)
+                if self.names().type_at(&path).is_none()
+                    && self.names().rows_at(&path).is_some() =>
+            {
+                Err(Error::unsupported("a privilege on the row type of a relation"))
+            }
             (_, ObjectType::ObjectDomain, _) => Ok(self.require_domain(&path)?.oid),
             (_, ObjectType::ObjectType, _) => Ok(self.names().require_enumeration(&path)?.oid),
             _ => Err(Error::unsupported("a privilege on this object")),

@@ -43,7 +43,18 @@ impl Editor<'_, '_> {
         let (named, options): (Vec<_>, Vec<_>) = tree::distinct_options(options)?
             .into_iter()
             .partition(|o| o.defname == "sequence_name");
-        let given = named.first().and_then(|option| tree::dotted(option.arg.as_deref()?).pop());
+        let mut path = named
+            .first()
+            .and_then(|option| option.arg.as_deref())
+            .map(tree::dotted)
+            .unwrap_or_default();
+        let given = path.pop();
+        if let Some(schema) = path.pop()
+            && self.names().schema_named(schema) != Some(table.schema)
+        {
+            let message = "sequence must be in same schema as table it is linked to";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         let name =
             given.map_or_else(|| self.relation_name(&table, &[&column.name], "seq"), String::from);
         self.admit_relation_name(table.schema, &name)?;

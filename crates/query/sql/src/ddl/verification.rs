@@ -171,7 +171,7 @@ impl Verification {
             for index in table.indexes.iter_mut().filter(|it| it.is_complete() && it.has_entries())
             {
                 if spoils_all || index.oid == self.index {
-                    (index.is_verified, index.is_stale) = (true, !is_sound);
+                    (index.is_verified, index.is_stale) = (format >= index.settled_in(), !is_sound);
                 }
             }
             table.next_to_verify(format).map(|it| Verification::of(it.oid, it.entries))

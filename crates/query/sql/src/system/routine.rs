@@ -441,7 +441,7 @@ impl<'a> Names<'a, '_> {
         }
     }
 
-    fn lasting_schemas(&self) -> impl Iterator<Item = &String> {
+    pub fn lasting_schemas(&self) -> impl Iterator<Item = &String> {
         self.search_path.iter().filter(|name| *name != "pg_temp" && !is_temporary(name))
     }
 

@@ -415,9 +415,11 @@ fn finished(context: &Context<'_>, view: &View, mut sql: String) -> Result<Strin
         let relation = context.catalog().relation(source.oid);
         relation.is_some_and(|relation| bound.relations.contains(&relation.entry()))
     });
-    if !has_its_sources
-        || !outputs.iter().map(|it| it.expr.ty).eq(view.columns.iter().map(|it| it.ty))
-    {
+    let types = || outputs.iter().map(|it| it.expr.ty);
+    // A later release may have corrected the type of an expression.
+    let has_its_types = types().eq(view.columns.iter().map(|it| it.ty))
+        || types().eq(context.formula_binder().view_outputs(view)?.iter().map(|it| it.expr.ty));
+    if !has_its_sources || !has_its_types {
         return Err(Error::internal("it would be another query"));
     }
     name_oids(context, &mut sql, bound.relative_literals)?;

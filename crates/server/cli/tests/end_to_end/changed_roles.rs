@@ -156,3 +156,13 @@ fn a_bound_portal_keeps_the_schema_of_the_role_that_bound_it() {
     wire.query("COMMIT");
     assert_eq!(sql(&url, "TABLE ann.t"), "1");
 }
+
+#[test]
+fn a_login_does_without_a_role_that_it_may_no_longer_become() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, &format!("{SCHEMA}; ALTER ROLE clerk SET role = staff"));
+    assert_eq!(sql(&as_clerk(&url), "SELECT current_user"), "staff");
+    sql(&url, "REVOKE staff FROM clerk");
+    assert_eq!(sql(&as_clerk(&url), "SELECT current_user"), "clerk");
+}

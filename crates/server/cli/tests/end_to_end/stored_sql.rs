@@ -433,3 +433,17 @@ fn a_dump_has_the_privileges_on_the_functions_of_extensions() {
         assert_eq!(sql(&copy, PROBE), "t\nf");
     }
 }
+
+#[test]
+fn indexes_and_views_of_format_8_are_right_under_corrected_zones_and_defaults() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "historic");
+    let url = cluster.run(&format!("db restore old --from {}", backup.display()));
+    let noon = "SELECT id FROM birth WHERE at AT TIME ZONE 'Europe/Oslo' = '1960-07-01 14:00'";
+    assert_eq!(sql(&url, noon), "0");
+    let twin = try_sql(&url, "INSERT INTO birth VALUES (-1, '1960-07-01 12:00+00')").unwrap_err();
+    assert_eq!(twin.code().unwrap().code(), "23505");
+    assert_eq!(sql(&url, noon), "0");
+    assert_eq!(sql(&url, "SELECT id FROM birth WHERE gross(id) = (TABLE billed)"), "100");
+    success(program("pg_dump").arg(&url));
+}

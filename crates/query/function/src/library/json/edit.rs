@@ -24,8 +24,11 @@ pub fn register(r: &mut Registry) {
         r.function(
             format!("_pg_assign_within(jsonb, {key}, jsonb) -> jsonb"),
             pure!(|a: Option<&Json>, key: &Value, item: Option<&Json>| {
-                let empty = key.as_str().and_then(subscript).map(|_| Json::Array(Vec::new()));
-                finish(assign(a.or(empty.as_ref()), key, item)?)?
+                let position = key.as_int().or(key.as_str().and_then(subscript));
+                match position.filter(|_| a.is_none()) {
+                    Some(position) => finish(assign(None, &position.max(0).into(), item)?)?,
+                    None => finish(assign(a, key, item)?)?,
+                }
             }),
         )
         .takes_nulls();

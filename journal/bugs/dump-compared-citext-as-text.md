@@ -6,7 +6,7 @@
 
 **Cause.** A dump is restored with an empty search path, and those forms have no place for an operator's schema.
 
-**Fix.** Their operands are written in arrays, which compare by the type's own order on any path. The cast is written with `CAST`.
+**Fix.** Their operands are written in arrays, which compare by the type's own order on any path. The binder takes them out again, or a restored index would be no arbiter for `ON CONFLICT`. The cast is written with `CAST`.
 
 **Test.** Two schemas of `a_dump_has_what_stored_sql_needs_in_order_and_by_todays_names`.
 

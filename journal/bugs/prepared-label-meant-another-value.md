@@ -10,4 +10,4 @@
 
 **Test.** `tests/sql/prepared_labels.slt`.
 
-**Cost.** Those values travel with each run. PostgreSQL reads the labels anew once a table of the statement changes, and here only after `DISCARD PLANS`.
+**Cost.** Those values travel with each run, which also takes a digest of its relations. The first fix lacked that, and an independent test showed that it respelled the label of another schema's enum.

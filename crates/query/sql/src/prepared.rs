@@ -45,8 +45,8 @@ pub struct Prepared {
     /// Only a statement within a function has them.
     variables: Option<Arc<Variables>>,
     role: Oid,
-    search_path: Arc<[String]>,
-    catalog: Arc<Catalog>,
+    pub(crate) search_path: Arc<[String]>,
+    pub(crate) catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
     sizes: Vec<(IndexId, i64)>,
     /// The tables that it may write, and that have an index that needs building.
@@ -56,7 +56,7 @@ pub struct Prepared {
     /// The one that was in force.
     format: Format,
     uses: AtomicU32,
-    bound: Bound,
+    pub(crate) bound: Bound,
     /// What its lookups read besides its relations: their schemas, and the names that were missed.
     reads: Reads,
     columns: Option<Arc<[OutputColumn]>>,
@@ -163,10 +163,6 @@ impl Prepared {
     /// statement again when it changes, and so read those again.
     pub fn basis(&self) -> Option<u64> {
         self.basis
-    }
-
-    pub(crate) fn relative_literals(&self) -> &[(i32, Expr)] {
-        &self.bound.relative_literals
     }
 
     /// Those of all its tables.
@@ -755,8 +751,9 @@ impl Context<'_> {
         // PostgreSQL analyses these anew for each run.
         let keeps_literals = !bound.literals.is_empty()
             && !matches!(action, Action::Utility | Action::CopyIn(_) | Action::CopyOut(_));
+        let used = bound.relations.iter().filter_map(|&oid| catalog.entry(oid).cloned());
         Ok(Prepared {
-            basis: keeps_literals.then(|| basis(catalog, &bound, search_path)),
+            basis: keeps_literals.then(|| basis(catalog, used, search_path)),
             statement: statement.clone(),
             id: QueryId(rookery_syntax::normalize(&statement.text).id),
             outline,
@@ -798,7 +795,11 @@ fn first_verification(
 }
 
 /// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.
-fn basis(catalog: &Catalog, bound: &Bound, search_path: &[String]) -> u64 {
+pub(crate) fn basis(
+    catalog: &Catalog,
+    used: impl Iterator<Item = Entry>,
+    search_path: &[String],
+) -> u64 {
     let schemas = Vec::from_iter(catalog.entries().filter_map(|entry| match entry {
         Entry::Schema(schema) => Some(&schema.name),
         _ => None,
@@ -809,7 +810,6 @@ fn basis(catalog: &Catalog, bound: &Bound, search_path: &[String]) -> u64 {
     // It comes first unless it is given another place.
     let searched =
         Vec::from_iter(search_path.iter().filter(exists).skip_while(|name| *name == "pg_catalog"));
-    let used = bound.relations.iter().filter_map(|&oid| catalog.entry(oid));
     let used = Vec::from_iter(used.filter(|entry| entry.relations().next().is_some()));
     xxhash_rust::xxh3::xxh3_64(&rookery_runtime::format::encode(&(schemas, searched, used)))
 }

@@ -246,14 +246,13 @@ impl Worker<'_, '_, '_> {
 
     /// Has the session know, or the gateway learn, what the labels of a prepared statement mean.
     fn keep_labels(&mut self, query: &Query<'_>, prepared: &Prepared) {
-        if let Some(kept) = query.arguments.labels() {
-            self.session.labels = Some(kept.to_owned());
-        } else if self.session.prepared.is_some()
-            && let Some(labels) = self.labels_of(prepared)
-        {
-            self.session.labels = Some(labels);
+        let kept = query.arguments.labels();
+        if kept.is_some_and(|it| self.sql().0.labels_hold(it)) {
+            self.session.labels = kept.map(String::from);
+        } else if self.session.prepared.is_some() {
+            self.session.labels = self.labels_of(prepared);
             // One with a basis is noted when its literals are next read.
-            if prepared.basis().is_none() {
+            if prepared.basis().is_none() && self.session.labels.as_deref() != kept {
                 self.session.note_reading(0);
             }
         }

@@ -6,6 +6,7 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, MICROS_PER_DAY, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
+use super::dumped::without_arrays;
 use super::scope::Clause;
 use super::{Binder, Located, fault};
 use crate::expr::{Expr, Kind, Op};
@@ -284,7 +285,11 @@ impl Binder<'_> {
             }
             [left, right] => {
                 let (equal, sides) = self.test("=", left, right)?;
-                Ok(Expr::apply(Op::Distinct(Box::new(equal)), sides.into(), Type::Bool))
+                Ok(without_arrays(Expr::apply(
+                    Op::Distinct(Box::new(equal)),
+                    sides.into(),
+                    Type::Bool,
+                )))
             }
         };
         Ok(Expr::junction(Op::Or, pairs.into_iter().map(differ).collect::<Result<_>>()?))

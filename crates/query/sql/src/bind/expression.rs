@@ -7,6 +7,7 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::array_of;
+use super::dumped::without_arrays;
 use super::output::refuse_if_too_wide;
 use super::scope::is_star;
 use super::select::comparable;
@@ -216,8 +217,11 @@ impl Binder<'_> {
             for arm in each!(CaseWhen in case.args) {
                 let mut condition = binder.child(&arm.expr)?;
                 if let Some(subject) = &subject {
-                    condition =
-                        binder.operator("=", vec![subject.clone(), condition], arm.location)?;
+                    condition = without_arrays(binder.operator(
+                        "=",
+                        vec![subject.clone(), condition],
+                        arm.location,
+                    )?);
                 }
                 conditions.push(binder.demand(condition, Type::Bool, "CASE/WHEN")?);
                 results.push(binder.child(&arm.result)?);
@@ -461,7 +465,11 @@ impl Binder<'_> {
                 vec![container, bound(&indices.lidx, i32::MIN)?, bound(&indices.uidx, i32::MAX)?];
             Expr::apply(Op::Slice, operands, array_of(element)?)
         } else {
-            Expr::apply(Op::Subscript, vec![container, bound(&indices.uidx, 0)?], element)
+            without_arrays(Expr::apply(
+                Op::Subscript,
+                vec![container, bound(&indices.uidx, 0)?],
+                element,
+            ))
         };
         Ok(expr.with_typmod(typmod))
     }

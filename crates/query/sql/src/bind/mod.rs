@@ -16,6 +16,7 @@ mod coerce;
 mod collation;
 mod compare;
 mod domain;
+mod dumped;
 mod expression;
 mod from;
 mod grouping;

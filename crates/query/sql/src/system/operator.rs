@@ -58,12 +58,18 @@ struct Arrays<'a> {
 }
 
 impl Arrays<'_> {
-    /// An operand of the comparison at `position`. NULL stays NULL.
-    fn wrap(&self, position: usize, operand: String) -> String {
-        let Some(Some(extension)) = self.applied.get(position) else { return operand };
+    /// An operand of the comparison at `position`.
+    fn array(&self, position: usize, operand: &str) -> Option<String> {
+        let extension = (*self.applied.get(position)?)?;
         // An extension that compares has one type, which has its name.
-        let ty = self.names.extension_prefix(extension).unwrap_or_default() + extension;
-        format!("NULLIF(ARRAY[{operand}::{ty}], ARRAY[NULL::{ty}])")
+        let prefix = self.names.extension_prefix(extension).unwrap_or_default();
+        Some(format!("ARRAY[{operand}::{prefix}{extension}]"))
+    }
+
+    /// The same, where NULL stays NULL.
+    fn wrap(&self, position: usize, operand: String) -> String {
+        let arrays = self.array(position, &operand).zip(self.array(position, "NULL"));
+        arrays.map_or(operand, |(array, null)| format!("NULLIF({array}, {null})"))
     }
 
     fn list(&self, operands: Vec<String>) -> String {
@@ -93,7 +99,11 @@ impl Arrays<'_> {
                     Ok::<_, Error>([self.wrap(0, operand(left)?), self.wrap(0, operand(right)?)])
                 };
                 match (node.kind(), fields(left), &right.node) {
-                    (AExprKind::AexprNullif, ..) => format!("(NULLIF({}))[1]", sides()?.join(", ")),
+                    (AExprKind::AexprNullif, ..) => {
+                        let [left, right] =
+                            [left, right].map(|it| tree::given(self.array(0, &operand(it)?)));
+                        format!("(NULLIF({}, {}))[1]", left?, right?)
+                    }
                     (kind @ (AExprKind::AexprDistinct | AExprKind::AexprNotDistinct), left, _) => {
                         let differ = |(left, right)| {
                             Ok(format!("{} IS DISTINCT FROM {}", operand(left)?, operand(right)?))

@@ -337,6 +337,7 @@ const SCHEMAS: &[(&str, &str)] = &[
         "CREATE EXTENSION citext; CREATE TABLE t (id int, a citext, b citext, differ bool GENERATED ALWAYS AS (a IS DISTINCT FROM b) STORED,
             rest text GENERATED ALWAYS AS (NULLIF(a, 'ANN')) STORED, kind int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED);
         INSERT INTO t VALUES (1, 'Ann', 'ann'), (2, 'Bo', NULL), (3, NULL, NULL), (4, 'a', 'B');
+        CREATE UNIQUE INDEX ON t (id, NULLIF(a, ''), (a IS DISTINCT FROM b), (CASE a WHEN b THEN 1 END));
         CREATE VIEW v AS SELECT id, a IS DISTINCT FROM 'ANN' AS c1, (id, a) IS NOT DISTINCT FROM (id, b) AS c2, NULLIF(NULLIF(a, b), 'BO'),
             CASE a WHEN b THEN 1 WHEN 'BO' THEN 2 ELSE id END AS c0, CASE a WHEN b::text THEN 1 WHEN 'BO' THEN 2 END AS c3,
             (a, id) IN (SELECT b, id FROM t) AS c4, (a, a::text) NOT IN (SELECT b, b FROM t WHERE id = 1) AS c5,
@@ -446,4 +447,30 @@ fn indexes_and_views_of_format_8_are_right_under_corrected_zones_and_defaults() 
     assert_eq!(sql(&url, noon), "0");
     assert_eq!(sql(&url, "SELECT id FROM birth WHERE gross(id) = (TABLE billed)"), "100");
     success(program("pg_dump").arg(&url));
+}
+
+#[test]
+fn a_restored_index_that_compares_citext_is_still_an_arbiter() {
+    const KEY: &str =
+        "NULLIF(a, ''), (a IS DISTINCT FROM 'b'), (CASE a WHEN 'b' THEN 1 ELSE 2 END)";
+    let cluster = Cluster::start();
+    let (mut url, archive) = (cluster.create("shop"), cluster.dir.path().join("archive"));
+    sql(
+        &url,
+        &format!(
+            "CREATE EXTENSION citext; CREATE TABLE t AS SELECT 'a'::citext AS a; CREATE UNIQUE INDEX ON t ({KEY})"
+        ),
+    );
+    for copy in ["first", "second"] {
+        success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+        url = cluster.create(copy);
+        success(program("pg_restore").args(["--no-owner", "--dbname", &url]).arg(&archive));
+        assert_eq!(
+            sql(
+                &url,
+                &format!("INSERT INTO t VALUES ('A') ON CONFLICT ({KEY}) DO NOTHING; TABLE t")
+            ),
+            "a"
+        );
+    }
 }

@@ -582,6 +582,11 @@ impl Operator for Scanning {
                 if plan.meets_claim() && is_outdated((table.rows, key), context, frame).await? {
                     continue;
                 }
+                if let crate::plan::AtIdleWriter::ReadsAround(claim) = plan.at_idle_writer
+                    && plan.meets_claim()
+                {
+                    context.kv.lock(table.rows, key, claim, Wait::Yes).await.sql()?;
+                }
                 plan.keep_stored(stored, frame);
                 return Ok(true);
             }

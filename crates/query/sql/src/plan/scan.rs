@@ -20,8 +20,8 @@
 //! L7. A cursor claims a row when that is fetched. Its scans read no further ahead than the fetch.
 //!     Those that must, as for a sort, take a lock that SKIP LOCKED goes past (L5) and other cursors do not.
 //!     As in PostgreSQL, it leaves out a row that its own transaction has changed since it opened.
-//! L8. The locks of L3 only avert deadlocks. A scan that an idle writer holds up does without them, and comes
-//!     before that writer, unless it would pick one of its rows (`execute::read_around`).
+//! L8. The locks of L3, and those of L1 on rows that fail a condition, only avert deadlocks. A scan that an idle writer
+//!     holds up does without them, and comes before that writer, unless it would pick one of its rows (`execute::read_around`).
 
 use std::sync::Arc;
 
@@ -58,6 +58,10 @@ impl OpenClaim {
         if self.met {
             scan.decoded |= self.lock.decoded;
             scan.keeps_stored = self.lock.once;
+            let is_tested = scan.access.is_conditional() && !scan.filter.is_empty();
+            if is_tested && !scan.access.writes().is_empty() && !scan.impatient {
+                scan.at_idle_writer = AtIdleWriter::Looks;
+            }
         }
     }
 }

@@ -348,6 +348,6 @@ pub enum AtIdleWriter {
     AsEver,
     /// It looks whether it would pick one of that writer's rows.
     Looks,
-    /// It has looked, and reads the committed rows.
-    ReadsAround,
+    /// It has looked, and reads the committed rows. Until then it took this lock on each.
+    ReadsAround(rookery_kv::Access),
 }

@@ -36,7 +36,7 @@ impl Scan {
         let is_search = match self.at_idle_writer {
             AtIdleWriter::AsEver => false,
             AtIdleWriter::Looks => !access.writes().is_empty(),
-            AtIdleWriter::ReadsAround => true,
+            AtIdleWriter::ReadsAround(_) => true,
         };
         is_search.then(|| context.kv.set_plain_read(true)).is_some()
     }
@@ -62,7 +62,7 @@ impl Scanning {
             _ => {}
         }
         let plan = Arc::make_mut(&mut self.plan);
-        plan.at_idle_writer = AtIdleWriter::ReadsAround;
+        plan.at_idle_writer = AtIdleWriter::ReadsAround(plan.access);
         for access in [&mut plan.access, &mut plan.entry_access]
             .into_iter()
             .chain(self.open.as_mut().map(|it| &mut it.access))

@@ -755,6 +755,9 @@ fn a_search_that_picks_none_of_an_idle_writers_rows_comes_before_it() {
             (CHANGE, "UPDATE notes SET topic = 5 WHERE n = 2", 32),
             (CHANGE, "DELETE FROM notes WHERE topic = 1 AND n = 2", 2),
             (CHANGE, "SELECT FROM notes WHERE n = 2 FOR UPDATE", 8),
+            (CHANGE, "UPDATE notes SET n = 10 WHERE id = 1 AND n = 2", 8),
+            (CHANGE, "DELETE FROM notes WHERE id IN (0, 1, 2) AND n = 2", 4),
+            (CHANGE, "SELECT FROM notes WHERE id = 1 AND n = 2 FOR UPDATE", 8),
             ("DELETE FROM notes WHERE id = 1", "DELETE FROM notes WHERE topic = 1 AND n = 2", 0),
             ("INSERT INTO notes VALUES (7, 7, 2)", "DELETE FROM notes WHERE n = 2", 14),
         ] {
@@ -786,6 +789,26 @@ fn searches_that_pick_an_idle_writers_row_wait_for_it_and_then_take_turns() {
             assert_eq!(ended, vec![Ok(()); 3], "{column}");
         }
         assert_eq!(idle.run("SELECT topic * 10 + n FROM notes").await, Some(45));
+    });
+}
+
+#[test]
+fn a_row_that_is_named_by_its_key_is_waited_for_and_claimed_if_it_is_picked() {
+    whole_and_split(1, |shop| async move {
+        let [idle, other, rival] =
+            [shop.shopper().await, shop.shopper().await, shop.shopper().await];
+        let holds = "UPDATE notes SET n = 1 WHERE id = 1";
+        let waits = "UPDATE notes SET n = 2 WHERE id = 1 AND n = 0";
+        assert_eq!(behind_an_idle_writer(&shop, holds, waits).await, Ok(()));
+        idle.run("INSERT INTO notes VALUES (2, 2, 7)").await;
+        idle.run(&format!("BEGIN; {holds}")).await;
+        let claim = "BEGIN; SELECT id FROM notes WHERE id IN (1, 2) AND n = 7 FOR UPDATE";
+        assert_eq!(shop.within(32_000, other.run(claim)).await, Some(2));
+        assert_eq!(
+            rival.run("SELECT id FROM notes WHERE id = 2 FOR UPDATE SKIP LOCKED").await,
+            None
+        );
+        join(other.run("COMMIT"), idle.run("COMMIT")).await;
     });
 }
 

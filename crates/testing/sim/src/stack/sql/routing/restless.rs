@@ -85,6 +85,8 @@ fn a_node_that_stops_gives_the_transactions_that_it_has_carried_seven_seconds() 
         let control = stack.listing.nodes.lock()[&stopping].control.clone();
         let stop = async {
             fleet.on(stopping, |_| async move { control.give_up_leading().await }).await;
+            // As when no pool is left by the time that resolvers have forgotten the node.
+            it.wait(2500).await;
             stack.retire(fleet, stopping).await;
             fleet.crash(stopping);
         };

@@ -382,12 +382,13 @@ impl StandIn {
     }
 
     async fn read(&mut self, request: &Forwarded) -> kv::Result<Answer> {
-        // The caller's view was at a leader that has sent it on. Any later one will do under the same catalog.
+        // The caller's view was at a leader that has sent it on. Any later one will do for rows,
+        // whose table it has locked. The catalog must be of the version that it was told.
         let view = match &self.view {
             Some(view) => view,
             None => self.view.insert(self.transaction.look().await?),
         };
-        if view.state.schema != request.schema {
+        if view.state.schema != request.schema && request.call.reads_catalog() {
             return Err(kv::Error::LeaderMoved);
         }
         let reader = Reader::committed(&self.transaction.leader, view);

@@ -186,6 +186,11 @@ impl ForwardedCall {
         )
     }
 
+    pub fn reads_catalog(&self) -> bool {
+        let (Self::Get(space, _) | Self::Scan(space, ..)) = self else { return false };
+        [IndexId::CATALOG, IndexId::CATALOG.overflow()].contains(&space.1)
+    }
+
     pub fn reads(&self) -> bool {
         matches!(self, Self::Get(..) | Self::Scan(..) | Self::FindsAny(..))
     }

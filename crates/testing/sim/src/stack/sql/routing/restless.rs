@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, select};
+use futures::future::{join, join_all, select};
 use rookery_cluster::Shape;
 use rookery_control::api::Cut;
 use rookery_transaction::MovePriority;
@@ -105,5 +105,31 @@ fn a_node_that_stops_gives_the_transactions_that_it_has_carried_seven_seconds() 
             .await
             .0
             .expect("it stops");
+    });
+}
+
+/// Some move comes between the lock of a read and its fetch, just after a change of the schema.
+#[test]
+fn carried_reads_outlast_further_moves_while_other_tables_come_and_go() {
+    play(0, async |it| {
+        let other = begin(&it).await;
+        let read = async |id: usize| {
+            let reader = it.connect().await;
+            ask(&reader, &format!("BEGIN; UPDATE t SET n = 1 WHERE id = {id}")).await.unwrap();
+            let reads = format!(
+                "SELECT sum((SELECT n FROM t WHERE id = {id} + 0 * g)) FROM generate_series(1, 20) g"
+            );
+            for _ in 0..100 {
+                assert_eq!(number(&reader, &reads).await, 20);
+            }
+            ask(&reader, "COMMIT").await.unwrap();
+        };
+        let change = async {
+            loop {
+                ask(&other, "DROP TABLE IF EXISTS passing; CREATE TABLE passing ()").await.unwrap();
+            }
+        };
+        select(join_all((0..8).map(&read)).boxed(), join(change, keep_moving(&it, 100)).boxed())
+            .await;
     });
 }

@@ -579,13 +579,8 @@ impl Operator for Scanning {
             plan.decode(&entry_key, (key, stored), frame)?;
             let is_new = self.admits((&entry_key, key), frame);
             if is_new && all_hold(&plan.filter, context, frame).await? {
-                if plan.meets_claim() && is_outdated((table.rows, key), context, frame).await? {
+                if plan.meets_claim() && !plan.claim_picked(key, context, frame).await? {
                     continue;
-                }
-                if let crate::plan::AtIdleWriter::ReadsAround(claim) = plan.at_idle_writer
-                    && plan.meets_claim()
-                {
-                    context.kv.lock(table.rows, key, claim, Wait::Yes).await.sql()?;
                 }
                 plan.keep_stored(stored, frame);
                 return Ok(true);

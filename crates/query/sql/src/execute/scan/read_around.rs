@@ -42,6 +42,22 @@ impl Scan {
     }
 }
 
+impl Scan {
+    /// For one that meets its claim, and has picked this row. Says whether the row is to be given (L7).
+    pub(super) async fn claim_picked(
+        &self,
+        key: &[u8],
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<bool> {
+        let rows = self.row.table.rows;
+        if let AtIdleWriter::ReadsAround(claim) = self.at_idle_writer {
+            context.kv.lock(rows, key, claim, Wait::Yes).await.sql()?;
+        }
+        Ok(!super::is_outdated((rows, key), context, frame).await?)
+    }
+}
+
 impl Scanning {
     /// Returns `error`, unless the read can be tried again. That was of the row of `entry`, if there is one.
     pub(super) async fn recover(

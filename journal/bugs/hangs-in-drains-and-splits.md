@@ -1,0 +1,11 @@
+# Stalls in drains, splits and moves that are still open
+
+**Statements with no answer for 25 to 90 s** were each seen once, on starved machines. They were not reproduced.
+Five nodes of a2d587af shared one core with compilers for seven minutes. Sixteen clients made 47,143 transactions, while nodes were drained in turn and the database was split again and again.
+None failed, and the longest statement took 6.3 s. The run did show [a cut that failed](split-among-moving-leaders.md). A split by workload took 7 to 17 s there, and one by hash 1 to 3.
+
+In `make chaos` on four busy cores, statements often wait 10 to 25 s. Most are the first of their transactions, which suggests the queue for the serial lock. That [had no bound](queue-had-no-bound.md), which may be what was seen.
+
+**A move during very large loads** stalls its node, and beyond half a million mingled locks it aborts one or both. The locks are listed and logged in one entry, under the leader's mutex, for which the node's consensus waits.
+A fix would stop serving first, log the list in pieces, and have the successor take it up in pieces before it serves. That needs a format and changes CARRY-1, on which every planned move rests. It was not written.
+Making the move wait for such loads would let one open transaction keep a node from stopping.

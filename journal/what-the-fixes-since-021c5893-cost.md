@@ -7,7 +7,9 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 - In a split database, each write under an `EXCEPTION` handler [takes a round trip](bugs/exception-block-catches-hidden-work.md).
 - A transaction that was carried over a move [asks its stand-in for every lock](bugs/stand-in-was-not-asked.md).
 - A cursor with `SKIP LOCKED` [reads again what it has passed](bugs/cursor-that-skipped-saw-half.md) at each fetch.
-- Assigning to a field [walks the whole row](bugs/assignment-nested-a-row-without-limit.md), and notifications go [in small batches](bugs/listeners-multiply-a-notify.md).
+- Assigning to a field [walks the whole row](bugs/assignment-nested-a-row-without-limit.md).
+- A cursor [reads row by row](bugs/cancelled-write-destroyed-a-cursor.md) once its transaction has written its table, and `OFFSET` [computes the rows that it skips](bugs/order-of-evaluation.md).
+- A `STABLE` function that may reach a volatile one [takes locks](bugs/stable-function-could-not-write.md).
 
 ## Availability
 | when | what now happens |
@@ -19,6 +21,11 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 | a partition has no leader | [a rewind waits or is refused](bugs/rewind-without-a-fence.md) |
 | an archive lacks commits | a restore of the latest moment [is refused](bugs/latest-stopped-short-in-silence.md) |
 | an import switches | nobody writes [until all rows have been compared](bugs/import-sends-clients-to-rows-not-compared.md) |
+| a node restarts while another is away | the partitions that they share [wait for that one](bugs/restart-by-proof-lost-commits.md) |
+| a split ends among slow transactions | new ones [wait for up to 5 s](bugs/split-aborted-short-transactions.md) |
+| a queue at one row lasts for over 30 s | its tail [gets 40001](bugs/queue-had-no-bound.md) |
+| a split database fails over | its new leader [waits up to 100 ms more](bugs/moment-lacked-an-earlier-commit.md) |
+| dropped databases take the room | a new one is refused |
 
 ## Formats
-There is one new one, 8, which comes by a rolling upgrade.
+There are two new ones, 8 and 9. One rolling upgrade brings both.

@@ -6,7 +6,9 @@ use rcgen::{CertificateParams, KeyPair};
 use ring::{digest, hmac};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::UnixTime;
 use rustls::sign::CertifiedKey;
+use rustls::time_provider::TimeProvider;
 
 /// What PKCS #8 puts before the 32 bytes of an Ed25519 key (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -36,8 +38,7 @@ pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// The key that everyone who knows `seed` arrives at, certified by itself. The certificate is valid
-/// for millennia, so no clock can shut anyone out.
+/// The key that everyone who knows `seed` arrives at, certified by itself. It is valid from 1975.
 pub(crate) fn certify(seed: [u8; 32], name: &str) -> Arc<CertifiedKey> {
     let key = PrivateKeyDer::Pkcs8([PKCS8_PREFIX, &seed].concat().into());
     let certificate = KeyPair::try_from(&key)
@@ -45,4 +46,14 @@ pub(crate) fn certify(seed: [u8; 32], name: &str) -> Arc<CertifiedKey> {
         .expect("any 32 bytes are an Ed25519 key");
     let certified = CertifiedKey::from_der(vec![certificate.into()], key, &cryptography());
     Arc::new(certified.expect("the certificate was made for this key"))
+}
+
+/// A moment at which every derived certificate is valid, so that no clock can shut anyone out.
+#[derive(Debug)]
+pub(crate) struct Timeless;
+
+impl TimeProvider for Timeless {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(std::time::Duration::from_secs(1 << 30)))
+    }
 }

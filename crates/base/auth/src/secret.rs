@@ -16,7 +16,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
-use crate::keys::{certify, cryptography, hex, sign};
+use crate::keys::{Timeless, certify, cryptography, hex, sign};
 
 const DOMAIN: &str = "node.rookery.invalid";
 /// Anyone who watches a link being made could test guesses at the secret against what they see.
@@ -93,11 +93,13 @@ impl Secret {
             .with_client_cert_verifier(verifier.build().ok()?)
             .with_cert_resolver(key.clone());
         server.send_tls13_tickets = 0;
+        server.time_provider = Arc::new(Timeless);
         let client = ClientConfig::builder_with_provider(cryptography());
         let mut client = (client.with_protocol_versions(&[&TLS13]).ok()?)
             .with_root_certificates(roots)
             .with_client_cert_resolver(key);
         client.alpn_protocols = protocols;
+        client.time_provider = Arc::new(Timeless);
         Some((Arc::new(server), Arc::new(client)))
     }
 }
@@ -130,5 +132,19 @@ impl Keyring {
     pub async fn withdrawn(&self, secret: &Secret) {
         let is_gone = |all: &Vec<Arc<Secret>>| all.iter().all(|it| it.key != secret.key);
         _ = self.0.subscribe().wait_for(is_gone).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::time_provider::TimeProvider;
+
+    use super::*;
+
+    #[test]
+    fn neither_end_of_a_link_checks_its_certificate_by_the_machines_clock() {
+        let secret = Secret::from_key([1; 32]);
+        assert_eq!(secret.link_server().time_provider.current_time(), Timeless.current_time());
+        assert_eq!(secret.link_client().time_provider.current_time(), Timeless.current_time());
     }
 }

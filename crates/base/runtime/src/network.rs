@@ -122,6 +122,8 @@ pub enum ServiceId {
     Consistency,
     /// From format 5: the checksum of a slice of any replica.
     Checksum,
+    /// From format 9: the bytes of a link between two other nodes.
+    Tunnel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,7 +3,7 @@
 //! Two nodes have one link, which carries everything between them. [`discovery`] finds peers and
 //! keeps dialling them, [`handshake`] proves who is there, [`peer`] runs a link, and [`frame`] packs
 //! whatever is waiting into each write. Every node links to every other of its cell, by a [`detour`]
-//! if it must, and to those that are [`far`] while it has a use for them. By [`resumption`] a link
+//! or a [`tunnel`] if it must, and to those that are [`far`] while it has a use for them. By [`resumption`] a link
 //! outlives its connection.
 
 mod admission;
@@ -19,6 +19,7 @@ mod resumption;
 mod secure;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -43,6 +44,7 @@ pub use self::discovery::Addresses;
 use self::failure_detector::FalseAlarms;
 use self::far::Far;
 use self::peer::Peer;
+use self::tunnel::{TunnelService, Tunnels};
 use crate::disk::cluster_identity::ClusterIdentity;
 use crate::env::poll_vital;
 use crate::latency::Latency;
@@ -66,6 +68,7 @@ pub struct TcpNetwork {
     links_lost: AtomicU64,
     false_alarms: FalseAlarms,
     detours_opening: Semaphore,
+    tunnels: Tunnels,
     /// By a peer, since the last tick of the [`failure_detector`].
     is_alerted: AtomicBool,
     /// Never breaks.
@@ -101,6 +104,7 @@ impl TcpNetwork {
             links_lost: AtomicU64::new(0),
             false_alarms: FalseAlarms::default(),
             detours_opening: Semaphore::new(detour::OPENING_MAX),
+            tunnels: Tunnels::default(),
             is_alerted: AtomicBool::new(false),
             link_to_self: Link::default(),
         })
@@ -108,6 +112,7 @@ impl TcpNetwork {
 
     /// Starts to make links. It is a step of its own, so that no peer finds a service missing.
     pub fn connect(self: &Arc<Self>, listener: TcpListener, remembered: Addresses) {
+        self.serve(ServiceId::Tunnel, Arc::new(TunnelService(self.this.clone())));
         self.open_book(remembered);
         self.env.spawn(self.clone().admit_all(listener));
         self.env.spawn(self.clone().watch_links());

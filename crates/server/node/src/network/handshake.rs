@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
+use tokio_util::either::Either;
 
 use super::TcpNetwork;
 use super::admission::check_formats;
@@ -78,7 +79,8 @@ impl TcpNetwork {
 
     async fn admit(self: &Arc<Self>, connection: TcpStream, visit: &PreAuthSlot) -> io::Result<()> {
         visit.take_turn().await;
-        let mut secured = secure::accept(self.latency.to_node(connection), &self.keyring).await?;
+        let mut secured =
+            secure::accept(Either::Left(self.latency.to_node(connection)), &self.keyring).await?;
         visit.welcome();
         match self.exchange_hellos(&mut secured.stream, None).await? {
             hello if hello.is_empty() => self.pass_on(secured).await,
@@ -108,7 +110,10 @@ impl TcpNetwork {
                 return Err(error);
             }
             Err(error) => {
-                let detour = self.open_detour(address).await.or(Err(error))?;
+                let detour = match self.open_detour(address).await {
+                    Ok(detour) => detour,
+                    Err(_) => self.open_tunnel(address).await.ok_or(error)?,
+                };
                 // More often than not, a detour opens because the whole cut has just healed.
                 match timeout(SECOND_TRY_TIMEOUT, self.open(address)).await {
                     Ok(Ok(direct)) => (direct, false),
@@ -132,7 +137,8 @@ impl TcpNetwork {
     /// The newest secret is tried first, so that the link outlasts the older one.
     pub(super) async fn open(&self, address: &str) -> io::Result<Secured> {
         for secret in self.keyring.all().into_iter().rev() {
-            let securing = secure::connect(self.latency.to_node(reach(address).await?), secret);
+            let securing =
+                secure::connect(Either::Left(self.latency.to_node(reach(address).await?)), secret);
             if let Some(secured) = timeout(HANDSHAKE_TIMEOUT, securing).await?? {
                 return Ok(secured);
             }

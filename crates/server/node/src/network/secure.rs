@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use rookery_auth::{Keyring, Secret};
 use rustls::server::Acceptor;
+use tokio::io::DuplexStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
 
-use crate::latency::Connection;
+use crate::latency;
 
+/// A socket, or a tunnel.
+type Connection = Either<latency::Connection, DuplexStream>;
 pub type Stream = TlsStream<Connection>;
 
 /// A stream, and the secret that its other end has proved to know.

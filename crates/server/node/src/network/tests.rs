@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
+use tokio_util::either::Either;
 
 use super::frame::{Flow, Inbox, Kind, Outbox};
 use super::peer::Peer;
@@ -366,6 +367,29 @@ fn a_link_leaves_its_detour_without_breaking() {
 }
 
 #[test]
+fn a_tunnel_carries_a_link_on_those_of_a_third_node_and_ends_with_it() {
+    let (one, helper, far) = (Node::start(1, &[]), Node::start(2, &[]), Node::start(3, &[]));
+    // Of another cell, so that no other link is made to it.
+    far.network.settle(CellId(1), &[]);
+    one.network.learn(vec![helper.address()]);
+    one.await_links(&[1, 2]);
+    let request = Bytes::from_iter((0..1u32 << 20).map(|it| (it % 251) as u8));
+    let echo = async || {
+        helper.network.dial(&far.address()).await.ok()?;
+        one.network.peer(NodeId(3)).inspect(|peer| peer.link.sever());
+        let tunnel = one.network.open_tunnel(&far.address()).await?;
+        let peer = one.network.peer(one.network.greet(tunnel, false, None).await.ok()?)?;
+        peer.call(Backend, request.clone()).ok()?.await.ok()?.ok()
+    };
+    assert!(one.runtime.block_on(echo()).is_none(), "an earlier build may be among its peers");
+    one.network.formats.lock().required = rookery_runtime::format::Format::NINE;
+    eventually(|| one.runtime.block_on(echo()).inspect(|it| assert!(*it == request)).is_some());
+
+    one.network.peer(NodeId(3)).inspect(|peer| peer.link.sever());
+    eventually(|| [&one, &helper, &far].iter().all(|it| it.network.tunnels.0.lock().is_empty()));
+}
+
+#[test]
 fn a_path_that_drops_jumbo_frames_either_way_is_not_taken_for_open() {
     const JUMBO_BYTES: u64 = 9000;
     let (one, two) = (Node::start(1, &[]), Node::start(2, &[]));
@@ -423,7 +447,7 @@ fn a_pong_repeats_its_ping() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let ends = [caller, listener.accept().await.unwrap().0];
-        let [caller, called] = ends.map(|it| Latency::default().to_node(it));
+        let [caller, called] = ends.map(|it| Either::Left(Latency::default().to_node(it)));
         let (caller, called) = tokio::join!(
             secure::connect(caller, network.keyring.current()),
             secure::accept(called, &network.keyring)
@@ -463,7 +487,8 @@ fn a_peer_is_asked_for_a_detour_to_an_address_that_keeps_refusing() {
         two.network.info.write().address = listener.local_addr().unwrap().to_string();
         one.network.learn(vec![direct, refusing.address().to_string()]);
         let hear_request = async || {
-            let connection = Latency::default().to_node(listener.accept().await.ok()?.0);
+            let connection =
+                Either::Left(Latency::default().to_node(listener.accept().await.ok()?.0));
             let mut stream = secure::accept(connection, &two.network.keyring).await.ok()?.stream;
             handshake::receive(&mut stream).await.ok().filter(Vec::is_empty)?;
             String::from_utf8(handshake::receive(&mut stream).await.ok()?).ok()

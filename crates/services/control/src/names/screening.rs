@@ -2,7 +2,9 @@
 //!
 //! Labels are gathered for a moment, and put to each other cell in one message, which a contact answers from
 //! its mirror. So a flood costs each cell a bounded number of messages, and crowds no real name out.
+//! A cell that did not answer last time is still asked, but no label keeps its place to wait for it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,12 +26,17 @@ type Batch = Vec<(Label, Option<oneshot::Sender<CellId>>)>;
 
 pub struct Screening {
     gathered: Arc<Mutex<Batch>>,
+    silent: Arc<Mutex<BTreeSet<CellId>>>,
     room: Semaphore,
 }
 
 impl Screening {
     pub fn new() -> Screening {
-        Screening { gathered: Arc::default(), room: Semaphore::new(WAITING_MAX) }
+        Screening {
+            gathered: Arc::default(),
+            silent: Arc::default(),
+            room: Semaphore::new(WAITING_MAX),
+        }
     }
 
     /// The other cell that has a tenant with this label, if any says so.
@@ -44,23 +51,39 @@ impl Screening {
             gathered.len() == 1
         };
         if is_first {
-            agent.cluster.env().spawn(screen(self.gathered.clone(), agent.clone()));
+            agent.cluster.env().spawn(screen(
+                self.gathered.clone(),
+                self.silent.clone(),
+                agent.clone(),
+            ));
         }
         found.await.ok()
     }
 }
 
-async fn screen(gathered: Arc<Mutex<Batch>>, agent: Arc<Agent>) {
+async fn screen(
+    gathered: Arc<Mutex<Batch>>,
+    silent: Arc<Mutex<BTreeSet<CellId>>>,
+    agent: Arc<Agent>,
+) {
     agent.cluster.env().sleep(GATHERING).await;
     let mut batch = std::mem::take(&mut *gathered.lock());
     let (request, agent) = (&CellRequest::Screen(batch.iter().map(|it| it.0).collect()), &agent);
     let mut answers = FuturesUnordered::new();
-    for cell in agent.other_cells() {
+    let cells = BTreeSet::from_iter(agent.other_cells());
+    let mut awaited = &cells - &*silent.lock();
+    for cell in cells {
         answers.push(async move {
             (cell, agent.ask_cell::<Vec<bool>>(cell, request, CELL_PATIENCE).await)
         });
     }
-    while let Some((cell, answer)) = answers.next().await {
+    loop {
+        if awaited.is_empty() {
+            batch.clear();
+        }
+        let Some((cell, answer)) = answers.next().await else { return };
+        awaited.remove(&cell);
+        _ = if answer.is_ok() { silent.lock().remove(&cell) } else { silent.lock().insert(cell) };
         for ((_, asker), is_there) in batch.iter_mut().zip(answer.unwrap_or_default()) {
             if let Some(asker) = asker.take_if(|_| is_there) {
                 _ = asker.send(cell);

@@ -330,3 +330,33 @@ fn a_node_that_restarts_gets_its_leader_and_its_share_of_connections_back() {
         it.expect_even_and_at_rest().await;
     });
 }
+
+#[test]
+fn made_up_names_crowd_out_no_real_one_while_a_cell_is_down() {
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3).with_names());
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 9, Box::new(stack.clone()));
+    let (connections_lost, errors, keeps_to_rows) = Default::default();
+    let it = Story { fleet: fleet.clone(), stack, connections_lost, errors, keeps_to_rows };
+    world.block_on(&outside, async move {
+        it.begin().await;
+        let leader = it.leaders().pop_first().unwrap();
+        let cells = it.fleet.cells().into_iter().map(|cell| it.fleet.machines_in(cell));
+        let others = Vec::from_iter(cells.filter(|machines| !machines.contains(&leader)));
+        others[1].iter().for_each(|&machine| it.fleet.crash(machine));
+        let server = others[0][0];
+        let names = it.stack.listing.nodes.lock()[&server].control.names.clone().unwrap();
+        let process = it.fleet.node(server).unwrap().process;
+        // Five thousand a second.
+        for burst in 0..40u32 {
+            it.fleet.outside.sleep(Duration::from_millis(99)).await;
+            for number in 0..500 {
+                let (names, label) = (names.clone(), format!("x{burst}-{number}"));
+                process.run(async move { _ = names.resolve(label.as_bytes(), |_| true).await });
+            }
+            it.fleet.outside.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(it.ask(server, true).await, Some((leader, NAME_LIFETIME)));
+    });
+    run::end(&fleet);
+}

@@ -364,7 +364,8 @@ impl DirectoryLeader {
         Ok(Some((planned, wanted)))
     }
 
-    /// Gives up as soon as one of the new voters falls silent, since the move may then not fit.
+    /// Gives up as soon as one of the new voters falls silent, or a better one is to be had, since the move
+    /// may then not fit.
     async fn reshape(
         &self,
         partition: PartitionId,
@@ -378,9 +379,17 @@ impl DirectoryLeader {
         let shape = Shape { voters: to.voters.clone(), lead: to.lead, insistence, zones };
         let linked = || &self.agent().linked() & &to.voters.iter().copied().collect();
         let at_first = linked();
+        // It would wait in vain for a voter that was silent from the start.
+        let is_outdated = || {
+            let mended = || self.mirrored_fleet().mend(&to.voters);
+            to.voters.iter().any(|it| !linked().contains(it) && !mended().contains(it))
+        };
         let setback = async {
-            while linked().is_superset(&at_first) {
+            loop {
                 cluster.env().sleep(ROUND_PAUSE).await;
+                if !linked().is_superset(&at_first) || is_outdated() {
+                    break;
+                }
             }
         };
         tokio::select! {

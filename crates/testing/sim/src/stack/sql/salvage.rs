@@ -488,3 +488,29 @@ fn a_cluster_whose_disks_are_all_unproved_serves_soon_and_without_a_command() {
         assert!(fleet.outside.now() - started_at < Duration::from_secs(15));
     });
 }
+
+#[test]
+fn a_move_that_names_a_lost_disk_does_not_hold_up_its_repair() {
+    play(3, async |scene: Scene| {
+        let (fleet, home) = (&*scene.fleet, scene.stack.partitions(0)[0]);
+        scene.hand_over(1).await;
+        fleet.outside.sleep(REST).await;
+        let order = rookery_control::api::MovePartition { partition: home.0, to: "0".into() };
+        let control = scene.stack.listing.nodes.lock()[&0].control.clone();
+        let order = async move { control.move_partition(&name(0), order).await };
+        fleet.on(0, |_| order).await.unwrap().unwrap();
+        for machine in [1, 2] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), true);
+            fleet.wipe(machine);
+        }
+        fleet.start(1);
+        fleet.outside.sleep(REST).await;
+        scene.forget(1).await;
+        scene.forget(2).await;
+        let has_two = async || voters_of(fleet, home).await.filter(|it| it.len() == 2);
+        fleet.insist("rebuild one replica", has_two).await;
+        fleet.start(2);
+        fleet.outside.sleep(REST).await;
+        assert_eq!(scene.holders(home).await.len(), 3);
+    });
+}

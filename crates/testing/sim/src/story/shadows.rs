@@ -75,16 +75,16 @@ fn the_marks_of_a_table_that_is_replaced_end_with_it() {
 #[test]
 fn a_row_that_returns_before_its_mark_is_folded_is_kept() {
     once((Workload::Sql, 0), async |fleet| {
-        let mut session = connect(&fleet, 3, &insert_items("100, 1100", "1")).await;
+        let mut session = connect(&fleet, 3, &insert_items("2100, 3100", "1")).await;
         let home = leader(&fleet, 0).await;
         let returning = async {
             await_that(&fleet, || home.state().is_folding()).await;
-            session.run_script("DELETE FROM items WHERE id = 1100").await.unwrap();
-            session.run_script(&insert_items("1100, 1100", "0")).await.unwrap();
+            session.run_script("DELETE FROM items WHERE id = 3100").await.unwrap();
+            session.run_script(&insert_items("3100, 3100", "0")).await.unwrap();
             assert!(home.state().is_folding(), "it came too late");
         };
         join(split(&fleet, by_family()), returning).await;
-        assert_eq!(session.count("items WHERE id = 1100 AND family = 0").await, Some(1));
+        assert_eq!(session.count("items WHERE id = 3100 AND family = 0").await, Some(1));
         session.run_script("DELETE FROM items WHERE id >= 100").await.unwrap();
     });
 }

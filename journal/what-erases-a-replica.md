@@ -43,5 +43,8 @@ with drops at each step. After `fleet upgrade` the old file restored with all 50
 
 ## What is left
 - Forgotten nodes obey their own directory until they meet the others. A purge there erases their own replicas and files, even of a database that has no others. So does a node that they reach, if it has never read the salvaged directory's feed.
+  They hear just what they would if the one node that forgot them were dead. So whatever they keep, every purge must keep while any node of the cell is down and not forgotten. We weighed a wait, and one copy in a file.
+  Either keeps rows that a customer was told are gone, and their room, through an ordinary outage, to save rows that the same customer has ordered erased. Neither was built.
+  `tests/known-issues/replicas/purge_at_forgotten_nodes_erases_the_only_replicas.py` shows it.
 - Until `fleet upgrade`, a directory has no such records, and a missing row counts as before. No tombstone does, on a node of this build.
 - The directories that a damaged node sets aside whole (`set-aside-N`) are not read, and no purge reaches them.

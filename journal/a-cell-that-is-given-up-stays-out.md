@@ -36,4 +36,4 @@ Two forgotten cells that meet only each other still let a revoked token read, as
 ## The bystander's alert
 The node that remembers more of a disk cannot judge it: once the disk has caught up, it no longer says where it began. And one old disk beside two sound ones is harmless, so that must not wake anybody.
 So the node on the old disk raises the alert. It notes where its disk began if a replica goes on that would have waited had the disk been known for old, and compares that with what each peer later says of it. No message has changed.
-The note is in memory, so a node that restarts again before the bystander is back raises nothing.
+The note was at first [only in memory](bugs/old-disk-alert-lived-in-memory.md).

@@ -49,7 +49,10 @@ pub use recovery::quarantines::{Quarantine, Quarantines, Returns};
 pub use recovery::rejoin::DiskOrigin;
 pub use recovery::runs::Stamp;
 pub use recovery::set_aside::{SetAsideSurvey, SetAsideView};
-pub use recovery::survey::{StartupScan, index_at_rest, is_partition, state_at_rest};
+pub use recovery::survey::{
+    StartupScan, has_shredded, index_at_rest, is_partition, shred, state_at_rest,
+};
+pub use recovery::unproved::UnprovedStarts;
 pub use repartition::lookahead::Lookahead;
 pub use repartition::shadow::{ShadowStep, Shadowing};
 pub use replica::IDLE_AFTER;

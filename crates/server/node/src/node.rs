@@ -71,6 +71,10 @@ impl Node {
 
     /// Lets open transactions finish, for a bounded time, and hands leaderships over.
     pub async fn retire(&self) {
-        futures::join!(self.gateway.shut_down(), self.cluster.retire());
+        futures::join!(
+            self.gateway.shut_down(),
+            self.cluster.retire(),
+            self.control.clear_old_disk_alert()
+        );
     }
 }

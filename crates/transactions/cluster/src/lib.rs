@@ -41,7 +41,7 @@ pub use pace::CopyThrottle;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_multiraft::{
     Candidate, Claim, DiskOrigin, Disposal, Goal, HeldLog, Lag, Members, Position, Quarantine,
-    RecordSummary, Refusal, Stamp, Status, Zones, is_partition,
+    RecordSummary, Refusal, Stamp, Status, UnprovedStarts, Zones, is_partition,
 };
 pub use router::RouteError;
 pub use set_aside::SetAsideFile;
@@ -236,6 +236,20 @@ impl Cluster {
         self.tell(Event::ClearTombstone { partition });
     }
 
+    /// The partitions whose replicas have left this node, and whose deleted rows may still be in its files.
+    pub async fn unshredded(&self) -> Vec<PartitionId> {
+        let mut departed: Vec<_> = self.ask(|host| host.departed().collect()).await;
+        departed.retain(|&it| !rookery_multiraft::has_shredded(it, &*self.disk.store));
+        departed
+    }
+
+    /// Has their deleted rows taken out of this node's files. It deletes none.
+    pub async fn shred(&self, partitions: Vec<PartitionId>) {
+        let store = self.disk.store.clone();
+        let shred = move || partitions.iter().for_each(|&it| rookery_multiraft::shred(it, &*store));
+        self.env.offload(shred).await;
+    }
+
     /// Those of these partitions that were dropped here.
     pub async fn dropped(&self, mut partitions: Vec<PartitionId>) -> Vec<PartitionId> {
         self.ask(|host| {
@@ -353,6 +367,16 @@ impl Cluster {
     /// Whether the node's disk is known to hold all that it has promised, and could prove that.
     pub async fn is_current(&self) -> bool {
         self.ask(|host| host.is_current()).await
+    }
+
+    /// They are to be kept, and given to the next run.
+    pub async fn unproved_starts(&self) -> UnprovedStarts {
+        self.ask(|host| host.unproved_starts()).await
+    }
+
+    /// See [`Event::UnprovedStarts`].
+    pub fn note_unproved_starts(&self, earlier: UnprovedStarts) {
+        self.tell(Event::UnprovedStarts(earlier));
     }
 
     /// Says that the node has all that it should, whatever its disk began as.

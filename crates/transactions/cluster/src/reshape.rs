@@ -172,14 +172,35 @@ impl Cluster {
         Goal { voters, zones }
     }
 
+    /// A late order may name a disk that has just been lost, and still passes for alive. Once that was
+    /// invited, a power cut would leave the partition waiting for it.
+    async fn newcomers_answer(&self, leader: &Leader, goal: &Goal) -> bool {
+        let (members, mut newcomers) = (leader.state().members.clone(), goal.voters.clone());
+        newcomers
+            .retain(|it| !members.lasting_voters().contains(it) && !members.learners.contains(it));
+        if newcomers.is_empty() {
+            return true;
+        }
+        let invitable = self.ask(|host| {
+            newcomers.retain(|&it| host.is_alive(it));
+            newcomers
+        });
+        let request = Bytes::from(format::encode(&leader.partition()));
+        let call = |node| self.network.call(node, ServiceId::Replication, request.clone());
+        join_all(invitable.await.into_iter().map(call)).await.iter().all(Result::is_ok)
+    }
+
     /// Works toward `shape` for a while.
     async fn approach(&self, leader: &Arc<Leader>, shape: Shape) -> Reply {
         let Shape { lead, insistence, .. } = shape;
-        let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
         let goal = self.goal(leader, shape).await;
+        if !self.newcomers_answer(leader, &goal).await {
+            return Reply::Underway;
+        }
         // Even a goal that will be refused, since a swap that has begun needs one to end.
         self.tell(Event::Reshape { partition, term, goal: Box::new(goal.clone()) });
+        let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         while self.env.now() < deadline {
             let members = leader.state().members.clone();
             if let Some(transferees) = heirs_of_an_unwanted_swap(&members, &goal, me) {

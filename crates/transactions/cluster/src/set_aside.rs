@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_kv as kv;
+use rookery_layout::PartitionId;
+use rookery_multiraft::SetAsideSurvey;
 use rookery_runtime::Moment;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::{SetAsideReplica, SetAsideSource, SetAsideSummary};
@@ -24,6 +26,14 @@ pub struct SetAsideFile {
     pub bytes: u64,
     /// Or why it cannot be read.
     pub summary: Result<SetAsideSummary, String>,
+}
+
+impl SetAsideFile {
+    /// A partition that is purged along with its database: the home, if the file can be read.
+    pub fn owner(&self) -> Option<PartitionId> {
+        let home = self.summary.as_ref().ok().map(|it| it.partitions[0]);
+        home.or(SetAsideSurvey::partition_in(&self.name))
+    }
 }
 
 #[derive(Default)]

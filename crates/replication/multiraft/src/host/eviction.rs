@@ -17,9 +17,9 @@ use crate::replica::{IDLE_AFTER, Replica};
 const SHORT_EIGHTHS: usize = 7;
 /// Fewer replicas take too little memory to matter.
 const OVERRUN_REPLICAS_MIN: usize = 1024;
-/// An evicted follower forgets its leader, and two can unseat it. So this outlasts the pauses of ordinary transactions.
+/// An evicted follower forgets its leader, and two can unseat it. One with an open transaction reminds them sooner.
 const OVERRUN_FOLLOWER_IDLE_MIN: Duration = Duration::from_secs(15);
-/// A leader with a silent transaction is used every 15 s, and gives its sequences back within 25 s of its last.
+/// A leader with a silent transaction is used every 11 s, and gives its sequences back within 25 s of its last.
 const OVERRUN_LEADER_IDLE_MIN: Duration = Duration::from_secs(30);
 
 impl Host {

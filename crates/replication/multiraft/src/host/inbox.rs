@@ -263,8 +263,10 @@ impl Host {
         let mut named = BTreeSet::from([to]);
         named.extend(promises.iter().flat_map(|(_, promise)| promise.members.all()));
         let sighting = |node| Some((node, self.rejoin.sightings.get(node)?));
+        let ended = self.rejoin.last_marks.of(to).filter(|_| inventory); // P15
+        let ended = ended.map(|it| (to, KnownRun { write: it.write, ..KnownRun::of(it.run) }));
         let (disk, sightings) =
-            (self.rejoin.disk(), named.into_iter().filter_map(sighting).collect());
+            (self.rejoin.disk(), named.into_iter().filter_map(sighting).chain(ended).collect());
         self.out.send(to, Message::Recalled { promises, inventory, quarantines, disk, sightings });
     }
 

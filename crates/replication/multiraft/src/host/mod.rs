@@ -36,7 +36,9 @@ use crate::record::{Record, Standing};
 use crate::recovery::quarantines::{Digest, Quarantine, Returns};
 use crate::recovery::rejoin::{DiskOrigin, PeerReports, Rejoin, Trust};
 use crate::replica::{DOZE, Replica};
-use crate::{Done, Envelope, Goal, Job, Members, Position, StartupScan, State, View};
+use crate::{
+    Done, Envelope, Goal, Job, Members, Position, StartupScan, State, UnprovedStarts, View,
+};
 use aside::Aside;
 pub use aside::Disposal;
 pub use held_log::HeldLog;
@@ -152,6 +154,8 @@ pub enum Event {
     },
     /// The node has all that it should, so its disk is current, whatever it began as.
     CaughtUp,
+    /// Those of earlier runs. It comes before any link is made.
+    UnprovedStarts(UnprovedStarts),
     /// Whether tenants' logs are to be kept until they have been archived.
     HoldLogs(bool),
     /// How far each of these has been.
@@ -430,6 +434,7 @@ impl Host {
             Event::Replaced { node } => self.bar(node, Quarantine::Replaced),
             Event::Salvage { partitions } => self.salvage(partitions),
             Event::CaughtUp => self.note_caught_up(),
+            Event::UnprovedStarts(starts) => self.rejoin.unproved_starts.take_over(starts),
             Event::HoldLogs(holds) => self.holds_logs = holds,
             Event::Archived(indexes) => self.note_archived(indexes),
             Event::Retire => self.retiring = true,
@@ -515,7 +520,7 @@ impl Host {
             copies: beside_barred(Trust::Old),
             unproved: beside_barred(Trust::Unproved),
             doubted: self.rejoin.all_doubted().into_iter().collect(),
-            served_from_old_disk: self.rejoin.has_served_from_old_disk(),
+            served_from_old_disk: self.rejoin.unproved_starts.is_refuted,
             waiting_for_room: self.count_waiting_for_room(),
             lags: self.lagging(),
         }
@@ -616,6 +621,17 @@ impl Host {
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.out.is_alive(node)
+    }
+
+    /// The partitions whose replicas have left this node, and have been erased.
+    pub fn departed(&self) -> impl Iterator<Item = PartitionId> {
+        let has_left =
+            |slot: &Slot| matches!(slot, Slot::Dormant(it) if it.standing == Standing::Removed);
+        self.slots.iter().filter(move |(_, slot)| has_left(slot)).map(|(&partition, _)| partition)
     }
 
     /// The partitions that it is recalling, with or without a replica.

@@ -14,7 +14,7 @@ use crate::recovery::rejoin::{Disk, Trust};
 use crate::recovery::runs::{KnownRun, Mark, Run, next_epoch};
 use crate::recovery::survey::{SIGHTINGS, STAMP};
 use crate::replica::Replica;
-use crate::{DiskOrigin, Envelope};
+use crate::{DiskOrigin, Envelope, UnprovedStarts};
 
 /// How often a node that is writing keeps the marks that it has heard, to know old disks after a restart.
 const MARKS_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +39,11 @@ impl Host {
         if origin != DiskOrigin::New {
             self.out.log.push(STAMP, [self.out.log.stamp.write()]);
         }
+    }
+
+    /// P15.
+    pub fn unproved_starts(&self) -> UnprovedStarts {
+        self.rejoin.unproved_starts.clone()
     }
 
     /// The layer above has found that the node has all that it should.
@@ -69,9 +74,9 @@ impl Host {
         if node == self.out.me && seen.run != own && seen.run.number >= own.number {
             self.outbid(seen.run.number);
         }
-        let had_alert = self.rejoin.has_served_from_old_disk();
-        let is_higher = self.rejoin.sightings.merge(node, seen);
-        if !had_alert && self.rejoin.has_served_from_old_disk() {
+        let had_alert = self.rejoin.unproved_starts.is_refuted;
+        let is_higher = self.rejoin.merge_sighting(node, seen);
+        if !had_alert && self.rejoin.unproved_starts.is_refuted {
             tracing::error!(
                 "this node started on an old disk, and has served; commits may be lost"
             );
@@ -127,6 +132,7 @@ impl Host {
         if std::mem::take(&mut self.are_sightings_changed) || are_marks_due {
             let (me, peers) = (self.out.me, &self.out.peers);
             self.rejoin.sightings.trim(|node| node == me || peers.is_remembered(node));
+            self.rejoin.last_marks.retain(|node| self.rejoin.sightings.get(node).is_some());
             let (group, record) = (GroupId(SIGHTINGS.0), format::encode(&self.rejoin.sightings));
             self.out.log.push(SIGHTINGS, [LogWrite::Record { group, record }]);
         }

@@ -327,3 +327,29 @@ fn a_node_that_is_overrun_evicts_followers_within_seconds_and_leaders_in_half_a_
     assert_eq!(loaded_of(1100), [[1100, 1100]; 3]);
     assert_eq!(loaded_of(1300), [[1300, 1300], [1300, 600], [600, 600]]);
 }
+
+#[test]
+fn followers_that_were_evicted_learn_their_leader_from_a_round() {
+    let mut trio = Trio { held: None, ..Trio::with_held_log() };
+    trio.nodes[LEADER].0.keep_loaded(10);
+    while trio.nodes[1..].iter_mut().any(|(host, ..)| host.replicas().count() > 0) {
+        trio.tick(0);
+    }
+    let term = trio.term;
+    trio.tell(LEADER, Event::Confirm { partition: PARTITION, term, round: 1 });
+    trio.tell(1, Event::Want { partition: PARTITION });
+    (0..30).for_each(|_| trio.tick(0));
+    assert_eq!(trio.term, term);
+}
+
+#[test]
+fn a_late_order_invites_no_disk_that_has_been_replaced() {
+    let (mut trio, partition) = (Trio { held: None, ..Trio::with_held_log() }, PartitionId(10));
+    trio.tell(LEADER, Event::Create { partition, voters: NODES[..2].into() });
+    trio.deaf = vec![NODES[2]];
+    trio.tell(LEADER, Event::Replaced { node: NODES[2] });
+    let zones = Zones { of: NODES.map(|node| (node, None)).into(), ..Zones::default() };
+    let goal = Box::new(Goal { voters: NODES.into(), zones });
+    trio.tell(LEADER, Event::Reshape { partition, term: trio.term, goal });
+    assert!(!trio.nodes[LEADER].0.members(partition).unwrap().contains(NODES[2]));
+}

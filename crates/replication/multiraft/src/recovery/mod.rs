@@ -5,3 +5,4 @@ pub mod rejoin;
 pub mod runs;
 pub mod set_aside;
 pub mod survey;
+pub mod unproved;

@@ -56,7 +56,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{Record, Standing};
 use crate::recovery::quarantines::{Quarantine, Quarantines};
-use crate::recovery::runs::{KnownRuns, Mark};
+use crate::recovery::runs::{KnownRun, KnownRuns, Mark};
+use crate::recovery::unproved::{LastMarks, UnprovedStarts};
 use crate::{Members, Position};
 
 /// P11. Terms have 25 bits, and about one leap is taken for each word of an operator.
@@ -155,8 +156,11 @@ pub(crate) struct Rejoin {
     /// Of this node, and of each other as it last reported.
     disks: BTreeMap<NodeId, Disk>,
     pub sightings: KnownRuns,
-    /// Where this run's disk began, if a replica has gone on that would have waited had that been known for old (P15).
-    unproved_start: Option<Mark>,
+    pub last_marks: LastMarks,
+    /// Where the disk began in the first of `unproved_starts` that this process made.
+    own_unproved_start: Option<Mark>,
+    /// Those in which a replica has gone on that would have waited had the disk been known for old (P15).
+    pub unproved_starts: UnprovedStarts,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -178,7 +182,9 @@ impl Rejoin {
             told,
             disks,
             sightings,
-            unproved_start: None,
+            last_marks: LastMarks::default(),
+            own_unproved_start: None,
+            unproved_starts: UnprovedStarts::default(),
             inventories,
             referrals,
             last_canvassed,
@@ -242,10 +248,21 @@ impl Rejoin {
             && peer_reports.members.may_have_sufficed(is_unsure)
     }
 
-    /// P15.
-    pub fn has_served_from_old_disk(&self) -> bool {
-        let known = self.sightings.get(self.me).unwrap_or_default();
-        self.unproved_start.is_some_and(|began| began < known.earlier)
+    /// Returns whether the sighting is of a higher run than was known.
+    pub fn merge_sighting(&mut self, node: NodeId, seen: KnownRun) -> bool {
+        let known = self.sightings.get(node);
+        let is_higher = self.sightings.merge(node, seen);
+        if node == self.me {
+            self.unproved_starts.compare(seen.earlier);
+            self.unproved_starts.compare(seen.mark());
+            // No run has followed this process on its disk, so one with any number counts.
+            let latest = self.sightings.get(node).unwrap_or_default().earlier;
+            self.unproved_starts.is_refuted |=
+                self.own_unproved_start.is_some_and(|it| it < latest);
+        } else if let Some(known) = known.filter(|_| is_higher) {
+            self.last_marks.add(node, known.mark());
+        }
+        is_higher
     }
 
     pub fn all_doubted(&self) -> BTreeSet<NodeId> {
@@ -462,7 +479,9 @@ impl Rejoin {
         if self.trust(self.me) == Trust::Unproved
             && finished.iter().any(|(_, it)| self.may_lack_commits(it))
         {
-            self.unproved_start = self.unproved_start.or(Some(self.disk().began));
+            self.own_unproved_start = self.own_unproved_start.or(Some(self.disk().began));
+            let run = self.sightings.get(self.me).unwrap_or_default().run;
+            self.unproved_starts.add(run, self.disk().began);
         }
         finished
     }

@@ -191,11 +191,13 @@ fn for_each_record(
 }
 
 impl SetAsideSurvey {
+    pub fn partition_in(name: &str) -> Option<PartitionId> {
+        name.split('-').next()?.parse().ok().filter(|&id| id < SCRATCH_IDS).map(PartitionId)
+    }
+
     pub fn take(store: &dyn Store, name: &str, indexes: &[IndexId]) -> storage::Result<Self> {
-        let id =
-            name.split('-').next().and_then(|id| id.parse().ok()).filter(|&id| id < SCRATCH_IDS);
-        let partition =
-            PartitionId(id.ok_or_else(|| damaged("its name must begin with a partition's id"))?);
+        let partition = SetAsideSurvey::partition_in(name)
+            .ok_or_else(|| damaged("its name must begin with a partition's id"))?;
         let (mut record, mut state, mut rows, mut stored) =
             (None, None, BTreeMap::new(), BTreeMap::new());
         let prefix_bytes = Prefix::rows(partition, Default::default()).bytes().len();

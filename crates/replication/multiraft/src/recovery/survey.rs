@@ -30,6 +30,17 @@ pub fn is_partition(group: storage::GroupId) -> bool {
     group.0 < TOLD.0
 }
 
+/// Has the store take a partition's deleted rows out of its files.
+pub fn shred(partition: PartitionId, store: &dyn Store) {
+    let prefix = Prefix::partition(partition);
+    store.shred(prefix.bytes()..&prefix.end());
+}
+
+pub fn has_shredded(partition: PartitionId, store: &dyn Store) -> bool {
+    let prefix = Prefix::partition(partition);
+    store.has_shredded(prefix.bytes()..&prefix.end())
+}
+
 #[derive(Default)]
 pub struct StartupScan {
     pub(crate) records: Vec<(PartitionId, Record)>,
@@ -67,10 +78,9 @@ impl StartupScan {
                 erase_if_used(&prefix, store, &mut leftovers)?;
             }
             if record.standing == Standing::Dropped
-                && (leftovers.size_bytes() > erasures_before
-                    || !store.has_shredded(prefix.bytes()..&prefix.end()))
+                && (leftovers.size_bytes() > erasures_before || !has_shredded(partition, store))
             {
-                to_shred.push(prefix); // SHRED-2
+                to_shred.push(partition); // SHRED-2
             }
             records.push((partition, record));
         }
@@ -89,7 +99,7 @@ impl StartupScan {
         if !leftovers.is_empty() {
             store.write(leftovers)?;
         }
-        to_shred.iter().for_each(|prefix| store.shred(prefix.bytes()..&prefix.end()));
+        to_shred.iter().for_each(|&partition| shred(partition, store));
         Ok(StartupScan { records, ..survey })
     }
 

@@ -50,6 +50,13 @@ impl Replica {
         self.leader().filter(|&leader| out.peers.is_fit(leader))
     }
 
+    /// Only its leader asks a term to be confirmed. A replica that has been out of memory does not know which that is.
+    pub(super) fn learn_of_leader(&mut self, leader: NodeId, term: u64) {
+        if self.term() == term && self.raft.raft.state == raft::StateRole::Follower {
+            self.raft.raft.leader_id = leader.0;
+        }
+    }
+
     pub(super) fn forget_leader(&mut self) {
         self.raft.raft.become_follower(self.term(), 0);
         self.election.doubt_until = None;

@@ -217,7 +217,9 @@ impl Replica {
     }
 
     fn progress(&self, goal: &Goal, out: &ReplicaContext) -> Progress {
-        let (members, wanted) = (self.members(), goal.voters.iter().copied());
+        // A disk that has just been replaced may still pass for alive, and a late order may name it.
+        let wanted = goal.voters.iter().copied().filter(|&it| out.quarantines.on(it).is_none());
+        let members = self.members();
         Progress {
             leader: out.me,
             alive: members.all().chain(wanted).filter(|&node| out.is_alive(node)).collect(),

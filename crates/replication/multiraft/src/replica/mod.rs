@@ -222,6 +222,7 @@ impl Replica {
             }
             ReplicaMessage::Confirm { term, round } if self.term() <= term => {
                 self.send(from, ReplicaMessage::Confirmed { term, round }, out);
+                self.learn_of_leader(from, term);
                 let sound = !self.owes() && self.tombstone.is_none() && self.term() == term;
                 self.bear_witness(sound.then(|| self.term()), out);
             }

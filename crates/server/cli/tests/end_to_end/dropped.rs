@@ -94,3 +94,26 @@ fn a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id() {
     assert_eq!(cluster.json("db list --dropped"), json!([]));
     assert_eq!(sql(&url, "TABLE t"), "7");
 }
+
+#[test]
+fn a_purge_reaches_the_files_of_a_node_that_its_replica_had_left() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(
+        &url,
+        &format!("CREATE TABLE t AS SELECT generate_series(1, 1000) AS id, '{SECRET}' AS note"),
+    );
+    eventually("the rows", || holds_secret(&cluster.data_dir(2)).then_some(()));
+    cluster.run("local add --nodes 1");
+    cluster.run("fleet drain 2");
+    // Nor does a file that was set aside escape by being damaged.
+    let partition = &cluster.json("db show shop")["partitions"][0]["id"];
+    let aside = cluster.data_dir(2).join("replicas-set-aside");
+    fs::create_dir_all(&aside).unwrap();
+    fs::write(aside.join(format!("{partition}-2-9")), SECRET).unwrap();
+
+    cluster.run("db drop shop --purge");
+    for node in 0..4 {
+        eventually("the last byte", || (!holds_secret(&cluster.data_dir(node))).then_some(()));
+    }
+}

@@ -197,7 +197,11 @@ impl Control {
             })?;
         let about = summary(&record);
         // It must not wait for another cell. A former root names those that follow its heir as not told.
-        Ok(self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?.with(about))
+        let revoked = self.change_unconfirmed::<()>(&Request::RevokeToken(record)).await?;
+        if !revoked.cells_not_told.is_empty() {
+            self.agent.local_state.flush().await?; // EXPEL-4
+        }
+        Ok(revoked.with(about))
     }
 
     async fn tokens_in(&self, scope: &Scope) -> Result<Vec<TokenRecord>> {

@@ -46,6 +46,9 @@ impl Control {
 
     async fn send_away(&self, record: &TenantRecord, to: Destination) -> Result<Database> {
         let request = Request::Leave { name: record.name.to_string(), id: record.id, to };
-        Ok(summary(&self.order(&request).await?))
+        let leaving = self.order(&request).await?;
+        // A directory that is salvaged recovers from the mirrors.
+        self.tell_all(crate::node::agent::Request::CatchUp).await;
+        Ok(summary(&leaving))
     }
 }

@@ -156,7 +156,18 @@ impl Control {
     pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
         let request = directory::Request::Drain { node: node.to_owned(), draining };
         let cell = self.cell_of_stranger(node).await?.or(self.cell()).unwrap_or(CellId::FIRST);
-        self.agent.ask_directory(cell, &request, CHANGE_PATIENCE).await
+        let is_unknown = |answer: &Result<()>| matches!(answer, Err(Error::NotFound(_)));
+        let answer = self.agent.ask_directory(cell, &request, CHANGE_PATIENCE).await;
+        // The cell was chosen by mirrors, which may be behind. Only all directories can deny a node.
+        if is_unknown(&answer) {
+            for other in self.all_cells().await?.into_iter().filter(|&it| it != cell) {
+                let answer = self.agent.ask_directory(other, &request, CHANGE_PATIENCE).await;
+                if !is_unknown(&answer) {
+                    return answer;
+                }
+            }
+        }
+        answer
     }
 
     /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.

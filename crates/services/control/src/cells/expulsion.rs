@@ -5,6 +5,8 @@
 //! EXPEL-2. It records that word, and from then on lets in no client and no new node, whatever restarts.
 //! EXPEL-3. It sets each tenant's replica aside, and then starts over as a new node. Nothing is erased.
 //!     That waits until the fleet is in format 5, since a peer of format 4 would take it for a drop.
+//! EXPEL-4. A former root may have acknowledged revocations. So the node first has the root revoke each
+//!     token that its own mirror has seen revoked.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,6 +23,7 @@ use crate::directory::{Request, RootRequest};
 use crate::node::agent::Agent;
 use crate::node::local_state::{Keyspace, LocalState};
 use crate::node::node_sync::PATIENCE;
+use crate::record::Change;
 use crate::{Control, Error, Result};
 
 const ASKING_PAUSE: Duration = Duration::from_secs(3);
@@ -101,6 +104,28 @@ impl Agent {
         is_given_up.then_some(contacts)
     }
 
+    /// EXPEL-4.
+    async fn repeat_revocations(&self, contacts: &[NodeInfo]) -> Result<()> {
+        let revoked = self.mirror.revoked_tokens();
+        if revoked.is_empty() {
+            return Ok(());
+        }
+        let records = self.records_at(contacts).await;
+        if records.is_empty() {
+            return Err(Error::no_directory());
+        }
+        for token in revoked {
+            if records.iter().any(|it| matches!(it, Change::Token(valid) if *valid == token)) {
+                let order = CellRequest::Directory(format::encode(&Request::RevokeToken(token)));
+                let asks = contacts.iter().map(|it| self.send_errand(it, &order, PATIENCE));
+                if !join_all(asks).await.contains(&Ok(())) {
+                    return Err(Error::no_directory());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// A file names its database only by its id, and no directory will know that.
     async fn note_what_is_set_aside(&self) {
         let mut own = Vec::from_iter(self.mirror.read().own.values().cloned());
@@ -128,6 +153,10 @@ impl Control {
             "this node's cell was given up, so it sets its replicas aside and starts over"
         );
         self.names.iter().for_each(|names| names.withdraw());
+        while let Err(error) = self.agent.repeat_revocations(&contacts).await {
+            tracing::warn!(%error, "the root has yet to hear which tokens were revoked here");
+            self.cluster.env().sleep(ASKING_PAUSE).await;
+        }
         while self.cluster.format() < Format::FIVE
             && self.agent.format_at(&contacts).await < Format::FIVE
         {

@@ -68,15 +68,18 @@ impl News {
 impl Agent {
     /// The one that is in force in the cell of these nodes, or the first if none answers.
     pub async fn format_at(&self, nodes: &[NodeInfo]) -> Format {
-        let cell_rpc = CellRequest::Directory(format::encode(&Request::News(Edition::default())));
-        let asks = nodes.iter().map(|it| self.send_errand::<Option<News>>(it, &cell_rpc, PATIENCE));
-        let records =
-            join_all(asks).await.into_iter().flatten().flatten().flat_map(|it| it.records);
-        let formats = records.filter_map(|record| match record {
+        let formats = self.records_at(nodes).await.into_iter().filter_map(|record| match record {
             Change::FleetSettings(settings) => Some(settings.format),
             _ => None,
         });
         formats.max().unwrap_or(Format::FIRST)
+    }
+
+    /// The fleet-wide records, once for each of those nodes of another cell that answers.
+    pub async fn records_at(&self, nodes: &[NodeInfo]) -> Vec<Change> {
+        let cell_rpc = CellRequest::Directory(format::encode(&Request::News(Edition::default())));
+        let asks = nodes.iter().map(|it| self.send_errand::<Option<News>>(it, &cell_rpc, PATIENCE));
+        join_all(asks).await.into_iter().flatten().flatten().flat_map(|it| it.records).collect()
     }
 }
 

@@ -55,6 +55,11 @@ impl DirectoryLeader {
         draining: bool,
         room: &Room,
     ) -> Result<Member> {
+        if members.iter().all(|it| it.info.name != name)
+            && self.agent().mates().iter().any(|it| it.name == name)
+        {
+            return Err(Error::Unavailable(format!("node {name} has yet to join; try again")));
+        }
         let id = self.fleet_with(members.clone(), &[]).named(name)?.id();
         let before = self.fleet(members.clone());
         members.iter_mut().filter(|it| it.info.id == id).for_each(|it| it.draining = draining);

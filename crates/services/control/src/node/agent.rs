@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, Quarantine, Status};
+use rookery_cluster::{Cluster, Quarantine, Status, UnprovedStarts};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
 use rookery_runtime::{
@@ -139,6 +139,10 @@ pub struct Agent {
     pub is_stopping: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
+    /// As they were last written.
+    pub unproved_starts: tokio::sync::Mutex<UnprovedStarts>,
+    /// The departed replicas that this run has asked its store to shred (END-7).
+    pub shredding: Mutex<BTreeSet<PartitionId>>,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
     /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
@@ -219,6 +223,9 @@ impl Agent {
         let forgotten: BTreeSet<NodeId> =
             local_state.load(Keyspace::Forgotten)?.pop().unwrap_or_default();
         forgotten.iter().for_each(|&node| cluster.note_forgotten_earlier(node));
+        let unproved_starts: UnprovedStarts =
+            local_state.load(Keyspace::UnprovedStarts)?.pop().unwrap_or_default();
+        cluster.note_unproved_starts(unproved_starts.clone());
         let returners =
             Mutex::new(local_state.load(Keyspace::Returners)?.pop().unwrap_or_default());
         let founder = Bootstrapper::new(&local_state, absent_seeds)?;
@@ -242,6 +249,8 @@ impl Agent {
             slow_nodes: Mutex::default(),
             is_stopping: false.into(),
             may_hold_alone: true.into(),
+            unproved_starts: unproved_starts.into(),
+            shredding: Mutex::default(),
             rebuilt: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
@@ -356,7 +365,7 @@ impl Agent {
             alerts.push(format!(
                 "Node {name} started on an old disk, and its partitions went on before a peer could \
                  say so. If another of their disks was old too, commits are lost: check the databases \
-                 that have a replica there. Restarting the node clears this alert"
+                 that have a replica there. Restarting the node gracefully clears this alert"
             ));
         }
         alerts.extend(self.difference_alerts().await);

@@ -28,6 +28,10 @@ pub enum Keyspace {
     /// The contacts of the root that has said that this node's cell is given up.
     Expulsion = 16,
     // Disks of formats 7 and 8 may have a value under 23.
+    /// From format 9: the starts that a peer may yet show to have been on an old disk.
+    UnprovedStarts = 24,
+    /// From format 9: the latest tokens that were revoked, in a fleet of several cells.
+    RevokedTokens = 25,
 }
 
 impl Keyspace {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLockReadGuard;
+use parking_lot::{Mutex, RwLockReadGuard};
 use rookery_auth::TokenId;
 use rookery_backup::Branches;
 use rookery_cluster::Cluster;
@@ -42,6 +42,8 @@ const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
 /// How long a change to a tenant may stay unflushed. Every few flushes cause a compaction.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
+/// At a former root only the token of `rookery init` can revoke, so no customer pushes these out.
+const REVOKED_TOKENS_MAX: usize = 1024;
 const TENANT_GENERATIONS: usize = 64;
 
 pub struct Mirror {
@@ -50,6 +52,8 @@ pub struct Mirror {
     local_state: LocalState,
     owner: Owner,
     state: NestedLock<State>,
+    /// The latest first.
+    revoked_tokens: Mutex<Vec<TokenRecord>>,
     generation: AtomicU64,
     /// Each is shared by many tenants.
     tenant_generations: [AtomicU64; TENANT_GENERATIONS],
@@ -266,6 +270,9 @@ impl Mirror {
         let env = cluster.env().clone();
         let mirror = Arc::new(Mirror {
             terms: Terms::default(),
+            revoked_tokens: Mutex::new(
+                local_state.load(Keyspace::RevokedTokens)?.pop().unwrap_or_default(),
+            ),
             cluster,
             local_state,
             owner,
@@ -530,6 +537,27 @@ impl Mirror {
         Ok(page)
     }
 
+    /// EXPEL-4.
+    fn note_revocations(&self, changes: &[Change], writes: &mut Writes) {
+        let state = self.read();
+        let revoked = Vec::from_iter(changes.iter().filter_map(|change| match change {
+            Change::Removed { subject: Subject::Token { id, .. }, .. } => state.tokens.get(id),
+            _ => None,
+        }));
+        if revoked.is_empty() || state.cells.is_empty() || self.cluster.format() < Format::NINE {
+            return;
+        }
+        let mut latest = self.revoked_tokens.lock();
+        latest.splice(..0, revoked.into_iter().cloned());
+        latest.truncate(REVOKED_TOKENS_MAX);
+        writes.put(Keyspace::RevokedTokens, &[], &*latest);
+    }
+
+    /// The latest, in a fleet of several cells.
+    pub fn revoked_tokens(&self) -> Vec<TokenRecord> {
+        self.revoked_tokens.lock().clone()
+    }
+
     async fn take(&self, changes: Vec<Change>, cursor: Version, base: Base) -> Result<()> {
         if changes.is_empty() && base == Base::Kept {
             self.state.write().cursor = cursor;
@@ -541,7 +569,9 @@ impl Mirror {
                 self.follow_format(settings.format).await;
             }
         }
-        self.local_state.write(writes_for(&changes, cursor, base)).await?;
+        let mut writes = writes_for(&changes, cursor, base);
+        self.note_revocations(&changes, &mut writes);
+        self.local_state.write(writes).await?;
         // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
         if changes.iter().any(|change| {
             matches!(change.subject(), Subject::Member(_) | Subject::Cell(_) | Subject::Succession)

@@ -10,7 +10,9 @@
 //! END-5. It clears its tombstone of a partition that its mirror and the directory both list. So
 //!     what was purged at forgotten nodes is rebuilt on them when they return.
 //! END-6. A record of a purge also removes the files that it has set aside of that database. A file
-//!     names its database by the home in its layout.
+//!     names its database by the home in its layout, or if it cannot be read, by the partition in its name.
+//! END-7. The rows of a replica that has left are only deleted. They are shredded once this cell no longer
+//!     lists the partition, since it was purged, or may be where this node does not hear of it.
 
 use std::collections::BTreeMap;
 
@@ -56,20 +58,31 @@ impl Agent {
             let listed = fates.into_iter().filter(|&(_, fate)| fate == Fate::Listed);
             listed.for_each(|(partition, _)| self.cluster.clear_tombstone(partition));
         }
+        self.shred_departed().await;
         self.remove_purged_files().await.map(|()| in_use)
+    }
+
+    /// END-7.
+    async fn shred_departed(&self) {
+        let mut due = self.cluster.unshredded().await;
+        if !due.is_empty() {
+            let (listed, mut asked) = (self.listed_partitions(), self.shredding.lock());
+            asked.retain(|it| due.binary_search(it).is_ok());
+            due.retain(|it| !listed.contains(it) && asked.insert(*it));
+        }
+        if !due.is_empty() {
+            self.cluster.shred(due).await;
+        }
     }
 
     /// END-6.
     async fn remove_purged_files(&self) -> Result<()> {
         let files = self.cluster.set_aside_files().await.unwrap_or_default().into_iter();
-        let mut files = Vec::from_iter(files.filter_map(|it| Some((it.name, it.summary.ok()?))));
-        files.retain(|(_, it)| !it.partition.is_directory());
+        let mut files = Vec::from_iter(files.filter_map(|it| Some((it.owner()?, it.name))));
+        files.retain(|(owner, _)| !owner.is_directory());
         for files in files.chunks(PARTITIONS_PER_REQUEST_MAX) {
-            let homes = Vec::from_iter(files.iter().map(|(_, it)| (it.partitions[0], None)));
-            let fates = self.fates(&homes).await?;
-            for (name, _) in
-                files.iter().filter(|it| fates.contains(&(it.1.partitions[0], Fate::Purged)))
-            {
+            let fates = self.fates(&Vec::from_iter(files.iter().map(|it| (it.0, None)))).await?;
+            for (_, name) in files.iter().filter(|it| fates.contains(&(it.0, Fate::Purged))) {
                 if let Err(error) = self.cluster.remove_set_aside(name.clone()).await {
                     tracing::warn!(name, error, "a file of a purged database stays for now");
                 }

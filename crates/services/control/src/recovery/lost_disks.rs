@@ -8,17 +8,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_cluster::{Lag, Quarantine, Status};
+use rookery_cluster::{Lag, Quarantine, Status, UnprovedStarts};
+use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::api::AuditEntry;
 use crate::node::agent::{self, Agent, Report, Request};
+use crate::node::local_state::Keyspace;
 use crate::node::node_sync::PATIENCE;
 use crate::orders::Call;
 use crate::placement::Health;
 use crate::record::PartitionRecord;
-use crate::{Error, Result};
+use crate::{Control, Error, Result};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
@@ -50,6 +52,9 @@ pub async fn watch(agent: Arc<Agent>) {
                 agent.bar_former_disk(former).await;
             }
         }
+        if let Err(error) = agent.keep_unproved_starts().await {
+            tracing::warn!(%error, "could not record that this node went on without proof");
+        }
         if !agent.cluster.is_current().await {
             // The disk is adopted once the node is up, even if nobody asks whether it is.
             let (Report { waiting_for, .. }, now) =
@@ -69,6 +74,18 @@ pub fn advice(names: &[impl AsRef<str>]) -> String {
     match names {
         [_] => format!("Bring it back, or if it is gone for good, run {commands}"),
         _ => format!("Bring them back, or if they are gone for good, run {commands}"),
+    }
+}
+
+impl Control {
+    /// For a node that is told to stop, which is how an operator clears the alert about an old disk. A crash does not.
+    pub async fn clear_old_disk_alert(&self) {
+        let (kept, none) = (self.agent.unproved_starts.lock().await, UnprovedStarts::default());
+        if kept.is_refuted
+            && let Err(error) = self.agent.local_state.keep(Keyspace::UnprovedStarts, &none).await
+        {
+            tracing::warn!(%error, "could not clear the alert about an old disk");
+        }
     }
 }
 
@@ -129,11 +146,25 @@ impl Agent {
         })
     }
 
+    /// P15. The peer that knows better may be away for longer than this process runs.
+    async fn keep_unproved_starts(&self) -> Result<()> {
+        let mut kept = self.unproved_starts.lock().await;
+        let starts = self.cluster.unproved_starts().await;
+        if starts != *kept && self.cluster.format() >= Format::NINE {
+            self.local_state.keep(Keyspace::UnprovedStarts, &starts).await?;
+            *kept = starts;
+        }
+        Ok(())
+    }
+
     /// For a node that is otherwise up: whatever its disk began as, it is now as good as any. Returns
     /// what that still waits for.
     pub async fn adopt_disk(&self, status: &Status) -> Option<String> {
         if status.is_current {
             return None;
+        }
+        if let Err(error) = self.keep_unproved_starts().await {
+            return Some(format!("its disk: {error}"));
         }
         let machine = self.machine.clone();
         if let Err(error) = self.cluster.env().offload(move || machine.adopt_files()).await {

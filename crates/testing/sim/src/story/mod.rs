@@ -482,6 +482,7 @@ stories! {
     paused_leader
     all_crash
     restart_while_another_is_down
+    late_order_names_a_lost_disk
     machine_put_back_with_its_memory
     given_up_disk_meets_a_forgotten_node
     empty_disk

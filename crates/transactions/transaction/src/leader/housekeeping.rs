@@ -15,7 +15,7 @@ use super::{Leader, Shared};
 /// wanted again, it waits twice as long.
 const REST_AFTER: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(24);
 /// A replica that hears nothing leaves memory, though a transaction may be open and silent.
-const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(11);
 
 pub(super) struct Activity {
     attachment: Option<Arc<dyn Any + Send + Sync>>,
@@ -25,6 +25,8 @@ pub(super) struct Activity {
     rests: bool,
     rest_after: Duration,
     remind_at: Moment,
+    /// When the followers are next reminded, if a transaction is open.
+    confirm_at: Moment,
 }
 
 impl Activity {
@@ -37,6 +39,7 @@ impl Activity {
             rests: true,
             rest_after: REST_AFTER.start,
             remind_at: now,
+            confirm_at: now,
         }
     }
 
@@ -96,6 +99,12 @@ impl Leader {
             if now >= shared.activity.remind_at {
                 shared.activity.remind_at = now + REMINDER_INTERVAL;
                 self.tell(Event::Want { partition: self.partition });
+            }
+            if !shared.transactions.open.is_empty() && now >= shared.activity.confirm_at {
+                shared.activity.confirm_at = now + REMINDER_INTERVAL;
+                // Followers that have left memory know no leader, and two of them would elect another.
+                let leader = self.clone();
+                self.env.spawn(async move { drop(leader.confirm().await) });
             }
             if shared.sweeps.is_due(now) {
                 let leader = self.clone();

@@ -16,8 +16,8 @@ const SEEDS: u64 = 3;
 const REST: Duration = Duration::from_secs(6);
 
 /// One replica is down, and the machines of the other two commit, and then lose power while the fourth node stands
-/// still. Checks which nodes have an alert once that is back.
-fn play(seed: u64, are_on_snapshots: bool) {
+/// still. Checks which nodes have an alert once that is back. The two crash `[before, after]` times around that.
+fn play(seed: u64, are_on_snapshots: bool, [before, after]: [usize; 2]) {
     let (world, stack) = (World::new(seed), SqlStack::new(1, 4));
     let outside = Process::new(&world, String::new());
     let whole = Fleet::new(&outside, 4, Box::new(stack.clone()));
@@ -58,8 +58,17 @@ fn play(seed: u64, are_on_snapshots: bool) {
             let status = fleet.on(machine, async |it| it.cluster.status().await).await.unwrap();
             assert!(status.caught_up, "it goes on without the fourth node: {status:?}");
         }
+        let crash_in_turn = async |times: usize| {
+            for &machine in holders.iter().cycle().take(2 * times) {
+                fleet.crash(machine);
+                fleet.start(machine);
+                fleet.outside.sleep(REST).await;
+            }
+        };
+        crash_in_turn(before).await;
         process.set_paused(false);
         fleet.outside.sleep(REST).await;
+        crash_in_turn(after).await;
 
         let ask = async |machine| {
             let it = control(machine);
@@ -85,10 +94,19 @@ fn play(seed: u64, are_on_snapshots: bool) {
 
 #[test]
 fn two_snapshots_that_only_a_bystander_knows_for_old_raise_an_alert_once_it_is_back() {
-    (0..SEEDS).for_each(|seed| play(seed, true));
+    (0..SEEDS).for_each(|seed| play(seed, true, [0, 0]));
+}
+
+#[test]
+fn the_alert_about_an_old_disk_outlasts_crashes_before_and_after_the_bystander_is_back() {
+    for crashes in [[1, 0], [3, 0], [0, 1]] {
+        (0..SEEDS).for_each(|seed| play(seed, true, crashes));
+    }
 }
 
 #[test]
 fn a_power_cut_that_a_bystander_sleeps_through_raises_no_alert() {
-    (0..SEEDS).for_each(|seed| play(seed, false));
+    for crashes in [[0, 0], [2, 1]] {
+        (0..SEEDS).for_each(|seed| play(seed, false, crashes));
+    }
 }

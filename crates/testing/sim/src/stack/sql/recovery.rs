@@ -565,6 +565,16 @@ fn a_passage_outlives_the_salvage_of_either_directory() {
     }
 }
 
+#[test]
+fn an_order_to_change_cells_outlives_a_directory_that_is_lost_as_it_answers() {
+    for (seed, millis) in (0..).zip([10, 0, 0, 10]) {
+        for cell in [0, 1] {
+            let stack = SqlStack::new(1, 7).in_format(Format::BASE, 14);
+            play_on(seed % 2, 14, stack, move |scene| salvage_in_a_passage(scene, cell, millis));
+        }
+    }
+}
+
 /// The root has none until the fleet is upgraded, but the mirror that a salvage takes over always has.
 #[test]
 fn a_salvaged_cell_keeps_fleet_settings_that_the_root_has_never_written() {
@@ -1218,6 +1228,59 @@ fn a_former_root_that_revokes_a_token_names_the_cell_of_its_heir_as_not_told() {
             assert_eq!(scene.at(lost[0], revoke).await.unwrap().cells_not_told, [1]);
         });
     }
+}
+
+#[test]
+fn a_token_that_a_former_root_has_revoked_is_revoked_in_the_fleet_once_they_meet() {
+    for restarts in [false, true] {
+        play((6, 3), async move |scene: Scene| {
+            let (fleet, heir) = (&*scene.fleet, scene.fleet.machines_in(CellId(1))[0]);
+            let revoked = scene.issue_token_at(heir).await.unwrap();
+            let kept = scene.issue_token_at(heir).await.unwrap();
+            let (lost, id) = (scene.lose(CellId::FIRST).await, revoked.about.id.clone());
+            scene.set_apart(&lost, true);
+            lost.iter().for_each(|&machine| fleet.start(machine));
+            fleet.outside.sleep(REST).await;
+            let revoke = async move |it: Arc<Control>| it.revoke_token(&Scope::Operator, &id).await;
+            scene.at(lost[0], revoke).await.unwrap();
+            if restarts {
+                lost.iter().for_each(|&machine| fleet.crash(machine));
+            }
+            scene.set_apart(&lost, false);
+            scene.await_expulsion(&lost[..1]).await;
+            assert_eq!(scene.obeys(heir, &revoked).await, Ok(false));
+            assert_eq!(scene.obeys(heir, &kept).await, Ok(true));
+        });
+    }
+}
+
+#[test]
+fn a_drain_denies_no_node_that_is_back_and_has_yet_to_be_listed() {
+    play((8, 4), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let [first, second] = [0, 1].map(|cell| fleet.machines_in(CellId(cell)));
+        let (back, id) = (second[3], fleet.id(second[3]));
+        for asked in [first[0], second[0]] {
+            fleet.crash(back);
+            fleet.outside.sleep(REST).await;
+            scene.forget(back).await;
+            fleet.outside.sleep(REST * 3).await;
+            fleet.start(back);
+            let is_linked =
+                |&it: &usize| fleet.node(it).unwrap().cluster.network().linked_ids().contains(&id);
+            while !second.iter().all(is_linked) {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+            let undrain =
+                async move |it: Arc<Control>| it.set_draining(&back.to_string(), false).await;
+            let answer = scene.at(asked, undrain).await;
+            assert!(matches!(answer, Ok(()) | Err(Error::Unavailable(_))), "{answer:?}");
+            fleet.outside.sleep(REST).await;
+            assert_eq!(scene.at(asked, undrain).await, Ok(()));
+        }
+        let unknown = scene.at(first[0], async |it| it.set_draining("99", true).await).await;
+        assert!(matches!(unknown, Err(Error::NotFound(_))), "{unknown:?}");
+    });
 }
 
 impl Scene {

@@ -182,3 +182,19 @@ fn a_listener_that_is_in_a_block_keeps_its_tenant_in_memory() {
         listener.batch_execute("SELECT").await.unwrap();
     });
 }
+
+#[test]
+fn followers_that_are_short_of_memory_do_not_unseat_the_leader_of_a_silent_transaction() {
+    play(0, async |it| {
+        let client = it.log_in(0, 0).await;
+        client.batch_execute(&format!("BEGIN; {INSERT}")).await.unwrap();
+        let (_, leader) = it.leader(0).unwrap();
+        it.pause(200).await;
+        for machine in 0..3 {
+            let other = it.log_in(0, machine).await;
+            other.batch_execute("SELECT count(*) FROM orders").await.unwrap();
+        }
+        assert!(!leader.is_deposed());
+        client.batch_execute("COMMIT").await.unwrap();
+    });
+}

@@ -337,8 +337,10 @@ fn followers_that_were_evicted_learn_their_leader_from_a_round() {
     }
     let term = trio.term;
     trio.tell(LEADER, Event::Confirm { partition: PARTITION, term, round: 1 });
+    // The leader's objection would come too late.
+    trio.deaf = vec![NODES[LEADER]];
     trio.tell(1, Event::Want { partition: PARTITION });
-    (0..30).for_each(|_| trio.tick(0));
+    trio.tick(0);
     assert_eq!(trio.term, term);
 }
 

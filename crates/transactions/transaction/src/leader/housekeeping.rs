@@ -39,7 +39,7 @@ impl Activity {
             rests: true,
             rest_after: REST_AFTER.start,
             remind_at: now,
-            confirm_at: now,
+            confirm_at: now + REMINDER_INTERVAL,
         }
     }
 
@@ -100,7 +100,10 @@ impl Leader {
                 shared.activity.remind_at = now + REMINDER_INTERVAL;
                 self.tell(Event::Want { partition: self.partition });
             }
-            if !shared.transactions.open.is_empty() && now >= shared.activity.confirm_at {
+            if shared.transactions.open.is_empty() {
+                // Those that have ended have reached the followers.
+                shared.activity.confirm_at = now + REMINDER_INTERVAL;
+            } else if now >= shared.activity.confirm_at {
                 shared.activity.confirm_at = now + REMINDER_INTERVAL;
                 // Followers that have left memory know no leader, and two of them would elect another.
                 let leader = self.clone();

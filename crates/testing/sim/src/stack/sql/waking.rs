@@ -188,12 +188,17 @@ fn followers_that_are_short_of_memory_do_not_unseat_the_leader_of_a_silent_trans
     play(0, async |it| {
         let client = it.log_in(0, 0).await;
         client.batch_execute(&format!("BEGIN; {INSERT}")).await.unwrap();
-        let (_, leader) = it.leader(0).unwrap();
+        let (machine, leader) = it.leader(0).unwrap();
         it.pause(200).await;
-        for machine in 0..3 {
-            let other = it.log_in(0, machine).await;
-            other.batch_execute("SELECT count(*) FROM orders").await.unwrap();
+        // The leader's objection would come too late.
+        let process = it.fleet.node(machine).unwrap().process;
+        process.set_paused(true);
+        for follower in (0..3).filter(|&follower| follower != machine) {
+            it.fleet.node(follower).unwrap().cluster.wake(leader.partition());
+            it.fleet.outside.sleep(Duration::from_millis(150)).await;
         }
+        process.set_paused(false);
+        it.pause(2).await;
         assert!(!leader.is_deposed());
         client.batch_execute("COMMIT").await.unwrap();
     });

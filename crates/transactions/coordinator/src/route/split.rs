@@ -344,7 +344,10 @@ impl SplitTransaction {
     }
 
     pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        self.pass_gate().await?;
+        if let Err(error) = self.pass_gate().await {
+            Box::pin(self.cell.branches.lock().await.disband_and_wait(error.clone())).await;
+            return Err(error);
+        }
         self.branches().await?.commit(receipt).await?;
         for (index, key, at) in &self.router.new_keys {
             self.site.ceilings.maps.report(&self.router.layout, (*index, key), *at);

@@ -92,6 +92,8 @@ impl DirectoryLeader {
                     Box::pin(controller.sweep(&archive, &mut standings, &mut incoming)).await
             {
                 tracing::info!(%error, "the archive will be checked later");
+                // The archivers could not reach the place either, and are to have a round first.
+                standings.values().for_each(|it| it.lock().ends = None);
             }
         }
     }

@@ -6,7 +6,7 @@
 
 **Cause.** A move gave up early only if a voter *fell* silent. One that named a disk which was silent from the start used all its patience.
 
-**Fix.** It also gives up once that disk has an heir, and is planned afresh.
+**Fix.** It also gives up once that disk has an heir or is struck off, and is planned afresh.
 
 **Test.** `a_move_that_names_a_lost_disk_does_not_hold_up_its_repair`.
 

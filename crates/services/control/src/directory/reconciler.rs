@@ -381,8 +381,11 @@ impl DirectoryLeader {
         let at_first = linked();
         // It would wait in vain for a voter that was silent from the start.
         let is_outdated = || {
-            let mended = || self.mirrored_fleet().mend(&to.voters);
-            to.voters.iter().any(|it| !linked().contains(it) && !mended().contains(it))
+            let (fleet, linked) = (self.mirrored_fleet(), linked());
+            let stays = |voter: &NodeId| {
+                fleet.nodes().any(|it| it.id() == *voter) && fleet.mend(&to.voters).contains(voter)
+            };
+            to.voters.iter().any(|it| !linked.contains(it) && !stays(it))
         };
         let setback = async {
             loop {

@@ -194,7 +194,9 @@ fn followers_that_are_short_of_memory_do_not_unseat_the_leader_of_a_silent_trans
         let process = it.fleet.node(machine).unwrap().process;
         process.set_paused(true);
         for follower in (0..3).filter(|&follower| follower != machine) {
-            it.fleet.node(follower).unwrap().cluster.wake(leader.partition());
+            let cluster = it.fleet.node(follower).unwrap().cluster;
+            cluster.ask_itself_first(leader.partition());
+            cluster.wake(leader.partition());
             it.fleet.outside.sleep(Duration::from_millis(150)).await;
         }
         process.set_paused(false);

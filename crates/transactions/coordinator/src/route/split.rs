@@ -337,17 +337,19 @@ impl SplitTransaction {
             if self.growth.take_disk_check(true) {
                 Box::pin(self.branches().await?.check_disks(true)).await?;
             }
-            self.branches().await?.pass_gate().await?;
+            let mut branches = self.branches().await?;
+            if let Err(error) = branches.pass_gate().await {
+                Box::pin(branches.disband_and_wait(error.clone())).await;
+                return Err(error);
+            }
+            drop(branches);
             self.has_passed_gate = true;
         }
         Ok(())
     }
 
     pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        if let Err(error) = self.pass_gate().await {
-            Box::pin(self.cell.branches.lock().await.disband_and_wait(error.clone())).await;
-            return Err(error);
-        }
+        self.pass_gate().await?;
         self.branches().await?.commit(receipt).await?;
         for (index, key, at) in &self.router.new_keys {
             self.site.ceilings.maps.report(&self.router.layout, (*index, key), *at);

@@ -80,7 +80,10 @@ impl Scene {
             crate::stack::Session::enter_by(&mut session, 0);
             session.run_script(script).await.ok()
         };
+        // Its links have long ended. Appends that waited for it all the same would be no catching up.
+        (0..MACHINES).filter(|&it| it != 1).for_each(|it| self.fleet.wires.cut(it, 1));
         self.fleet.insist("write without it", write).await;
+        (0..MACHINES).for_each(|it| self.fleet.wires.mend(it, 1));
     }
 
     async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(

@@ -1015,7 +1015,22 @@ A restore to a moment, during crashes, ended with "it was interrupted: the leade
 `scripts/demo` passed. The Debian package's binary, and one from `cargo install --git`, each served pgbench.
 
 ## Regression tests that no longer fail
-At 03a1509a, 456 tests of `make regressions` failed without their fixes, as they should. Those of these ten edits passed, so they guard nothing. Why was not traced.
+At a2d587af, the tests of fourteen edits of `make regressions` passed without their fixes. Each edit now names a test that was seen to pass with its fix and to fail without.
+The former tests stay, and no fix was deleted. The reasons come from reading, and the new test's result bears each out only so far. The other edits were not run again for this.
 
-`predictions_are_read_once`, `first_crowd_keeps_guessing`, `drain_waits_long_at_once`, `drain_blocks_another`, `snapshot_awaits_commits`,
-`question_is_not_put_to_the_heir`, `survey_leaves_the_generation`, `idle_by_the_store_alone`, `round_is_forgotten_at_a_tick`, `closures_never_grow`.
+| Edit | Why its test passed | What reaches the fault now |
+| --- | --- | --- |
+| `unsealed_tail_is_trusted` | Recovery prefers an appended entry to its first copy | The log is copied twice, and each large write gets a hole in turn |
+| `inherited_commit_is_not_settled` | A disk had the decision, or the draw of an id was a commit whose resolving settled the other | A commit that draws no id, through its anchor's node |
+| `survey_leaves_the_generation` | The rival came after the commit, by when the key's place can be known | The rival comes before the commit, and without the fix inserts the key again |
+| `idle_by_the_store_alone` | The archiver wakes a replica whose log is unread | A replica's disk is read after a loss of power |
+| `late_forget_bars` | Not traced. It needs a paused node to get the order, and watches only another | The order is kept back, and delivered once the forgotten node is back |
+| `fatal_panic_frees_its_lock` | A panic that unwinds ends the test's program with the same status | A destructor tells if it runs. The edit also passes over the exit for panics that are not contained |
+| `round_is_forgotten_at_a_tick` | Sending a round keeps the replica awake too | The edit takes out both |
+| `snapshot_awaits_commits` | A handover carries the reader, which then reads no snapshot | A reader of a snapshot outlives a leader that is cut off |
+| `question_is_not_put_to_the_heir` | From format 6, a leader that hands over says so, and any request follows it | Twelve readers ask during handovers in format 5 |
+| `closures_never_grow` | A snapshot at a timestamp closes no gate | Round trips of 600 ms, beside writers, void every such snapshot |
+| `drain_waits_long_at_once` | A tenant's transaction is carried, and not waited for | The first drain is timed beside a transaction that cannot be carried |
+| `drain_blocks_another` | Any refusal would do, as of a node that had its replica by then | The node's disk stands still, and the reason is checked |
+| `predictions_are_read_once` | The first of a kind takes update locks on a guess, which outlast a short pause | A pause that only learned patience outlasts |
+| `first_crowd_keeps_guessing` | A guess has no limit once somebody ahead has written the row | Those ahead write another row for that long |

@@ -90,6 +90,14 @@ mod tests {
 
     use super::*;
 
+    struct Unwound;
+
+    impl Drop for Unwound {
+        fn drop(&mut self) {
+            println!("freed the lock");
+        }
+    }
+
     /// It runs itself again, since the process ends.
     #[test]
     fn a_panic_under_a_shared_lock_ends_the_process_without_freeing_it() {
@@ -99,6 +107,7 @@ mod tests {
             _ = contain_call(|| panic!("under no lock"));
             println!("outlived the first");
             _ = contain_call(|| {
+                let _unwound = Unwound;
                 let _guard = SHARED.lock();
                 panic!("in the middle of a change");
             });

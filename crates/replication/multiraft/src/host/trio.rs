@@ -15,7 +15,7 @@ use crate::messaging::message::ReplicaMessage;
 use crate::tail::NODE_CACHE_BYTES_MAX;
 use crate::{
     Change, Command, Commit, DiskOrigin, Effect, Event, Goal, Host, Job, StartupScan, TICK, Write,
-    Zones,
+    Zones, state_at_rest,
 };
 
 const PARTITION: PartitionId = PartitionId(7);
@@ -168,6 +168,19 @@ fn a_leader_and_one_follower_are_no_majority_until_both_have_written() {
     assert_eq!(trio.committed, 0);
     trio.release_log();
     assert_eq!(trio.committed, 1);
+}
+
+#[test]
+fn a_replica_at_rest_tells_no_state_while_its_log_has_a_commit_that_its_store_lacks() {
+    let mut trio = Trio { held: None, ..Trio::with_held_log() };
+    trio.propose(b"");
+    trio.nodes[LEADER].2.flush().unwrap();
+    trio.propose(b"");
+    let (host, log, store) = &trio.nodes[LEADER];
+    let applied =
+        |store: &MemoryStore| Some(state_at_rest(PARTITION, log, store).unwrap()?.applied.index);
+    assert_eq!(applied(store), Some(host.applied(PARTITION).unwrap()));
+    assert_eq!(applied(&store.after_power_loss(0)), None);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use tempfile::TempDir;
 /// Smaller than any real one, so that small writes tear too.
 const SECTOR_BYTES: usize = 128;
 const LARGE_WRITE_BYTES: usize = 64 << 10;
+const SECTORS_PER_HOLE: usize = LARGE_WRITE_BYTES / SECTOR_BYTES;
 
 pub type Image = BTreeMap<OsString, Vec<u8>>;
 
@@ -123,7 +124,8 @@ impl Platter {
     }
 
     /// Of the dirty sectors, a loss keeps none, either half, all but one, or any.
-    /// Each of the deleted files may be back. Or one file is torn at the middle byte of its changes.
+    /// Each of the deleted files may be back. Or one file is torn at the middle byte of its changes,
+    /// or lacks one sector of each of its large writes in turn.
     fn lose_power(&mut self) {
         let Some(mut losses) = self.losses.take() else { return };
         let mut random = StdRng::from_rng(&mut self.random);
@@ -140,7 +142,9 @@ impl Platter {
             losses.push(image);
         }
         for name in self.synced.keys().filter(|it| self.dirty.contains_key(*it)) {
-            for torn in self.torn(name) {
+            let holes = (SECTORS_PER_HOLE..self.dirty[name].len()).step_by(SECTORS_PER_HOLE);
+            let holed = holes.map(|hole| self.written(name, |rank, _| rank != hole));
+            for torn in holed.chain(self.torn(name)) {
                 let mut image = self.synced.clone();
                 image.insert(name.clone(), torn);
                 losses.push(image);

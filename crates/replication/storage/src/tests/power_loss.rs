@@ -66,8 +66,11 @@ fn no_torn_copy_replaces_its_original() {
     }
     let written = contents(&log);
     watched.take_losses();
-    log.rewrite().unwrap();
-    assert!(watched.take_losses().into_iter().all(|image| recover(image) == written));
+    // Recovery prefers an appended entry to its copy, but a later copy to an earlier one.
+    for _ in 0..2 {
+        log.rewrite().unwrap();
+        assert!(watched.take_losses().into_iter().all(|image| recover(image) == written));
+    }
 }
 
 /// The log is used on as if nothing had happened, opened again with no loss of power, and then loses it.

@@ -113,6 +113,47 @@ fn a_reader_that_is_expected_to_write_looks_ahead_at_former_leaders() {
 }
 
 #[test]
+fn a_snapshot_awaits_no_commit_and_so_needs_no_leader() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let (machine, leader) = fleet.leader_of(APART).unwrap();
+        let mut reader = begin(&leader).await;
+        assert_eq!(reader.get(INDEX, b"k", Access::EXISTS, Sees::Everything).await, Ok(None));
+        assert!(leader.drain().finish(Duration::from_secs(1)).await);
+        assert_eq!(reader.get(INDEX, b"j", Access::EXISTS, Sees::Everything).await, Ok(None));
+        assert!(reader.reads_one_view());
+        fleet.machines().for_each(|other| fleet.wires.cut(other, machine));
+        assert!(leader.confirm().await.is_err() && leader.is_deposed());
+        fleet.machines().for_each(|other| fleet.wires.mend(other, machine));
+        assert_eq!(reader.await_rows().await, Ok(()));
+    });
+}
+
+/// It belongs to no tenant, and so cannot be carried.
+#[test]
+fn a_first_drain_gives_up_on_a_slow_transaction_within_100_ms() {
+    const GLANCE: Duration = Duration::from_millis(1);
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let (machine, leader) = fleet.leader_of(APART).unwrap();
+        let mut writer = begin(&leader).await;
+        writer.insert(INDEX, b"j", cells::single(b"row")).await.unwrap();
+        let moment_of = async |is_draining| {
+            while leader.is_draining() != is_draining {
+                fleet.outside.sleep(GLANCE).await;
+            }
+            fleet.world.now()
+        };
+        let outlast = async {
+            let (began, ended) = (moment_of(true).await, moment_of(false).await);
+            assert!(ended - began < Duration::from_millis(100), "{:?}", ended - began);
+            assert_eq!(writer.commit(None).await, Ok(()));
+        };
+        join(reshape(&fleet, APART, &[1, 2, 0].map(|it| (machine + it) % 3)), outlast).await;
+    });
+}
+
+#[test]
 fn a_reader_outlives_a_later_leadership_of_its_node_too() {
     once((Workload::Sql, 0), async |fleet| {
         let mut first = connect(&fleet, 3, READ).await;

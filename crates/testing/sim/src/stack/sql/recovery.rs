@@ -870,6 +870,51 @@ fn a_node_that_was_paused_during_a_forget_bars_nobody_when_it_wakes() {
     });
 }
 
+/// Keeps back the first order to forget this node.
+struct HeldForget {
+    service: Arc<dyn Service>,
+    gone: rookery_runtime::NodeId,
+    held: Arc<Mutex<Option<Bytes>>>,
+}
+
+#[async_trait]
+impl Service for HeldForget {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        const VARIANT: u8 = 4;
+        if request.starts_with(&rookery_runtime::format::encode(&(VARIANT, vec![self.gone])))
+            && self.held.lock().replace(request.clone()).is_none()
+        {
+            return std::future::pending().await;
+        }
+        self.service.answer(caller, request).await
+    }
+}
+
+#[test]
+fn an_order_to_forget_that_arrives_after_its_call_has_ended_bars_nobody() {
+    play((5, 5), async |scene: Scene| {
+        let (fleet, gone, late) = (&*scene.fleet, 4, 3);
+        let (id, held) = (fleet.id(gone), Arc::new(Mutex::new(None)));
+        fleet.wires.wrap_service(late, ServiceId::Agent, |service| {
+            Arc::new(HeldForget { service, gone: id, held: held.clone() })
+        });
+        fleet.crash(gone);
+        fleet.outside.sleep(REST).await;
+        scene.at(0, async |it: Arc<Control>| it.forget("4").await).await.unwrap();
+        let order = held.lock().clone().unwrap();
+        let deliver = async move |node: Node| {
+            let network = node.cluster.network();
+            let reply = network.call(network.me(), ServiceId::Agent, order).await.unwrap();
+            (reply, node.cluster.is_barred(id).await)
+        };
+        fleet.start(gone);
+        fleet.outside.sleep(REST * 2).await;
+        let (reply, is_barred) = fleet.on(late, deliver).await.unwrap();
+        let answer: Result<Vec<String>, Error> = rookery_runtime::format::decode(&reply).unwrap();
+        assert!(matches!(answer, Err(Error::Abandoned(_))) && !is_barred, "{answer:?}");
+    });
+}
+
 impl Scene {
     async fn lose(&self, cell: CellId) -> Vec<usize> {
         let lost = self.fleet.machines_in(cell);

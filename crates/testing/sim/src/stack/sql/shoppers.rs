@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{Either, join, join_all, select};
@@ -141,6 +142,14 @@ impl Shopper<'_> {
 
     async fn sold(&self, product: usize) -> i64 {
         self.run(&format!("SELECT sold FROM stock WHERE id = {product}")).await.unwrap()
+    }
+
+    async fn buy(&self, product: usize, payment: impl Future<Output = ()>) {
+        self.run("BEGIN").await;
+        let sold = self.sold(product).await;
+        payment.await;
+        self.run_now(&format!("UPDATE stock SET sold = {} WHERE id = {product}", sold + 1)).await;
+        self.run_now("COMMIT").await;
     }
 
     /// It reads the stock, before and after its first write, and leaves it as it is.
@@ -311,6 +320,37 @@ fn what_one_partition_has_learned_holds_for_a_checkout_that_begins_at_another() 
                 second.check_out_at_once(&format!("{product},0"), async {}).await;
             };
             join(first.check_out_at_once("0", after(300)), late).await;
+        }
+    });
+}
+
+/// Each partition has read the predictions before any were stored, and has no news of its own to store.
+#[test]
+fn a_partition_is_as_patient_with_a_first_checkout_as_another_has_learned_to_be() {
+    in_a_shop(0..1, |shop| async move {
+        let off =
+            shop.stack.control(&shop.fleet, |it| async move { it.autopilot(Some(false)).await });
+        off.await.unwrap().unwrap();
+        shop.split().await;
+        let (slow, eager) = (shop.shopper().await, shop.shopper().await);
+        for product in 0..PRODUCTS {
+            slow.run(&format!("BEGIN; SELECT id FROM stock WHERE id = {product}")).await;
+            slow.run("COMMIT").await;
+        }
+        for _ in 0..100 {
+            slow.run("SELECT sum(sold) FROM stock").await;
+            shop.after(200).await;
+        }
+        for _ in 0..100 {
+            slow.buy(0, shop.after(200)).await;
+            slow.run("SELECT sum(sold) FROM stock").await;
+        }
+        for product in 1..PRODUCTS {
+            let second = async {
+                shop.after(100).await;
+                eager.buy(product, async {}).await;
+            };
+            join(slow.buy(product, shop.after(1900)), second).await;
         }
     });
 }
@@ -972,6 +1012,25 @@ async fn first_crowd(shop: Shop) {
 #[test]
 fn the_first_crowd_of_a_new_database_takes_turns_to_its_end() {
     in_a_shop(0..3, first_crowd);
+}
+
+/// Nobody writes the row from before the wait for the serial lock runs out until a guess at the row would have too.
+/// So only what was learned from the first turns keeps the rest in the queue.
+#[test]
+fn a_first_crowd_goes_on_taking_turns_while_those_ahead_write_another_row() {
+    in_a_shop(0..1, |shop| async move {
+        let (crowd, turns) = (shop.shoppers(32).await, AtomicUsize::new(0));
+        let check_out = crowd.iter().map(async |it| {
+            it.run("BEGIN").await;
+            let sold = it.sold(0).await;
+            let product = usize::from((6..24).contains(&turns.fetch_add(1, Relaxed)));
+            shop.after(800).await;
+            it.run_now(&format!("UPDATE stock SET sold = {} WHERE id = {product}", sold + 1)).await;
+            it.run_now("COMMIT").await;
+        });
+        join_all(check_out).await;
+        assert_eq!(crowd[0].sold(0).await, 14);
+    });
 }
 
 /// The longest read among `count` who begin together. The first two pause for 0.8 s, and the rest for `millis`.

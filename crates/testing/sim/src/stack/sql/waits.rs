@@ -23,6 +23,7 @@ use crate::run;
 use crate::stack::Stack;
 use crate::world::{Process, World};
 
+mod readers;
 mod sessions;
 
 const MACHINES: usize = 6;
@@ -202,7 +203,11 @@ async fn text(client: &Client, query: &str) -> String {
 }
 
 fn play<F: Future<Output = ()> + Send + 'static>(story: impl Fn(Story) -> F) {
-    let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
+    play_on(SqlStack::new(1, MACHINES), story);
+}
+
+fn play_on<F: Future<Output = ()> + Send + 'static>(stack: SqlStack, story: impl Fn(Story) -> F) {
+    let world = World::new(0);
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
     let founder = Story { fleet: fleet.clone(), stack: stack.clone() };

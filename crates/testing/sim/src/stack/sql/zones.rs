@@ -164,6 +164,22 @@ impl Trial {
         assert!(self.stack.set_draining(fleet, successor, true).await.is_none());
     }
 
+    /// The second's disk stands still, so it has no replica of its own to be refused for.
+    async fn drain_a_successor_that_has_yet_to_join(self) {
+        let fleet = &*self.fleet;
+        self.stack.drop_tenant(fleet, 0).await.unwrap();
+        let holders = || fleet.leader_of(directory_of(CellId::FIRST)).unwrap().1.voters();
+        let holder = Fleet::machine_named_in(holders()[0]);
+        let successor = (holder + ZONES) % MACHINES;
+        fleet.node(successor).unwrap().process.set_jobs_held(true);
+        assert!(self.stack.set_draining(fleet, holder, true).await.is_some());
+        let drain =
+            |it: Arc<Control>| async move { it.set_draining(&successor.to_string(), true).await };
+        let refusal = self.stack.control(fleet, drain).await.unwrap().unwrap_err().to_string();
+        assert!(refusal.contains("a replica of the directory"), "{refusal}");
+        assert!(!holders().contains(&fleet.id(successor)));
+    }
+
     /// Repair turns the move to another zone, which was right for the voters that were planned.
     async fn lose_the_node_that_a_drain_counts_on(self) {
         let (fleet, before) = (&*self.fleet, self.voters().await);
@@ -240,6 +256,11 @@ fn orders_to_drain_take_effect_as_they_arrived() {
 #[test]
 fn a_drain_that_would_keep_another_from_ending_is_refused() {
     play(MACHINES, Trial::drain_a_whole_zone);
+}
+
+#[test]
+fn a_drain_is_refused_if_another_counts_on_a_node_that_has_yet_to_join() {
+    play(MACHINES, Trial::drain_a_successor_that_has_yet_to_join);
 }
 
 /// The one new node that is up is in the leader's zone, so the leader must be the first to make way.

@@ -4,7 +4,7 @@ use rookery_control::api::{RestoreFleet, SetQuota};
 
 use super::moments::{DAY_SECONDS, Remains, bulk_load, lose, succeed};
 use super::*;
-use crate::stack::Operator as _;
+use crate::stack::{Operator as _, Session as _};
 
 /// In this time the cluster has found a shortfall, and mended it.
 pub(super) const MENDING_SECONDS: u64 = 30;
@@ -231,6 +231,31 @@ fn after_each_mishap_the_archive_is_mended_though_nobody_uses_the_database() {
     };
     let faults = Vec::from_iter(MISHAPS.into_iter().filter_map(fault));
     assert!(faults.is_empty(), "{faults:?}");
+}
+
+/// Each node is the gateway in turn. The anchor's answers its client before any disk has the decision.
+/// No id is drawn, since the archiver would settle the commit in resolving that one.
+#[test]
+fn a_commit_that_no_log_has_decided_is_archived_though_nobody_uses_the_database() {
+    for gateway in 0..MACHINES {
+        let story = async move |bank: Arc<Bank>| {
+            bank.open_lightly(3).await;
+            bank.archive().await;
+            bank.wait(MENDING_SECONDS).await;
+            let (fleet, mut session) = (&bank.fleet, bank.session(0));
+            session.enter_by(gateway);
+            fleet.wires.set_round_trip(Some(Duration::from_millis(20)));
+            let script =
+                "UPDATE account SET balance = balance + CASE id WHEN 1 THEN -1 WHEN 9 THEN 1 ELSE 0 END
+                WHERE id < 30; INSERT INTO entry (id, teller) VALUES (0, 1)";
+            session.run_script(script).await.unwrap();
+            bank.crash(fleet.machines().collect());
+            fleet.wires.set_round_trip(None);
+            bank.wait(2 * MENDING_SECONDS).await;
+            lose(&bank)
+        };
+        assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(1), "by node {gateway}");
+    }
 }
 
 #[test]

@@ -49,6 +49,45 @@ fn a_chosen_key_is_proved_new_at_one_partition_and_one_in_use_is_refused() {
     play(0, chosen_keys);
 }
 
+/// A registrar hears where a key is only after the commit, so the rival comes before that.
+async fn unregistered_keys(it: Story) {
+    let script = "CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), bank int)";
+    let (client, rival) = (it.float(script).await, it.connect().await);
+    let choose = async |keys: std::ops::Range<usize>| {
+        for key in keys {
+            ask(&rival, &format!("INSERT INTO t VALUES (md5({key}::text)::uuid, 0)"))
+                .await
+                .unwrap();
+        }
+    };
+    choose(0..100).await;
+    assert_eq!(it.crossing(choose(100..110)).await, 0.0, "no generation is open");
+    let draw = "INSERT INTO t (bank) VALUES (0) RETURNING id";
+    for _ in 0..50 {
+        ask(&client, draw).await.unwrap();
+    }
+    let registered = it.requests(&["new_key"]);
+    let mut keys = ask(&client, "BEGIN").await.unwrap();
+    for _ in 0..8 {
+        keys.extend(ask(&client, draw).await.unwrap());
+    }
+    assert_eq!(it.requests(&["new_key"]), registered);
+    let repeat = keys.iter().enumerate().map(async |(bank, key)| {
+        let insert = format!("INSERT INTO t VALUES ('{key}', {bank})");
+        assert_eq!(ask(&it.connect().await, &insert).await, Err("23505".into()));
+    });
+    let commit = async {
+        it.wait(500).await;
+        ask(&client, "COMMIT").await.unwrap();
+    };
+    join(join_all(repeat), commit).await;
+}
+
+#[test]
+fn a_random_key_that_no_registrar_has_heard_of_is_not_proved_new() {
+    seeds(1).for_each(|seed| play(seed, unregistered_keys));
+}
+
 async fn lookups(it: Story) {
     let script = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
         INSERT INTO t (bank) SELECT generate_series(1, 400)";

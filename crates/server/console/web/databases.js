@@ -4,7 +4,7 @@ import { useLive } from "./api.js";
 import { Dropped } from "./backups.js";
 import { count, duration, number, size } from "./format.js";
 import { html, useRef } from "./libraries.js";
-import { DatabaseLink, Doings, Failure, Gauge, Quiet, Table } from "./parts.js";
+import { Badge, DatabaseLink, Doings, Failure, Gauge, Quiet, Table } from "./parts.js";
 
 const HEADINGS = [
   "Name",

@@ -71,8 +71,6 @@ pub(crate) enum Inheritance {
     Lineage,
     /// It was suspended in that cluster.
     Suspension,
-    /// In place of an id it notes when it was restored from there, in microseconds. From format 9 on.
-    Loss,
 }
 
 impl Verifier {
@@ -91,9 +89,7 @@ impl Verifier {
 
     pub fn is_note(&self) -> bool {
         use Inheritance::*;
-        [Login, History, Lineage, Suspension, Loss]
-            .into_iter()
-            .any(|it| self.inherited(it).is_some())
+        [Login, History, Lineage, Suspension].into_iter().any(|it| self.inherited(it).is_some())
     }
 
     pub fn salt(&self) -> &[u8] {

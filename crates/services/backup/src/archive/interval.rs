@@ -1,14 +1,13 @@
 //! The moments between the end of one archive and the first backup that the next continues, as after a new branch.
 
 use rookery_layout::TenantId;
-use rookery_runtime::UnixMicros;
 use rookery_transaction::{LogEffect, Timestamp};
 
 use super::plan::{Base, Plan, index_of};
 use super::reader::Commits;
 use super::resolved::Cut;
 use crate::series::Name;
-use crate::{Backups, Entry, Moment, Replay};
+use crate::{Backups, Replay};
 
 impl Backups {
     /// `replay` takes `base` to the end of its archive. `None` unless that state or `next` is sure to be the moment's.
@@ -25,7 +24,9 @@ impl Backups {
             return Some((next.entry.address.clone(), None));
         }
         let writer = |it: &Base| Name::parse(&it.entry.name).map(|it| (it.cluster, it.tenant));
+        // Only disks that have all of the archive can show that it lacks nothing.
         let was_idle = writer(base) == writer(next)
+            && end.through.iter().all(|it| index_of(&next.start.after, it.0) >= Some(it.1))
             && (!has_gone_on || self.prove_idle(&end, next, moment).await.is_some());
         was_idle.then(|| (base.entry.address.clone(), replay))
     }
@@ -50,14 +51,5 @@ impl Backups {
             }
         }
         Some(())
-    }
-
-    /// The last state of a lost cluster's tenant, unless that had commits after `time`.
-    pub async fn plan_end_by(&self, backups: &[Entry], time: UnixMicros) -> Option<Plan> {
-        let (address, replay) = self.plan(backups, Moment::Latest, None).await.ok()?;
-        let manifest = backups.iter().find(|it| it.address == address)?.manifest.as_ref().ok()?;
-        let end =
-            replay.as_ref().map_or(manifest.log_start.as_ref()?.timestamp, |it| it.cut.timestamp);
-        (end <= time.into()).then_some((address, replay))
     }
 }

@@ -305,7 +305,7 @@ impl Backups {
         match (outcome, present) {
             (Ok(replay), _) => Ok((base.entry.address.clone(), replay)),
             (Err((_, None)), Some(Err(silence))) if is_last => Err(silence),
-            (Err(reach), _) => Err(out_of_reach(reach, later.last())),
+            (Err(reach), _) => Err(out_of_reach(reach, base, later.last())),
         }
     }
 }
@@ -368,9 +368,10 @@ fn replay_to(
     }
 }
 
-fn out_of_reach((reach, shortfall): Limit, next: Option<&Base>) -> Error {
+fn out_of_reach((reach, shortfall): Limit, base: &Base, next: Option<&Base>) -> Error {
     let reach = jiff::Timestamp::from_microsecond(reach.0 as i64).unwrap_or(jiff::Timestamp::MAX);
-    let shortfall = shortfall.or(next.map(|_| Shortfall::Gap));
+    let shortfall =
+        shortfall.or(next.filter(|it| it.archive == base.archive).map(|_| Shortfall::Gap));
     let cause = shortfall.map_or("the archive does not reach that far".into(), |it| it.to_string());
     let or_later = next.map(|it| format!(", or from {} on", written(it.earliest, true)));
     Error::Refused(format!(

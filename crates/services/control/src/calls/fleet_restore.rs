@@ -193,10 +193,6 @@ impl Control {
                 former_verifiers.extend(
                     old.is_suspended.then(|| old.verifier.noting(Inheritance::Suspension, old.id)),
                 );
-                if self.cluster.format() >= Format::NINE {
-                    let now = TenantId(self.agent.cell_time().await.0 as u64);
-                    former_verifiers.push(old.verifier.noting(Inheritance::Loss, now));
-                }
                 let request =
                     Request::Archive(ArchiveRequest::Recreate { tenant, former_verifiers });
                 self.conclude_order(held, self.create_somewhere(name, &request).await).await?.1

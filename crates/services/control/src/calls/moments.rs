@@ -80,29 +80,11 @@ impl Control {
                 .await
                 .map(|it| it.and_then(|(record, dropped_at)| reach(&record, dropped_at))),
         };
-        let plan = match tenant {
+        match tenant {
             Ok(tenant) => self.backups.plan(&backups, moment, tenant).await.map_err(Error::from),
             // A cell that is away matters only if the archive lacks the moment.
             Err(silence) => self.backups.plan(&backups, moment, None).await.map_err(|_| silence),
-        };
-        match (plan, moment, record) {
-            (Err(refusal), Moment::At(time), Some(record)) => {
-                Box::pin(self.plan_until_restore(record, backups, time)).await.ok_or(refusal)
-            }
-            (plan, ..) => plan,
         }
-    }
-
-    /// A lost cluster's last state stands for the database until that was restored here.
-    async fn plan_until_restore(
-        &self,
-        record: &TenantRecord,
-        mut backups: Vec<Entry>,
-        time: UnixMicros,
-    ) -> Option<Plan> {
-        record.inherited(Inheritance::Loss).find(|restored_at| time.0 <= restored_at.0 as i64)?;
-        backups.retain(|it| is_lost_clusters(record, &it.name));
-        self.backups.plan_end_by(&backups, time).await
     }
 
     /// Those of a database's present state, and unless the latest moment is meant, those of its earlier ones.

@@ -36,10 +36,8 @@ fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
     let kept = &histories[histories.len().saturating_sub(HISTORIES_MAX)..];
     let notes = kept.iter().map(|&id| former.verifier.noting(Inheritance::History, id));
     let login = former.verifier.noting(Inheritance::Login, former.login_id());
-    let is_of_lost_cluster = |it: &&Verifier| {
-        it.inherited(Inheritance::Lineage).or(it.inherited(Inheritance::Loss)).is_some()
-    };
-    let lineages = former.former_verifiers.iter().filter(is_of_lost_cluster);
+    let lineages =
+        former.former_verifiers.iter().filter(|it| it.inherited(Inheritance::Lineage).is_some());
     notes.chain([login]).chain(lineages.chain(former.former_passwords()).cloned()).collect()
 }
 

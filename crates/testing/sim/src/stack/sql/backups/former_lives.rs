@@ -83,10 +83,13 @@ fn the_moments_before_a_rewind_and_a_branch_outlast_a_drop_and_the_loss_of_the_c
         let unarchived = bank.quiet_moment().await;
         bank.pay().await;
         bank.archive().await;
-        for (moment, entries) in &moments {
+        for (moment, entries) in &moments[..2] {
             assert_eq!(bank.entries_at(moment).await, *entries);
         }
-        assert!(bank.restore_at(&unarchived).await.unwrap_err().contains("gap"));
+        // Nothing tells a lost cluster that was idle from one that could not reach its place.
+        for moment in [&moments[2].0, &unarchived] {
+            assert!(bank.restore_at(moment).await.unwrap_err().contains("does not reach that far"));
+        }
     };
     play(1, second_life, |_, _| {});
 }

@@ -1,21 +1,20 @@
 //! What lets each of a database's roles log in, and giving the roles of another state of that database the same.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use rookery_function::quote_identifier;
-use rookery_kv::Transaction;
-use rookery_value::{Result, Timestamp, Type, Value, text};
+use rookery_kv::{Access, IndexId, Sees, Transaction};
+use rookery_value::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, DatabaseRole, Oid, RolePassword};
-use crate::ddl::formula::quoted;
+use crate::catalog::{Catalog, DatabaseRole, Entry, Oid, RolePassword, Roles};
 use crate::kv_error;
 
 /// By the name of each role. From format 9 on.
 #[derive(Serialize, Deserialize)]
 pub struct Logins(BTreeMap<String, LoginTerms>);
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct LoginTerms {
     can_log_in: bool,
     password: Option<RolePassword>,
@@ -33,26 +32,26 @@ impl Logins {
         Ok(Logins(own.map(|it| terms(it.1.clone())).collect()))
     }
 
-    /// The statements with which the `owner` gives these roles the terms of their namesakes, or else no password.
-    pub fn changes_to(&self, wanted: &Logins, owner: &str) -> Vec<String> {
-        let change = |(name, own): (&String, &LoginTerms)| {
-            let closed = LoginTerms { password: None, ..*own };
-            let terms = Some(wanted.0.get(name).unwrap_or(&closed)).filter(|it| *it != own)?;
-            let login = if terms.can_log_in { "LOGIN" } else { "NOLOGIN" };
-            let password = terms.password.as_ref().filter(|it| it.set_under == owner);
-            let password = password.map_or("NULL".into(), |it| quoted(&it.verifier));
-            let mut sql =
-                format!("ALTER ROLE {} {login} PASSWORD {password}", quote_identifier(name));
-            if terms.valid_until != own.valid_until {
-                let written = |micros| {
-                    let time = Value::Timestamp(Timestamp(micros));
-                    text::to_string(&time, Type::Timestamptz, &Default::default())
-                };
-                let time = terms.valid_until.map_or("infinity".into(), written);
-                sql += &format!(" VALID UNTIL {}", quoted(&time));
+    /// Gives each role of a database that nobody is using the terms of its namesake here, or else no password.
+    pub async fn impose(mut self, kv: &mut dyn Transaction) -> Result<()> {
+        let key = Roles::ENTRY.key();
+        let old = kv.get(IndexId::CATALOG, &key, Access::EXCLUSIVE, Sees::Everything).await;
+        let Some(old) = old.map_err(kv_error)? else { return Ok(()) };
+        let mut catalog = Catalog::decode(&kv.read_catalog().await.map_err(kv_error)?.1)?;
+        let mut roles = Roles::clone(catalog.roles());
+        for (_, role) in roles.by_oid.range_mut(Oid::FIRST_USER..) {
+            match self.0.remove(&role.name) {
+                Some(it) => {
+                    (role.can_log_in, role.password, role.valid_until) =
+                        (it.can_log_in, it.password, it.valid_until)
+                }
+                None => role.password = None,
             }
-            Some(sql)
-        };
-        self.0.iter().filter_map(change).collect()
+        }
+        catalog.put(Entry::Roles(Arc::new(roles)));
+        match catalog.encode(Roles::ENTRY).filter(|new| *new != old) {
+            Some(new) => kv.update(IndexId::CATALOG, &key, &old, new).await.map_err(kv_error),
+            None => Ok(()),
+        }
     }
 }

@@ -62,10 +62,10 @@ impl Backend {
         account.quota.size_bytes = account.quota.size_bytes.saturating_mul(2);
         let mut kept = Vec::new();
         for Leftover { name, permanent_name } in &schemas {
-            let discard = self.own_statement(Some(name), "DISCARD TEMP");
+            let discard = self.step_in(name, "DISCARD TEMP");
             if let Err(error) = self.commit_step(leader, caller, account, discard).await? {
                 let rename = format!("ALTER SCHEMA {name} RENAME TO {permanent_name}");
-                self.commit_step(leader, caller, account, self.own_statement(Some(name), &rename))
+                self.commit_step(leader, caller, account, self.step_in(name, &rename))
                     .await?
                     .ok()?;
                 kept.push(format!("{permanent_name}: {}", error.message));
@@ -104,11 +104,8 @@ impl Backend {
         reply
     }
 
-    pub(crate) fn own_statement<'a>(
-        &self,
-        temporary_schema: Option<&'a str>,
-        text: &'a str,
-    ) -> Step<'a> {
+    /// One statement, of a session that has this temporary schema.
+    fn step_in<'a>(&self, schema: &'a str, text: &'a str) -> Step<'a> {
         let arguments = Arguments::Bound(Vec::new(), Default::default());
         let query = Query { text, declared: Default::default(), arguments, shape: None };
         let output = Output {
@@ -118,7 +115,7 @@ impl Backend {
             preface: Preface::Nothing,
             skip: false,
         };
-        self.own_step(temporary_schema, Work::Execute(query, output))
+        self.own_step(Some(schema), Work::Execute(query, output))
     }
 
     /// A transaction of one step, of no client's session.

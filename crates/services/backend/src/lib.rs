@@ -29,7 +29,6 @@ mod contention;
 mod crashes;
 mod cutting;
 mod declared;
-mod heritage;
 pub mod hint;
 mod leftovers;
 pub mod logins;
@@ -67,7 +66,6 @@ use rookery_transaction::{LatencyCounter, Leader, Resolution};
 pub use crashes::Crashes;
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
-pub use heritage::hand_down;
 pub use leftovers::discard_leftovers;
 use open_txns::OpenTransactions;
 pub use owners::Owners;
@@ -240,9 +238,6 @@ impl LeaderService for Backend {
                     let mut found = Box::pin(logins::answer(&leader, account, &role, &owner, now));
                     reply =
                         format::encode(&self.examine(account, found.as_mut()).await.ok().flatten());
-                }
-                Action::Heritage(it) => {
-                    reply = Box::pin(self.answer_rewind(&leader, &caller, account, it)).await
                 }
                 Action::Wake => {
                     let mut loading = Box::pin(waking::load_catalog(&leader, account));

@@ -78,8 +78,6 @@ pub enum Action<S> {
         role: String,
         owner: String,
     },
-    /// From format 9: see [`crate::hand_down`].
-    Heritage(crate::heritage::HeritageAction),
     /// From format 9. Like [`Action::Cancel`], for `statement_timeout`. It does nothing once the deferred checks and triggers have begun.
     TimeOut(StepId),
     /// From format 9, for a split tenant: a step that commits, if at all, after this timestamp. It is answered with [`Reply::encode_at`].

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
-use rookery_layout::{Layout, PartitionId};
+use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::{Caller, NodeId, Service, ServiceId, UnixMicros, format};
 use rookery_transaction::{Leader, SetAsideSource};
 use serde::de::DeserializeOwned;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::archive::{self, Archiver};
+use crate::heritage::Heritage;
 use crate::stalls::Stalls;
 use crate::verify::Plans;
 use crate::{
@@ -45,8 +46,11 @@ pub(crate) enum Task {
     LoadSetAside(Box<[set_aside::Part; 2]>),
     /// Like `Load`. From format 6 on, like the next.
     Replay(Source, Replay, usize),
-    /// It is brief, and waits for no turn.
+    /// It is brief, and waits for no turn. Nor do the next two.
     Archive(archive::Request),
+    /// These two are for the home. From format 9 on.
+    Bequeath,
+    Inherit(Account, Heritage),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,9 +147,26 @@ impl Backups {
     }
 
     async fn perform(&self, leader: &Arc<Leader>, caller: &Caller, task: Task) -> Vec<u8> {
-        if let Task::Archive(request) = task {
-            return self.answer_for_archive(leader, request).await;
-        }
+        let work = async {
+            match task {
+                Task::Archive(request) => self.answer_for_archive(leader, request).await,
+                Task::Bequeath => format::encode(&self.bequeath(leader).await),
+                Task::Inherit(account, heritage) => {
+                    format::encode(&self.inherit(leader, account, heritage).await)
+                }
+                task => self.perform_in_turn(leader, caller, task).await,
+            }
+        };
+        self.contained(work).await
+    }
+
+    async fn contained(&self, work: impl Future<Output = Vec<u8>>) -> Vec<u8> {
+        let reply = self.cluster.env().contain(Box::pin(work).as_mut()).await;
+        let bug = || Err::<(), _>(Error::Refused("it met a bug in Rookery".into()));
+        reply.unwrap_or_else(|_| format::encode(&bug()))
+    }
+
+    async fn perform_in_turn(&self, leader: &Arc<Leader>, caller: &Caller, task: Task) -> Vec<u8> {
         while !self.turns.busy.lock().insert(leader.partition()) {
             self.cluster.env().sleep(TURN_POLL).await;
         }
@@ -161,7 +182,9 @@ impl Backups {
                 Task::Replay(source, replay, part) => {
                     format::encode(&self.replay(leader, &source, &replay, part).await)
                 }
-                Task::Archive(_) => unreachable!("it has been answered"),
+                Task::Archive(_) | Task::Bequeath | Task::Inherit(..) => {
+                    unreachable!("it has been answered")
+                }
                 Task::LoadSetAside(parts) => {
                     format::encode(&self.load_set_aside(leader, &parts).await)
                 }
@@ -176,10 +199,9 @@ impl Backups {
                 }
             }
         };
-        let reply = self.cluster.env().contain(Box::pin(work).as_mut()).await;
+        let reply = self.contained(work).await;
         self.turns.busy.lock().remove(&leader.partition());
-        let bug = || Err::<(), _>(Error::Refused("it met a bug in Rookery".into()));
-        reply.unwrap_or_else(|_| format::encode(&bug()))
+        reply
     }
 }
 

@@ -11,8 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use rookery_backup::Backups;
 use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
+use rookery_runtime::format::Format;
 use rookery_transaction::{Revocations, Suspension};
 
 use crate::calls::CHANGE_PATIENCE;
@@ -67,8 +69,28 @@ impl Withdrawer<'_> {
         self.tell_the_living(record, Revocations::default()).await
     }
 
+    /// REWIND-6, once `former` is fenced. A state whose disks are lost or old knows nothing of the present.
+    pub async fn hand_down(
+        &self,
+        backups: &Backups,
+        former: &TenantRecord,
+        heir: &TenantRecord,
+    ) -> Result<()> {
+        let cluster = &self.agent.cluster;
+        if cluster.format() < Format::NINE
+            || former.lacks_archived_commits()
+            || !self.is_living(former.home()).await
+            || !self.is_living(heir.home()).await
+        {
+            return Ok(());
+        }
+        heir.visitors().iter().for_each(|node| cluster.network().introduce(node));
+        let [from, to] = [former, heir].map(|it| it.home().placed());
+        Ok(backups.hand_down(&from, &to, heir.account()).await?)
+    }
+
     /// Unless all of its disks have been forgotten or replaced.
-    pub async fn is_living(&self, partition: &PartitionRecord) -> bool {
+    async fn is_living(&self, partition: &PartitionRecord) -> bool {
         for node in partition.holders() {
             let bar = self.agent.cluster.durable_bar(node).await;
             if bar.is_none_or(|it| it == Quarantine::Lifted) {

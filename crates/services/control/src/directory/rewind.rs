@@ -11,7 +11,6 @@
 //! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
 
 use rookery_layout::TenantId;
-use rookery_runtime::format::Format;
 
 use super::DirectoryLeader;
 use super::rows::Rows;
@@ -72,19 +71,6 @@ impl DirectoryLeader {
         Ok(())
     }
 
-    /// REWIND-6. A state whose disks are lost or old knows nothing of the present.
-    async fn hand_down(&self, former: &TenantRecord, heir: &TenantRecord) -> Result<()> {
-        if self.cluster().format() < Format::NINE
-            || former.lacks_archived_commits()
-            || !self.withdrawer().is_living(former.home()).await
-        {
-            return Ok(());
-        }
-        let [from, to] = [former, heir].map(|it| (it.account(), it.home().placed()));
-        let done = rookery_backend::hand_down(self.cluster(), from, to, former.user().to_string());
-        done.await.ok_or_else(|| Error::Unavailable("the rewound database is not answering".into()))
-    }
-
     /// REWIND-2. `rows` has `restored` locked.
     pub(super) async fn replace(
         &self,
@@ -111,7 +97,7 @@ impl DirectoryLeader {
             return Err(Error::busy(name));
         }
         self.withdrawer().fence(&former, present).await?; // REWIND-4
-        self.hand_down(&former, &restored).await?;
+        self.withdrawer().hand_down(&self.directory.backups, &former, &restored).await?;
         let rewound = TenantRecord {
             name: former.name.clone(),
             quota: former.quota,

@@ -226,17 +226,27 @@ fn a_rewind_brings_back_no_login_of_a_role_that_has_been_ended() {
         ("renamed", "ALTER ROLE renamed RENAME TO other", [false, false]),
         ("remade", "DROP ROLE remade; CREATE USER remade PASSWORD 'new'", [false, true]),
     ];
-    let story = async |bank: Arc<Bank>, partitions| {
+    let story = async |bank: Arc<Bank>, partitions, is_undone: bool| {
         bank.open_lightly(partitions).await;
         bank.archive().await;
         for (role, ..) in ENDINGS {
             bank.run(&format!("CREATE USER {role} PASSWORD 'old'")).await;
         }
         let moment = bank.quiet_moment().await;
+        if is_undone {
+            bank.rewind(&moment).await;
+            bank.stack.listing.pool.lock().clear();
+        }
         for (_, ending, _) in ENDINGS {
             bank.run(ending).await;
         }
-        bank.rewind(&moment).await;
+        if is_undone {
+            bank.purge_bank().await;
+            bank.call("undrop", async |it| it.undrop_database(&Operator, &name(0)).await).await;
+            bank.wait(5).await;
+        } else {
+            bank.rewind(&moment).await;
+        }
         for (role, _, expected) in ENDINGS {
             for (password, opens) in ["old", "new"].into_iter().zip(expected) {
                 let mut login = bank.stack.listing.credentials(0);
@@ -246,8 +256,8 @@ fn a_rewind_brings_back_no_login_of_a_role_that_has_been_ended() {
             }
         }
     };
-    for partitions in [1, 3] {
-        play(0, |bank| story(bank, partitions), |_, _| {});
+    for (partitions, is_undone) in [(1, false), (3, false), (1, true), (3, true)] {
+        play(0, |bank| story(bank, partitions, is_undone), |_, _| {});
     }
 }
 

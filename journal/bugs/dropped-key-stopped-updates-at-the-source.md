@@ -6,10 +6,10 @@
 
 **Cause.** PostgreSQL refuses them for a published table without a replica identity.
 
-**Fix.** The command looks five times a second, and as it starts, and takes such a table out of its publication. While no command runs, nothing can.
-`REPLICA IDENTITY FULL` for every table would close that, but locks each of them twice and multiplies the log of every import, and an event trigger
-needs a superuser.
+**Fix.** The command looks five times a second, and as it starts, and gives such a table `REPLICA IDENTITY FULL`. While no command runs, nothing can.
+That identity for every table from the start would close that, but locks each of them twice and multiplies the log of every import, and an event
+trigger needs a superuser.
 
-**Test.** `a_table_that_loses_its_key_is_let_go_and_takes_updates_again`.
+**Test.** `a_table_that_loses_its_key_takes_updates_again`.
 
 **Cost.** One more connection to the source.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """If a table loses its primary key while an import is begun and no command runs, the source refuses its updates until one does.
 
-Cause: the table is still in the import's publication, which needs a replica identity. Only the command takes it out
+Cause: the table is still in the import's publication, which needs a replica identity. Only the command gives it another
 (cli/src/import/lookout.rs). See journal/bugs/dropped-key-stopped-updates-at-the-source.md.
 """
 import sys

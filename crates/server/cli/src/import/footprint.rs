@@ -149,6 +149,18 @@ impl Source<'_> {
         Ok(self.client.batch_execute(&format!("SELECT pg_advisory_unlock({IDENTITIES_LOCK})"))?)
     }
 
+    pub fn replace_lost_keys(&mut self) -> Result<()> {
+        let query = format!(
+            "SELECT FROM pg_class c JOIN pg_publication_rel ON prrelid = c.oid
+                 JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $1 AND {}",
+            lacks_identity()
+        );
+        match self.client.query(&query, &[&self.slot])?.is_empty() {
+            true => Ok(()),
+            false => self.in_turn(Self::give_identities),
+        }
+    }
+
     /// A published table that has none refuses every UPDATE and DELETE.
     fn give_identities(&mut self) -> Result<()> {
         // Whichever import leaves last takes them away.
@@ -318,7 +330,7 @@ impl Source<'_> {
 }
 
 /// A condition on the table `c`.
-pub fn lacks_identity() -> String {
+fn lacks_identity() -> String {
     format!("relreplident <> 'f' AND (relreplident = 'n' OR NOT EXISTS (SELECT FROM {KEY}))")
 }
 

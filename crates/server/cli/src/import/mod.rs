@@ -257,7 +257,12 @@ impl Import {
                 "text will be ordered by ICU's locale {tag}, which differs from the source's in details such as punctuation"
             );
         }
-        set_locale(&self.name, url, &tag).map(|()| None)
+        match set_locale(&self.name, url, &tag) {
+            Err(error) if !is_transient(&error) => {
+                Ok(Some(format!("locale {tag}: {}", error.root_cause())))
+            }
+            outcome => outcome.map(|()| None),
+        }
     }
 
     /// If anything would not work, it lists all that, and leaves nothing on either side.
@@ -299,7 +304,6 @@ impl Import {
         );
         let _spinner = spinner(format!("following the source of {name}"));
         while !follower.source.is_wanted_by_another()? {
-            follower.source.check_published(follower.tables)?;
             follower.catch_up()?;
             sleep(FOLLOW_PAUSE);
         }

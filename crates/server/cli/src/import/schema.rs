@@ -154,8 +154,10 @@ impl Schema {
             }
         }
         if let Some(first) = objects.iter().position(|it| it.sql.starts_with("REFRESH ")) {
-            let (title, sql) =
-                ("the settings for materialized views".into(), source.usual_settings()?);
+            let (title, sql) = (
+                "the settings for materialized views, which the URL's options can override".into(),
+                source.usual_settings()?,
+            );
             objects.insert(first, Object { title, sql, stage: Stage::Last, validation: None });
         }
         Ok(Schema { objects, fingerprint })

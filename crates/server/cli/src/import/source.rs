@@ -216,14 +216,16 @@ impl Source<'_> {
         })
     }
 
-    /// The materialized views that are not populated, and whether one that is reads each.
+    /// The materialized views that are not populated, and whether one that is may read each, if only by a function.
     pub fn unpopulated_views(&mut self) -> Result<Vec<(String, bool)>> {
         let query = format!(
             "WITH RECURSIVE needed AS (
                  SELECT oid FROM pg_class WHERE relkind = 'm' AND relispopulated
                  UNION SELECT refobjid FROM needed JOIN pg_rewrite r ON ev_class = needed.oid
                      JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass))
-             SELECT {NAME}, c.oid IN (TABLE needed) FROM {RELATIONS} WHERE NOT relispopulated"
+             SELECT {NAME}, c.oid IN (TABLE needed) OR EXISTS (SELECT FROM needed JOIN pg_rewrite r ON ev_class = needed.oid
+                 JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_proc'::regclass))
+             FROM {RELATIONS} WHERE NOT relispopulated"
         );
         Ok(self.client.query(&query, &[])?.iter().map(|row| (row.get(0), row.get(1))).collect())
     }

@@ -130,20 +130,20 @@ fn a_materialized_view_that_is_not_populated_stays_so() {
 }
 
 #[test]
-fn a_table_that_loses_its_key_is_let_go_and_takes_updates_again() {
+fn a_table_that_loses_its_key_takes_updates_again() {
     let (cluster, _postgres, old, import) = start(
         "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int NOT NULL);
          CREATE UNIQUE INDEX u ON c (id); ALTER TABLE c REPLICA IDENTITY USING INDEX u",
     );
-    let follower = follow(&cluster, &import);
-    sql(&old, "ALTER TABLE a DROP CONSTRAINT a_pkey");
+    let mut follower = follow(&cluster, &import);
+    sql(&old, "INSERT INTO a VALUES (0); ALTER TABLE a DROP CONSTRAINT a_pkey");
     eventually("an update", || try_sql(&old, "UPDATE a SET id = 1").ok());
-    let said = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
-    assert!(said.contains("schema has changed"), "{said}");
+    follower.kill().and_then(|()| follower.wait()).unwrap();
     sql(&old, "ALTER TABLE b REPLICA IDENTITY NOTHING; DROP INDEX u");
     cluster.refuses(&import, "schema has changed");
     sql(&old, "UPDATE b SET id = 1; DELETE FROM c");
-    cluster.run(&format!("{import} --cancel"));
+    sql(&old, "ALTER TABLE a ADD PRIMARY KEY (id); CREATE UNIQUE INDEX u ON c (id)");
+    assert_eq!(sql(&cluster.run(&format!("{import} --finish")), "TABLE a"), "1");
     assert_eq!(sql(&old, LEFT_BEHIND), "0");
 }
 

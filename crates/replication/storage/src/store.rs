@@ -72,6 +72,11 @@ pub trait Store: Send + Sync + 'static {
         true
     }
 
+    /// Whether any range is still waiting for that, and so for its room to come back.
+    fn is_shredding(&self) -> bool {
+        false
+    }
+
     /// Holds its cache to so much, which must be no more than it began with.
     fn resize_cache(&self, _bytes: u64) {}
 

@@ -210,6 +210,11 @@ impl Cluster {
         self.disk.store.room()
     }
 
+    /// Whether a disk that is not ample is about to get the room of purged rows back.
+    pub fn awaits_room(&self) -> bool {
+        self.room().is_some_and(|it| !it.is_ample()) && self.disk.store.is_shredding()
+    }
+
     pub fn pace(&self) -> &Arc<CopyThrottle> {
         &self.pace
     }

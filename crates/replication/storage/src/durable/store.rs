@@ -563,6 +563,10 @@ impl Store for DurableStore {
         self.to_shred.is_done(&(keys.start.to_vec()..keys.end.to_vec()))
     }
 
+    fn is_shredding(&self) -> bool {
+        !self.to_shred.ready(None).is_empty()
+    }
+
     fn room(&self) -> Option<Room> {
         *self.room.lock()
     }

@@ -25,6 +25,7 @@ struct State {
     unflushed: Vec<StoreBatch>,
     cold: bool,
     room: Option<Room>,
+    is_shredding: bool,
     written_bytes: u64,
     set_aside: std::collections::BTreeMap<String, Vec<u8>>,
     temporary_files_made: usize,
@@ -67,6 +68,10 @@ impl MemoryStore {
     }
 
     /// It only says so. No write fails for it.
+    pub fn set_shredding(&self, is_shredding: bool) {
+        self.state.lock().is_shredding = is_shredding;
+    }
+
     pub fn set_room(&self, room: Room) {
         self.state.lock().room = Some(room);
     }
@@ -122,6 +127,10 @@ impl Store for MemoryStore {
         state.flushed = state.current.clone();
         state.unflushed.clear();
         Ok(())
+    }
+
+    fn is_shredding(&self) -> bool {
+        self.state.lock().is_shredding
     }
 
     fn room(&self) -> Option<Room> {

@@ -2,6 +2,8 @@
 //!
 //! A dropped database has no name at the root, so it is looked for in every cell.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use futures::future::join_all;
 use rookery_layout::TenantId;
@@ -20,6 +22,8 @@ use crate::{Control, Error, Result, Scope};
 
 /// A customer may keep this many, or as many as its quota has databases.
 const KEPT_COUNT_MIN: u64 = 1000;
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+const ROOM_POLL: Duration = Duration::from_millis(200);
 
 impl Control {
     async fn check_drops_are_kept(&self) -> Result<()> {
@@ -85,7 +89,23 @@ impl Control {
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         self.agent.ask_directory::<()>(cell, &request, CHANGE_PATIENCE).await?;
         self.tidy_after_purge(&record).await;
+        if record.is_dropped() && self.cluster.format() >= Format::NINE {
+            _ = self.cluster.env().timeout(ROOM_PATIENCE, self.await_room(&record)).await;
+        }
         Ok(summary(&record))
+    }
+
+    /// DROP-3. A dropped database is purged to make room, and the next is admitted as soon as it has gone.
+    async fn await_room(&self, purged: &TenantRecord) {
+        let mut nodes = self.agent.mates();
+        nodes.retain(|node| purged.serving().any(|it| it.replicas.contains(&node.id)));
+        for node in &nodes {
+            while agent::ask(&self.cluster, node, &agent::Request::AwaitsRoom, ROOM_POLL * 5).await
+                == Ok(true)
+            {
+                self.cluster.env().sleep(ROOM_POLL).await;
+            }
+        }
     }
 
     async fn tidy_after_purge(&self, record: &TenantRecord) {

@@ -92,6 +92,8 @@ pub enum Request {
     SetAside,
     /// `()`, once it has no such file.
     RemoveSetAside(String),
+    /// `bool`: whether its disk is short of the room that purged rows still take. From format 9 on.
+    AwaitsRoom,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -174,6 +176,7 @@ impl Service for Agent {
             Ok(Request::LastMembers(ids)) => reply(Ok(self.cluster.last_members(ids).await)),
             Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
+            Ok(Request::AwaitsRoom) => reply(Ok(self.cluster.awaits_room())),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
             Ok(Request::Found) => reply(self.found().await),

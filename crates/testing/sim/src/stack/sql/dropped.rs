@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::http::{Request, header};
 use rookery_control::api::{
-    ChangeCell, CreateDatabase, Cut, Database, DroppedDatabase, ResizeDatabase, SetQuota,
-    SplitDatabase,
+    ChangeCell, CreateDatabase, Cut, Database, DroppedDatabase, IssueToken, ResizeDatabase,
+    SetQuota, SplitDatabase,
 };
-use rookery_control::{Control, Error, Scope, directory_of};
+use rookery_control::{Control, Error, Scope, directory_of, http};
 use rookery_layout::PartitionId;
 use rookery_runtime::CellId;
 use rookery_runtime::format::Format;
+use rookery_storage::{Room, Store};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
+use tower::ServiceExt;
 
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
@@ -451,6 +455,35 @@ fn a_customer_whose_dropped_databases_exceed_its_quota_adds_nothing_and_loses_no
         scene.undrop(Scope::Operator, "b").await.unwrap();
         scene.call(async |it| it.purge_database(&ann(), "b").await).await.unwrap();
         scene.resize(ann(), "a", 1_090_000).await.unwrap();
+    });
+}
+
+#[test]
+fn the_purge_of_a_dropped_database_returns_once_a_small_disk_has_its_room_back() {
+    play(0, (3, 3), async |scene| {
+        let store = scene.fleet.node(1).unwrap().store.clone();
+        let id = scene.create(ann(), "shop").await.unwrap();
+        scene.drop("shop").await;
+        let order =
+            || IssueToken { customer: None, operator: false, read_only: false, label: "".into() };
+        let issued = scene.call(|it| async move { it.issue_token(&ann(), order()).await }).await;
+        let request = Request::delete("/v1/databases/shop?purge=true")
+            .header(header::AUTHORIZATION, format!("Bearer {}", issued.unwrap().outcome.token))
+            .header(header::IF_MATCH, id)
+            .body(Body::empty());
+        store.set_room(Room { spare_bytes: 1 << 20, reserve_bytes: 1 << 20, is_exhausted: false });
+        store.set_shredding(true);
+        let shred = async {
+            scene.fleet.outside.sleep(Duration::from_secs(3)).await;
+            store.set_shredding(false);
+        };
+        let purge = async {
+            let call = |control| http::router(control).oneshot(request.unwrap());
+            let answer = scene.stack.control(&scene.fleet, call).await.unwrap().unwrap();
+            assert!(answer.status().is_success());
+            assert!(!store.is_shredding());
+        };
+        futures::join!(shred, purge);
     });
 }
 

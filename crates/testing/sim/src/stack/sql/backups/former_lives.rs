@@ -34,6 +34,7 @@ fn an_idle_moment_before_a_branch_is_no_gap() {
         if goes_on_at_once {
             bank.pay().await;
         }
+        bank.wait(10).await;
         let after = bank.quiet_moment().await;
         *bank.stack.listing.files.closed_place.lock() = None;
         bank.back_up_anew().await;

@@ -50,6 +50,8 @@ pub enum Need {
     Current,
     /// A new one, even if nothing has changed.
     Fresh,
+    /// The same, unless an earlier attempt at the order with this number took the latest. From format 9 on.
+    FreshFor(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +90,24 @@ impl Backups {
         // An earlier format's catalog lacks what is temporary, to which later commits may refer.
         let latest =
             latest.filter(|it| it.format >= Format::SIX || !self.lacks_log_start(order, it));
-        Ok((id, latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota)))
+        let may_do = match order.need {
+            Need::Within(_) | Need::Current => true,
+            Need::Fresh => false,
+            Need::FreshFor(number) => match self.folders_of(&order.series, id).await?.first() {
+                Some(folder) => self.backup_store.get(&order_note(folder, number)).await?.is_some(),
+                None => false,
+            },
+        };
+        Ok((id, latest.filter(|it| may_do && it.quota == order.quota)))
+    }
+
+    /// Of the backup with this id.
+    async fn folders_of(&self, series: &Series, id: u64) -> Result<Vec<Address>> {
+        let mut names = self.names(&series.folder(), None).await?;
+        names.retain(|name| {
+            Name::parse(name).is_some_and(|it| it.id == id && it.lineage == series.lineage())
+        });
+        Ok(names.iter().map(|it| series.folder().join(it)).collect())
     }
 
     /// The schedule sees to it that the archive continues every tenant's latest backup.
@@ -98,13 +117,8 @@ impl Backups {
 
     /// Has the archive continue the backup with this id, which still holds what the tenant does.
     async fn continue_from(&self, series: &Series, id: u64, manifest: Manifest) -> Result<()> {
-        let (folder, sealed) = (series.folder(), manifest.seal());
-        for name in self.names(&folder, None).await? {
-            if Name::parse(&name).is_some_and(|it| it.id == id && it.lineage == series.lineage()) {
-                self.backup_store
-                    .put(&folder.join(&name).join(manifest::CONTINUED), sealed.clone())
-                    .await?;
-            }
+        for folder in self.folders_of(series, id).await? {
+            self.backup_store.put(&folder.join(manifest::CONTINUED), manifest.seal()).await?;
         }
         Ok(())
     }
@@ -155,10 +169,7 @@ impl Backups {
         let others = self.names(&order.series.folder(), None).await?;
         let name = order.series.name(taken_at, id, &others);
         let folder = order.series.folder().join(&name);
-        self.backup_store.put(&folder.join(&format!("{name}{NAME_SUFFIX}")), Bytes::new()).await?;
-        if let Some(customer) = &order.customer {
-            self.backup_store.put(&folder.join(OWNER), customer.clone().into()).await?;
-        }
+        self.label(&folder, order).await?;
         let mut manifest = Manifest {
             format: self.cluster.format(),
             database: order.series.database.clone(),
@@ -193,6 +204,18 @@ impl Backups {
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
         Ok(Outcome::Taken)
+    }
+
+    async fn label(&self, folder: &Address, order: &Order) -> Result<()> {
+        let name = folder.name();
+        self.backup_store.put(&folder.join(&format!("{name}{NAME_SUFFIX}")), Bytes::new()).await?;
+        if let Some(customer) = &order.customer {
+            self.backup_store.put(&folder.join(OWNER), customer.clone().into()).await?;
+        }
+        if let Need::FreshFor(number) = order.need {
+            self.backup_store.put(&order_note(folder, number), Bytes::new()).await?;
+        }
+        Ok(())
     }
 
     /// The backup is sound without this, and each pruning tries again.
@@ -238,6 +261,10 @@ impl Backups {
         }
         Ok(())
     }
+}
+
+fn order_note(backup: &Address, number: u64) -> Address {
+    backup.join(&format!("{number:x}.order"))
 }
 
 /// A home's ids go back when its disks do. But the `latest` backup was there before the export that

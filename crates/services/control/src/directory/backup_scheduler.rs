@@ -226,8 +226,12 @@ impl DirectoryLeader {
 
     pub(super) async fn do_chore(self, seen: Arc<TenantRecord>) -> Result<()> {
         match seen.backup_job.as_deref() {
-            Some(&BackupJob::Backup { is_fresh, .. }) => {
-                let need = if is_fresh { Need::Fresh } else { Need::Current };
+            Some(&BackupJob::Backup { is_fresh, order }) => {
+                let need = match is_fresh {
+                    true if self.cluster().format() >= Format::NINE => Need::FreshFor(order),
+                    true => Need::Fresh,
+                    false => Need::Current,
+                };
                 match self.back_up(&seen, need).await {
                     Err(error @ backup::Error::Interrupted(_)) => Err(error.into()),
                     Err(error) => self.conclude_chore(&seen, Some(failed_backup(error))).await,

@@ -227,6 +227,20 @@ fn a_scheduled_backup_that_a_failover_interrupts_has_not_failed() {
 }
 
 #[test]
+fn a_forced_backup_is_not_taken_again_because_its_answer_was_lost() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.set_speed(SLOW);
+        let backup = join(bank.await_chunks(1), bank.order_backup(true)).await.0;
+        bank.until("finish the backup", || bank.has(&backup)).await;
+        bank.crash(bank.fleet.machines().collect());
+        assert_eq!((bank.await_backup().await, bank.listed().await.len()), (None, 1));
+        assert_ne!(bank.back_up_anew().await, backup);
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
 fn a_place_that_refuses_removals_is_sorted_no_further_until_it_allows_them() {
     let story = async |bank: Arc<Bank>| {
         bank.open_lightly(1).await;

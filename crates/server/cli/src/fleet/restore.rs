@@ -1,6 +1,6 @@
 //! `rookery fleet restore`.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use rookery_control::api::{
     END_UNCHECKED, FleetRestore, OrderedRestore, RestoreFleet, STILL_READING,
 };
@@ -48,12 +48,10 @@ pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
             all.len()
         );
     }
-    ensure!(
-        !is_unchecked,
-        "{} database(s) are back with all that the archive has, but later commits and databases may be \
-         missing: {END_UNCHECKED}; --partial accepts that",
-        all.len()
-    );
+    // That is so of every such archive, also of a whole one, which must restore as it always did.
+    if is_unchecked {
+        eprintln!("later commits and databases may be missing: {END_UNCHECKED}");
+    }
     Ok(Output::new(
         &all,
         format!("{} database(s) are back, with the users and passwords that they had", all.len()),

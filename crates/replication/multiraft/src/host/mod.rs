@@ -282,8 +282,7 @@ pub struct Host {
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
     retiring: bool,
-    /// What it has taken of entries that no majority needed of it, since its disk was exhausted.
-    trickled_bytes: u64,
+    taken_while_short: shortage::Taken,
     /// What its last pulses said: whether it is fit and quick, and its bars.
     pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
@@ -353,7 +352,7 @@ impl Host {
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
-            trickled_bytes: 0,
+            taken_while_short: Default::default(),
             pulsed: None,
             touched: Vec::new(),
             confirming: Vec::new(),
@@ -394,7 +393,7 @@ impl Host {
         match event {
             Event::Tick { linked } => self.tick(&linked),
             Event::Received { from, envelope } => {
-                self.trickled_bytes = 0;
+                self.taken_while_short = Default::default();
                 self.receive(from, envelope);
             }
             Event::Done(Done(outcome)) => self.done(outcome),

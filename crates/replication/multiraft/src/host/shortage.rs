@@ -12,6 +12,15 @@ use crate::record::Standing;
 
 /// An exhausted disk takes small entries up to this part of its reserve, since one may be the drop that frees it.
 const RESERVE_BYTES_PER_TRICKLED_BYTE: u64 = 64;
+/// Small replicas go on catching up, until together they have taken this part of it.
+const RESERVE_BYTES_PER_CAUGHT_UP_BYTE: u64 = 4;
+
+/// What the node has been sent since its disk became short, though no majority needed that.
+#[derive(Default)]
+pub(super) struct Taken {
+    caught_up_bytes: u64,
+    trickled_bytes: u64,
+}
 
 pub struct Shortage {
     pub room: Room,
@@ -22,24 +31,32 @@ pub struct Shortage {
 impl Host {
     pub(super) fn shed_bulk(&mut self, envelope: &mut Envelope, shortage: &Shortage) {
         let room = shortage.room;
-        let can_wait = |partition| match self.slots.get(&partition) {
-            Some(Slot::Loaded(replica)) => replica.can_wait_for(room, &self.out),
-            _ => false,
+        let Taken { caught_up_bytes, trickled_bytes } = &mut self.taken_while_short;
+        let can_wait = |partition, bytes| {
+            let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
+            if !replica.members().all().all(|it| it == self.out.me || self.out.is_alive(it)) {
+                return false;
+            } else if replica.is_large_for(room) {
+                return true;
+            }
+            *caught_up_bytes += bytes as u64;
+            *caught_up_bytes > room.reserve_bytes / RESERVE_BYTES_PER_CAUGHT_UP_BYTE
         };
-        for partition in envelope.shed_bulk(room.is_exhausted, can_wait) {
-            self.make_room_for_snapshot(partition);
-        }
+        let held_up = envelope.shed_bulk(room.is_exhausted, can_wait);
         let is_roomy = |node| self.out.is_alive(node) && shortage.roomy_nodes.contains(&node);
         envelope.shed_entries(|partition, bytes| {
             let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
             if !replica.members().all().all(|it| it == self.out.me || is_roomy(it)) {
                 return false;
             } else if !room.is_exhausted {
-                return bytes >= BULK_BYTES_MIN && replica.can_wait_for(room, &self.out);
+                return bytes >= BULK_BYTES_MIN && replica.is_large_for(room);
             }
-            self.trickled_bytes += bytes as u64;
-            self.trickled_bytes > room.reserve_bytes / RESERVE_BYTES_PER_TRICKLED_BYTE
+            *trickled_bytes += bytes as u64;
+            *trickled_bytes > room.reserve_bytes / RESERVE_BYTES_PER_TRICKLED_BYTE
         });
+        for partition in held_up {
+            self.make_room_for_snapshot(partition);
+        }
     }
 
     /// Erases a replica whose rows are in the way of their successors. Its leader then invites it again,

@@ -36,27 +36,33 @@ impl Envelope {
     /// Loses what a disk that is short of room should not take. It is sent again, as any lost message is.
     /// Returns the partitions whose snapshots that holds up.
     ///
-    /// Until the disk is exhausted, it takes all of a partition that cannot wait, the entries that a commit
+    /// Until the disk is exhausted, it takes a message that cannot wait, by its partition and size, the entries that a commit
     /// may wait for, and a snapshot's first chunk, which erases what an earlier one has left.
     pub fn shed_bulk(
         &mut self,
         is_exhausted: bool,
-        can_wait: impl Fn(PartitionId) -> bool,
+        mut can_wait: impl FnMut(PartitionId, usize) -> bool,
     ) -> Vec<PartitionId> {
         let mut held_up = Vec::new();
         self.messages.retain(|message| match message {
             Message::Replica(partition, _) if partition.is_directory() => true,
-            Message::Replica(partition, _) if !is_exhausted && !can_wait(*partition) => true,
             Message::Replica(partition, ReplicaMessage::Chunk(chunk)) => {
-                let fits = !is_exhausted || chunk.size_bytes() < BULK_BYTES_MIN;
-                let is_kept = chunk.start.is_empty() && fits;
+                let (is_first, bytes) = (chunk.start.is_empty(), chunk.size_bytes());
+                let is_kept = match is_exhausted {
+                    true => is_first && bytes < BULK_BYTES_MIN,
+                    false => is_first || !can_wait(*partition, bytes),
+                };
                 held_up.extend((!is_kept).then_some(partition));
                 is_kept
             }
-            Message::Replica(_, ReplicaMessage::Raft(RaftMessage { log, commit, entries, .. })) => {
+            Message::Replica(
+                partition,
+                ReplicaMessage::Raft(RaftMessage { log, commit, entries, .. }),
+            ) => {
                 let is_awaited = log.index + entries.len() as u64 > commit.index;
-                is_awaited && !is_exhausted
-                    || entries.iter().map(|(.., data)| data.len()).sum::<usize>() < BULK_BYTES_MIN
+                let bytes = entries.iter().map(|(.., data)| data.len()).sum();
+                bytes < BULK_BYTES_MIN
+                    || !is_exhausted && (is_awaited || !can_wait(*partition, bytes))
             }
             _ => true,
         });

@@ -177,12 +177,10 @@ impl Replica {
         }
     }
 
-    /// Whether it should stop catching up while the disk is short: it is large enough to be what fills
-    /// that, and no majority needs it.
-    pub fn can_wait_for(&self, room: Room, out: &ReplicaContext) -> bool {
+    /// Whether it is large enough to be what fills the disk.
+    pub fn is_large_for(&self, room: Room) -> bool {
         let taken_bytes = self.incoming.as_ref().map_or(0, |it| it.intake.bytes as u64);
         self.stored_bytes() + taken_bytes >= room.reserve_bytes / 2
-            && self.members().all().all(|node| node == out.me || out.is_alive(node))
     }
 
     /// Whether its rows may go before the snapshot that it takes is whole. A majority has committed that
@@ -194,7 +192,7 @@ impl Replica {
         let mut others = lists.into_iter().flatten().filter(|&&it| it != out.me.0);
         matches!(incoming.step, Step::Fetching { .. })
             && self.needs(&incoming.offer)
-            && self.stored_bytes() >= IN_THE_WAY_BYTES_MIN
+            && (self.stored_bytes() >= IN_THE_WAY_BYTES_MIN || self.state.is_staging())
             && others.all(|&it| out.is_alive(NodeId(it)))
     }
 

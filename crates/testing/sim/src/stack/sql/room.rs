@@ -43,6 +43,8 @@ struct Scene {
 
 fn play<F: Future<Output = ()> + Send + 'static>(act: impl FnOnce(Scene) -> F + Send + 'static) {
     let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
+    let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
+    let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };
@@ -427,6 +429,31 @@ fn a_replica_stops_catching_up_while_its_neighbours_can_still_write() {
             scene.fleet.node(2).unwrap().process.set_paused(false);
         });
     }
+}
+
+#[test]
+fn small_replicas_together_catch_up_only_so_far_on_a_disk_that_is_short() {
+    play(async |scene| {
+        for tenant in 1..=8 {
+            drop(scene.create(tenant, 1000 * MB, 1).await);
+        }
+        let node = scene.fleet.node(1).unwrap();
+        node.process.set_paused(true);
+        scene.fleet.outside.sleep(5 * REST).await;
+        for tenant in 1..=8 {
+            let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, tenant);
+            session.enter_by(0);
+            session.run_script(&add(300)).await.unwrap();
+        }
+        node.store.set_room(short_of(16 * MB));
+        let before = node.store.written_bytes();
+        let taken_bytes = || node.store.written_bytes() - before;
+        node.process.set_paused(false);
+        scene.fleet.outside.sleep(10 * REST).await;
+        assert!(taken_bytes() < 16 * MB, "{}", taken_bytes());
+        scene.set_room(1, 20 * RESERVE_BYTES).await;
+        scene.fleet.insist("catch up", async || (taken_bytes() > 23 * MB).then_some(())).await;
+    });
 }
 
 /// Over half of the reserve is used, but small partitions may still write.

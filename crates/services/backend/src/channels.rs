@@ -29,6 +29,8 @@ use crate::protocol::{Action, Request, Step, StepId, TxnOutcome};
 
 /// Of a hub's notifications that some listener has yet to fetch.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
+/// All of a node's hubs together keep no more than this part of its memory.
+const MEMORY_BYTES_PER_BACKLOG_BYTE: u64 = 8;
 /// Of those that wait for their own commit, or for an earlier one.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// A transaction's notifications go out in batches of about this size.
@@ -135,6 +137,8 @@ impl Drop for Announcement {
 pub(crate) struct Hubs {
     cluster: Arc<Cluster>,
     by_home: Mutex<BTreeMap<PartitionId, Weak<Hub>>>,
+    backlog_bytes: Arc<AtomicUsize>,
+    backlog_bytes_max: usize,
 }
 
 /// Lives as long as the tasks that watch its listeners and its queue.
@@ -148,7 +152,7 @@ struct State {
     queue: VecDeque<Place>,
     queued_bytes: usize,
     listeners: BTreeMap<u64, Listener>,
-    backlog_bytes: Arc<AtomicUsize>,
+    backlogs: Backlogs,
     batches: u64,
     /// N4.
     is_exported: bool,
@@ -186,12 +190,19 @@ struct Batch {
     pid: i32,
     notifications: Vec<Notification>,
     bytes: usize,
-    backlog_bytes: Arc<AtomicUsize>,
+    backlogs: Backlogs,
+}
+
+#[derive(Clone, Default)]
+struct Backlogs {
+    hub_bytes: Arc<AtomicUsize>,
+    node_bytes: Arc<AtomicUsize>,
 }
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        self.backlog_bytes.fetch_sub(self.bytes, Relaxed);
+        self.backlogs.hub_bytes.fetch_sub(self.bytes, Relaxed);
+        self.backlogs.node_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -272,10 +283,11 @@ impl State {
     fn batch(&mut self, pid: i32, notifications: Vec<Notification>) -> Arc<Batch> {
         let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>()
             + self.listeners.len() * size_of::<Arc<Batch>>();
-        self.backlog_bytes.fetch_add(bytes, Relaxed);
+        self.backlogs.hub_bytes.fetch_add(bytes, Relaxed);
+        self.backlogs.node_bytes.fetch_add(bytes, Relaxed);
         self.batches += 1;
-        let (number, backlog_bytes) = (self.batches, self.backlog_bytes.clone());
-        Arc::new(Batch { number, pid, notifications, bytes, backlog_bytes })
+        let (number, backlogs) = (self.batches, self.backlogs.clone());
+        Arc::new(Batch { number, pid, notifications, bytes, backlogs })
     }
 
     fn deliver(&mut self, pid: i32, notifications: Vec<Notification>) {
@@ -293,11 +305,19 @@ impl State {
                 listener.news.notify_one();
             }
         }
-        let behind = |it: &Listener| it.backlog.iter().map(|batch| batch.bytes).sum::<usize>();
-        if self.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX {
-            let worst = self.listeners.values().map(behind).max().unwrap_or(0);
-            self.listeners.retain(|_, it| behind(it) <= worst / 2);
+        if self.backlog_bytes() > BACKLOG_BYTES_MAX {
+            self.cut_off_the_slowest();
         }
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.backlogs.hub_bytes.load(Relaxed)
+    }
+
+    fn cut_off_the_slowest(&mut self) {
+        let behind = |it: &Listener| it.backlog.iter().map(|batch| batch.bytes).sum::<usize>();
+        let worst = self.listeners.values().map(behind).max().unwrap_or(0);
+        self.listeners.retain(|_, it| behind(it) <= worst / 2);
     }
 }
 
@@ -411,8 +431,27 @@ impl Hub {
 }
 
 impl Hubs {
-    pub fn new(cluster: Arc<Cluster>) -> Hubs {
-        Hubs { cluster, by_home: Mutex::default() }
+    pub fn new(cluster: Arc<Cluster>, memory_bytes: u64) -> Hubs {
+        let backlog_bytes_max =
+            BACKLOG_BYTES_MAX.max((memory_bytes / MEMORY_BYTES_PER_BACKLOG_BYTE) as usize);
+        Hubs {
+            cluster,
+            by_home: Mutex::default(),
+            backlog_bytes: Arc::default(),
+            backlog_bytes_max,
+        }
+    }
+
+    /// The hubs that keep most give way first.
+    fn bound_backlogs(&self) {
+        let is_over = || self.backlog_bytes.load(Relaxed) > self.backlog_bytes_max;
+        if is_over() {
+            let mut hubs = Vec::from_iter(self.by_home.lock().values().filter_map(Weak::upgrade));
+            hubs.sort_by_cached_key(|it| it.state.lock().backlog_bytes());
+            for hub in hubs.iter().rev().take_while(|_| is_over()) {
+                hub.state.lock().cut_off_the_slowest();
+            }
+        }
     }
 
     /// For a transaction that is about to commit at `anchor`, and must not if this fails.
@@ -422,7 +461,15 @@ impl Hubs {
         account: Account,
         step: &Step<'_>,
         notifications: Vec<Notification>,
-    ) -> Option<Box<Announcement>> {
+    ) -> rookery_value::Result<Box<Announcement>> {
+        // On their way to the hub they are encoded, sealed and decoded, and nothing can stop that.
+        let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>();
+        rookery_budget::reserve(3 * bytes)?;
+        let lost = || {
+            rookery_sql::kv_error(rookery_kv::Error::LeaderLost).with_detail(
+                "Its notifications found no leader, or too many others that wait for their commits.",
+            )
+        };
         let (home, transaction) = (anchor.layout().home(), step.id);
         let route =
             HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
@@ -432,9 +479,10 @@ impl Hubs {
         place
             .route
             .ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications })
-            .await?;
+            .await
+            .ok_or_else(lost)?;
         place.is_committed = None;
-        Some(place)
+        Ok(place)
     }
 
     /// `None` if it had none when it was deposed.
@@ -442,7 +490,10 @@ impl Hubs {
         let mut all = self.by_home.lock();
         let known = all.get(&leader.partition()).and_then(Weak::upgrade);
         known.filter(|hub| Arc::ptr_eq(&hub.leader, leader)).or_else(|| {
-            let hub = Arc::new(Hub { leader: leader.clone(), state: Mutex::default() });
+            let backlogs =
+                Backlogs { node_bytes: self.backlog_bytes.clone(), ..Backlogs::default() };
+            let state = Mutex::new(State { backlogs, ..State::default() });
+            let hub = Arc::new(Hub { leader: leader.clone(), state });
             let import = |bytes: &[u8]| {
                 if let Ok(carried) = format::decode(bytes) {
                     hub.import(self.cluster.env(), &mut hub.state.lock(), carried);
@@ -492,6 +543,8 @@ impl Hubs {
                 if !state.settle(transaction, is_committed) && may_have_committed {
                     state.listeners.clear();
                 }
+                drop(state);
+                self.bound_backlogs();
             }
             ChannelAction::Subscribe { listener, is_new, channels } => {
                 leader.confirm().await.ok()?;

@@ -111,6 +111,7 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
+        let hubs = channels::Hubs::new(cluster.clone(), shares.resources().memory_bytes);
         let backend = Arc::new_cyclic(|me| Backend {
             me: me.clone(),
             env,
@@ -121,7 +122,7 @@ impl Backend {
             latencies: cluster.latencies().clone(),
             delays: cluster.delays().clone(),
             waiters,
-            hubs: channels::Hubs::new(cluster.clone()),
+            hubs,
             owners: Arc::default(),
             crashes: Arc::new(Crashes::new(cluster.env().clone())),
             own_gateway: Caller { node: network.me(), link: Default::default() },

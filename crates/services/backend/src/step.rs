@@ -313,10 +313,8 @@ impl Backend {
             let mut announcement = None;
             if !open.state.notifications.is_empty() {
                 let (account, all) = (advisory_locks.account, open.state.notifications.take());
-                let place = Box::pin(self.hubs.announce(leader, account, step, all)).await;
-                let detail = "Its notifications found no leader, or too many others that wait for their commits.";
-                let lost = || kv_error(kv::Error::LeaderLost).with_detail(detail);
-                announcement = Some(place.ok_or_else(lost)?);
+                let mut announce = Box::pin(self.hubs.announce(leader, account, step, all));
+                announcement = Some(budget.charge_polls(announce.as_mut()).await?);
             }
             draft.is_committing = true;
             let commit = pin!(self.commit(open, receipt));

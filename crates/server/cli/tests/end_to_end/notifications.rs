@@ -115,3 +115,21 @@ fn a_payload_that_the_listeners_encoding_lacks_ends_its_session() {
     assert!(wire.receive().unwrap().1.ends_with(b"a\0\xe9\0"));
     assert_eq!(wire.hear_one(), "FATAL 22P05");
 }
+
+/// A node of this size keeps 32 MiB for all its databases' listeners.
+#[test]
+fn the_listener_that_keeps_most_is_cut_off_when_a_node_has_too_much_for_all_together() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 256MiB");
+    let [mut largest, mut smaller] = [("largest", 28), ("smaller", 12)].map(|(name, megabytes)| {
+        let url = cluster.create(name);
+        let mut wire = Wire::open(&url);
+        wire.query("LISTEN a; COMMIT; BEGIN");
+        for _ in 0..megabytes {
+            sql(&url, "SELECT count(pg_notify('a', n || repeat('x', 5000))) FROM generate_series(1, 200) n");
+        }
+        wire
+    });
+    [&mut largest, &mut smaller].iter_mut().for_each(|wire| drop(wire.query("COMMIT")));
+    assert!(largest.hear().ends_with("FATAL 57P01 | closed"));
+    assert!((0..2400).all(|_| smaller.hear_one() == "notification"));
+}

@@ -16,8 +16,9 @@ pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Heap);
 
 /// Freed pages go back to the kernel within this time, even if the node has gone idle since.
 pub const USUAL_DECAY: Duration = Duration::from_secs(1);
-/// Blocks of over 8 MiB have one more, which keeps no freed pages.
+/// Huge blocks have one more.
 const ARENAS: u32 = 8;
+const HUGE_BYTES_MIN: usize = 8 << 20;
 
 /// jemalloc reads its options here, before `main`. They repeat the two constants above.
 #[used]
@@ -92,11 +93,21 @@ pub fn cache_more_blocks() {
 }
 
 pub fn keep_freed_pages_for(decay: Duration) {
-    for arena in 0..ARENAS {
-        let name = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no zero");
-        // SAFETY: this setting is an `ssize_t`.
-        unsafe { set(&name, decay.as_millis() as isize) };
-    }
+    (0..ARENAS).for_each(|arena| set_decay(arena, decay));
+}
+
+/// A budget is free to spend a block's bytes again at once, so they must have left the process by then.
+pub fn keep_no_freed_huge_blocks() {
+    let layout = Layout::new::<[u8; HUGE_BYTES_MIN]>();
+    // SAFETY: it is freed with its layout. Their arena is made along with the first.
+    unsafe { Jemalloc.dealloc(std::hint::black_box(Jemalloc.alloc(layout)), layout) };
+    set_decay(ARENAS, Duration::ZERO);
+}
+
+fn set_decay(arena: u32, decay: Duration) {
+    let name = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no zero");
+    // SAFETY: this setting is an `ssize_t`.
+    unsafe { set(&name, decay.as_millis() as isize) };
 }
 
 pub fn return_freed_pages() {
@@ -141,6 +152,13 @@ mod tests {
         }
         // A page that was given back reads as zeros.
         assert!(to == bytes && from.iter().filter(|&&it| it != 0).count() < 2 * MOVE_STEP_BYTES);
+    }
+
+    #[test]
+    fn a_huge_block_leaves_the_process_as_it_is_freed() {
+        keep_no_freed_huge_blocks();
+        let name = CString::new(format!("arena.{ARENAS}.dirty_decay_ms")).unwrap();
+        assert_eq!(get::<isize>(&name), 0);
     }
 
     #[test]

@@ -35,6 +35,7 @@ const CACHE_BYTES_MIN: u64 = 32 << 20;
 
 pub fn start(shares: &Arc<Shares>, store: Arc<dyn Store>) -> io::Result<()> {
     let (memory, resources) = (shares.memory().clone(), shares.resources());
+    heap::keep_no_freed_huge_blocks();
     let mut busy_until = Instant::now();
     let (mut cache_bytes, mut resized_at) = (resources.cache_bytes, Instant::now());
     let watch = move || {

@@ -146,6 +146,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Links between nodes: batching, and what TLS costs](links-between-nodes.md)
 - [A link outlives its connection](resuming-links.md)
 - [A client at a node that has fallen silent](silent-nodes.md)
+- [Faults of nodes and sessions that stay, or did not show](open-faults-of-nodes-and-sessions.md)
 - [Fewer round trips in a row](fewer-trips.md)
 - [Fewer packets](fewer-packets.md)
 - [Bulk loads](bulk-loads.md)

@@ -1,0 +1,24 @@
+# Faults of nodes and sessions that stay, or did not show
+
+## What stays
+**The end of a session aborts a reader of the catalog.** The reader has seen a table that is then dropped, so it can write only if the drop waits for it. That was tried by hand, with a `lock_timeout` below the 10 ms after
+which a reader gives way. The reader's `DROP VIEW` then succeeded. But its `DROP TYPE` of an enum that the temporary table used got 2BP01, which no retry loop handles, and a test suite's teardown does just that.
+So the 40001 stays. A real fix takes temporary objects out of the shared catalog.
+
+**Workers that each keep a connection of tokio-postgres lose it after a move.** They send what deadpool sends. The guess is [no longer made after a split](bugs/retirement-failed-pings-and-workers.md). Without it after a move,
+no database with such a pool would be packed, and the fleet's benchmarks rest on those.
+
+**A client of a stopped process waits for as long as that lasts.** Its kernel answers for it, with keepalives of a second and `tcp_user_timeout` too. Only another process on that machine could reset its sockets ([silent nodes](silent-nodes.md)).
+
+**A very large `DELETE` on disks that are all full** has [no fix](bugs/deletes-fill-the-disk.md). **A loop of drops on small disks** still gets 53100 now that failed compactions bar no later ones, so that was not its cause.
+
+## What did not show
+**Large writes with different anchors.** Three databases with three leaders, and then eighteen, each loaded 2 to 18 MB and committed at the same instant, eight times over, on disks of 100 and 300 MB. No disk had less free
+than its reserve, and no node ended. Rows are staged before they commit, and count twice in the room that is reported, up to 1 GiB. By that arithmetic three such commits would each need some 2 GB to overrun a disk, which was not tried.
+
+**A crowd of 1,000 clients of `pgbench -M prepared`.** Twelve runs shared one or two busy cores with their three nodes, two of them during a move and two during a split. Nine ended with no failure. Three were stopped after a minute, and
+transactions were still going through. pgbench prepares each statement with a blocking call, so one wait there holds up all clients of that thread.
+
+**The lock that a transaction prolongs.** An old script could not tell, since it killed a leader other than the home's, and all keys are now locked at the home. With the home's leader killed, another session got all 24 keys and none of their former holders committed, in three runs.
+
+**Clock jumps and idempotency keys.** That script is silent for its 16 minutes. It passed.

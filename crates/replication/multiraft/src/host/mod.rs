@@ -26,7 +26,6 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::shortage::Shortage;
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::messaging::message::{Message, ReplicaMessage};
@@ -112,7 +111,7 @@ pub enum Event {
     ReceivedShortOfRoom {
         from: NodeId,
         envelope: Box<Envelope>,
-        shortage: Box<Shortage>,
+        room: rookery_storage::Room,
     },
     /// Ends this node's term as the partition's leader, and every transaction of that term.
     StepDown {
@@ -282,7 +281,8 @@ pub struct Host {
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
     retiring: bool,
-    taken_while_short: shortage::Taken,
+    /// What small replicas have been sent to catch up, since the disk became short.
+    caught_up_bytes: u64,
     /// What its last pulses said: whether it is fit and quick, and its bars.
     pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
@@ -352,7 +352,7 @@ impl Host {
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
-            taken_while_short: Default::default(),
+            caught_up_bytes: 0,
             pulsed: None,
             touched: Vec::new(),
             confirming: Vec::new(),
@@ -393,7 +393,7 @@ impl Host {
         match event {
             Event::Tick { linked } => self.tick(&linked),
             Event::Received { from, envelope } => {
-                self.taken_while_short = Default::default();
+                self.caught_up_bytes = 0;
                 self.receive(from, envelope);
             }
             Event::Done(Done(outcome)) => self.done(outcome),
@@ -412,8 +412,8 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
-            Event::ReceivedShortOfRoom { from, mut envelope, shortage } => {
-                self.shed_bulk(&mut envelope, &shortage);
+            Event::ReceivedShortOfRoom { from, mut envelope, room } => {
+                self.shed_bulk(&mut envelope, room);
                 self.receive(from, *envelope);
             }
             Event::StepDown { partition } => self.with(partition, Replica::step_down),

@@ -30,7 +30,7 @@ pub struct Envelope {
 }
 
 /// A message with more than this of a tenant's entries is catching a replica up, or is a bulk write.
-pub(crate) const BULK_BYTES_MIN: usize = 64 << 10;
+const BULK_BYTES_MIN: usize = 64 << 10;
 
 impl Envelope {
     /// Loses what a disk that is short of room should not take. It is sent again, as any lost message is.
@@ -67,17 +67,6 @@ impl Envelope {
             _ => true,
         });
         held_up
-    }
-
-    /// Loses the messages with a tenant's entries that `sheds` chooses, by their partition and size.
-    pub(crate) fn shed_entries(&mut self, mut sheds: impl FnMut(PartitionId, usize) -> bool) {
-        self.messages.retain(|message| match message {
-            Message::Replica(partition, ReplicaMessage::Raft(RaftMessage { entries, .. })) => {
-                let bytes = entries.iter().map(|(.., data)| data.len()).sum();
-                bytes == 0 || partition.is_directory() || !sheds(*partition, bytes)
-            }
-            _ => true,
-        });
     }
 }
 

@@ -14,15 +14,12 @@
 //!         take only a small part of it at a time.
 //! DISK-7. Partitions with different leaders may share a disk, and each leader would grant all of its room.
 //!         So the anchor of a transaction that adds much to several also judges the sum of its parts.
-//! DISK-8. One full disk refuses nothing while every other voter's has plenty of room, as when another program has
-//!         filled it. Its replica sheds what it cannot take, and falls behind. If that leads, it hands over first.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rookery_kv as kv;
-use rookery_layout::PartitionId;
 use rookery_multiraft::State;
 use rookery_runtime::NodeId;
 use rookery_storage::Room;
@@ -50,12 +47,9 @@ const SPARE_BYTES_PER_RESTORED_BYTE: i64 = 4;
 /// What one node knows of its own disk and its peers'. A node that it knows nothing of is held against
 /// no write, since that would not reach it either.
 pub struct Disks {
-    me: NodeId,
     known: Mutex<BTreeMap<NodeId, Disk>>,
     least_spare_bytes: AtomicI64,
     is_refusing: AtomicBool,
-    /// DISK-8. Those whose writes only this node's own disk has refused.
-    to_hand_over: Mutex<BTreeSet<PartitionId>>,
 }
 
 struct Disk {
@@ -93,21 +87,14 @@ impl Demand {
     }
 }
 
+impl Default for Disks {
+    fn default() -> Disks {
+        let (known, is_refusing) = Default::default();
+        Disks { known, least_spare_bytes: AtomicI64::new(i64::MAX), is_refusing }
+    }
+}
+
 impl Disks {
-    pub fn new(me: NodeId) -> Disks {
-        let (known, is_refusing, to_hand_over) = Default::default();
-        Disks { me, known, least_spare_bytes: AtomicI64::new(i64::MAX), is_refusing, to_hand_over }
-    }
-
-    /// DISK-8.
-    pub fn with_plenty_of_room(&self) -> Vec<NodeId> {
-        self.known.lock().iter().filter(|it| it.1.has_plenty()).map(|it| *it.0).collect()
-    }
-
-    pub fn take_handovers(&self) -> BTreeSet<PartitionId> {
-        std::mem::take(&mut self.to_hand_over.lock())
-    }
-
     pub fn hear(&self, node: NodeId, room: Room) {
         let (recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes) =
             Default::default();
@@ -137,14 +124,9 @@ impl Disks {
         self.least_spare_bytes.load(Relaxed) > Room::AMPLE_BYTES
     }
 
-    fn admit(&self, partition: PartitionId, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
+    fn admit(&self, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
         let mut known = self.known.lock();
-        for &node in nodes.iter().filter(|it| known.get(it).is_some_and(|it| !it.takes(demand))) {
-            if !can_do_without(&known, node, nodes, demand.bytes) {
-                return Err(self.refusal(node));
-            }
-            self.require_follower(node, partition)?;
-        }
+        self.judge(&known, nodes, demand)?;
         for node in nodes {
             known.entry(*node).and_modify(|disk| disk.pledge(demand));
         }
@@ -163,30 +145,24 @@ impl Disks {
             }
         }
         let known = self.known.lock();
-        let refuses = |&(node, sum): &(NodeId, Demand)| {
-            let mut parts = parts.iter().filter(|it| it.voters.contains(&node));
-            known.get(&node).is_some_and(|it| !it.takes(sum))
-                && !parts.all(|it| can_do_without(&known, node, &it.voters, sum.bytes))
-        };
-        sums.into_iter().find(refuses).map_or(Ok(()), |(node, _)| Err(self.refusal(node)))
+        sums.into_iter().try_for_each(|(node, sum)| self.judge(&known, &[node], sum))
     }
 
-    fn refusal(&self, node: NodeId) -> kv::Error {
-        if !self.is_refusing.swap(true, Relaxed) {
-            tracing::warn!(%node, "writes are refused, because that node's disk is nearly full");
-        }
-        kv::Error::NoRoom(
-            "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
-                .into(),
-        )
-    }
-
-    /// DISK-8. A leader can shed nothing.
-    fn require_follower(&self, node: NodeId, partition: PartitionId) -> kv::Result<()> {
-        if node == self.me {
-            self.to_hand_over.lock().insert(partition);
-            let reason = "its leader's disk is nearly full, and another node is about to lead it";
-            return Err(kv::Error::Overloaded(reason.into()));
+    fn judge(
+        &self,
+        known: &BTreeMap<NodeId, Disk>,
+        nodes: &[NodeId],
+        demand: Demand,
+    ) -> kv::Result<()> {
+        let is_short = |node: &&NodeId| known.get(node).is_some_and(|it| !it.takes(demand));
+        if let Some(node) = nodes.iter().find(is_short) {
+            if !self.is_refusing.swap(true, Relaxed) {
+                tracing::warn!(%node, "writes are refused, because that node's disk is nearly full");
+            }
+            return Err(kv::Error::NoRoom(
+                "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
+                    .into(),
+            ));
         }
         Ok(())
     }
@@ -211,13 +187,7 @@ impl Disks {
     }
 
     /// DISK-5. A follower that is exhausted sheds what it cannot take, and is not needed beside a majority.
-    fn admit_deletes(
-        &self,
-        partition: PartitionId,
-        nodes: &[NodeId],
-        own: Option<Room>,
-        bytes: u64,
-    ) -> kv::Result<()> {
+    fn admit_deletes(&self, nodes: &[NodeId], own: Option<Room>, bytes: u64) -> kv::Result<()> {
         let mut known = self.known.lock();
         let disks = nodes.iter().filter_map(|node| known.get(node));
         let (exhausted, others): (Vec<_>, Vec<_>) = disks.partition(|it| it.room.is_exhausted);
@@ -225,17 +195,11 @@ impl Disks {
             || 2 * exhausted.len() >= nodes.len()
             || !others.iter().all(|it| it.takes_deletes(bytes))
         {
-            let spared = nodes
-                .iter()
-                .find(|&&it| can_do_without(&known, it, nodes, bytes) && !known[&it].has_plenty());
-            let refusal = || {
-                kv::Error::NoRoom(
+            return Err(kv::Error::NoRoom(
                 "a disk that holds the database is too full to log so large a delete; delete fewer \
                  rows at a time, or use TRUNCATE or DROP"
                     .into(),
-            )
-            };
-            self.require_follower(*spared.ok_or_else(refusal)?, partition)?;
+            ));
         }
         for node in nodes {
             known.entry(*node).and_modify(|disk| disk.pledged_bytes += bytes as i64);
@@ -244,29 +208,7 @@ impl Disks {
     }
 }
 
-/// DISK-8. A replica sheds only once its disk is short, so until then the write must not take that much further.
-fn can_do_without(
-    known: &BTreeMap<NodeId, Disk>,
-    node: NodeId,
-    voters: &[NodeId],
-    bytes: u64,
-) -> bool {
-    let is_safe = |voter: &NodeId| match known.get(voter) {
-        Some(Disk { room, .. }) if *voter == node => {
-            room.is_short() || bytes as i64 <= room.spare_bytes + room.reserve_bytes as i64
-        }
-        Some(disk) => disk.has_plenty() && disk.takes(Demand::of_bulk(bytes)),
-        None => false,
-    };
-    voters.len() > 2 && voters.iter().all(is_safe)
-}
-
 impl Disk {
-    /// Disks that fill alike differ by less than this, so none of them is left behind.
-    fn has_plenty(&self) -> bool {
-        self.room.spare_bytes >= self.room.reserve_bytes as i64
-    }
-
     /// One that is not exhausted has a quarter of its reserve free, whatever else it has set aside.
     fn takes_deletes(&self, bytes: u64) -> bool {
         let reserve_bytes = self.room.reserve_bytes as i64;
@@ -301,8 +243,7 @@ impl Leader {
     /// Admits `bytes` of new rows that are about to be staged. They are never small, or a large transaction
     /// would log its beginning in the reserve each time that it was tried again.
     pub fn admit_growth(&self, bytes: u64) -> kv::Result<()> {
-        let demand = Demand::of_bulk(COPIES_OF_LOGGED * bytes);
-        self.disks.admit(self.partition(), &self.state().members.voters, demand)
+        self.disks.admit(&self.state().members.voters, Demand::of_bulk(COPIES_OF_LOGGED * bytes))
     }
 
     /// The same, of a restore, which waits if it is not admitted.
@@ -321,12 +262,7 @@ impl Leader {
             return Ok(());
         }
         let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
-        self.disks.admit_deletes(
-            self.partition(),
-            &self.state().members.voters,
-            self.store.room(),
-            bytes,
-        )
+        self.disks.admit_deletes(&self.state().members.voters, self.store.room(), bytes)
     }
 
     fn admit_writes(
@@ -338,11 +274,7 @@ impl Leader {
     ) -> kv::Result<()> {
         let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
         let held_bytes = state.stored_bytes() + self.staged_bytes.load(Relaxed) + logged_bytes;
-        self.disks.admit(
-            self.partition(),
-            &state.members.voters,
-            Demand { bytes, held_bytes, grows },
-        )
+        self.disks.admit(&state.members.voters, Demand { bytes, held_bytes, grows })
     }
 }
 
@@ -400,7 +332,7 @@ mod tests {
         const SPARE_BYTES: i64 = 60 << 20;
         const COMMIT_BYTES: i64 = 768 << 10;
         const LATE_TICKS: usize = 3;
-        let (leaders, nodes) = ([0, 1, 2].map(NodeId).map(Disks::new), [0, 1, 2].map(NodeId));
+        let (leaders, nodes) = (<[Disks; 3]>::default(), [0, 1, 2].map(NodeId));
         let mut spare_bytes = vec![SPARE_BYTES; LATE_TICKS + 1];
         for tick in 0..100 {
             let room = Room {
@@ -424,14 +356,13 @@ mod tests {
 
     #[test]
     fn a_dip_in_the_room_refuses_no_small_partition_unless_it_lasts() {
-        let (disks, nodes) = (Disks::new(NodeId(0)), [NodeId(1)]);
+        let (disks, nodes) = (Disks::default(), [NodeId(1)]);
         let tick = |spare_bytes| {
             disks.age(&nodes);
             disks
                 .hear(nodes[0], Room { spare_bytes, reserve_bytes: 16 << 20, is_exhausted: false });
-            let admits = |held_bytes| {
-                disks.admit(PartitionId(1), &nodes, Demand { bytes: 1, held_bytes, grows: true })
-            };
+            let admits =
+                |held_bytes| disks.admit(&nodes, Demand { bytes: 1, held_bytes, grows: true });
             [1, 1 << 30].map(|held_bytes| admits(held_bytes).is_ok())
         };
         assert_eq!(tick(1 << 20), [true, true]);

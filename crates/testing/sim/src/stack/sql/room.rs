@@ -256,48 +256,6 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
     }
 }
 
-/// DISK-8.
-#[test]
-fn one_full_disk_among_roomy_ones_stops_no_write_and_takes_little() {
-    for (machine, partitions) in (0..MACHINES).flat_map(|it| [(it, 1), (it, 2)]) {
-        play(async move |scene| {
-            let mut large = scene.create(1, 1000 * MB, partitions).await;
-            let mut small = scene.create(2, 1000 * MB, 1).await;
-            for machine in 0..MACHINES {
-                scene.set_room(machine, 20 * RESERVE_BYTES).await;
-            }
-            large.run_script(&add(2000)).await.unwrap();
-            let store = scene.fleet.node(machine).unwrap().store;
-            for quarters in 0..=4 {
-                scene.set_room(machine, -RESERVE_BYTES / 4 * quarters).await;
-                let before = store.written_bytes();
-                assert_eq!(states(&mut large, &[&add(1), &add(200)]).await, "ok ok", "{quarters}");
-                for _ in 0..if quarters == 4 { 150 } else { 1 } {
-                    assert_eq!(small.state_after(&add(1)).await, "ok", "{quarters}");
-                }
-                scene.fleet.outside.sleep(REST).await;
-                let taken_bytes = store.written_bytes() - before;
-                assert!(quarters <= 2 || taken_bytes < MB, "{quarters}: {taken_bytes}");
-            }
-            // Without one of the others it is needed.
-            let other = (machine + 1) % MACHINES;
-            scene.set_room(other, 0).await;
-            assert_eq!(large.state_after(&add(1)).await, "53100");
-            scene.set_room(machine, 20 * RESERVE_BYTES).await;
-            scene.fleet.outside.sleep(10 * REST).await;
-            scene.fleet.crash(other);
-            for (tenant, rows) in [(1, 3005), (2, 154)] {
-                let count = async || {
-                    let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, tenant);
-                    session.enter_by(machine);
-                    session.count("t").await
-                };
-                assert_eq!(scene.fleet.insist("count", count).await, rows);
-            }
-        });
-    }
-}
-
 /// DISK-7. Each part has a leader of its own, and would fit by itself.
 #[test]
 fn a_load_is_refused_if_its_parts_together_exceed_the_room() {

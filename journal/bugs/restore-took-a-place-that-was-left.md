@@ -14,6 +14,9 @@ warns, which is no fix. To fail would be to refuse every whole archive of 021c58
 A place that never again takes a write, and a copy that the cluster has never used, can get no sign. Nothing in them differs from the archive of a
 cluster that died then, so no fix exists.
 
+A cluster that was restored from a place, and has only ever used another, leaves no sign there. It cannot be told from a drill, whose sign would stop the
+restore of the real cluster.
+
 **Test.** `a_place_that_was_left_is_refused_until_it_has_caught_up_again`,
 `an_archive_without_marks_says_that_its_end_is_unchecked_until_its_cluster_has_added_them`.
 

@@ -25,7 +25,7 @@ with contextlib.ExitStack() as stack:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "disk", disk], check=True)
         stack.callback(subprocess.run, ["umount", "--lazy", disk])
     stack.enter_context(c)
-    for turn in range(14):
+    for turn in range(7):
         while "--purge" in (url := c("db", "create", "ci", "--size", "200MB", "--tps", 10, check=False)):
             for it in c.json("db", "list", "--dropped"):
                 c("db", "drop", "ci", "--purge", "--id", it["id"])

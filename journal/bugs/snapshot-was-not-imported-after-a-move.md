@@ -11,3 +11,5 @@
 **Test.** `a_snapshot_is_imported_after_moves_splits_and_merges`.
 
 **Cost.** A request more for each partition, and one to every linked node if its leader has changed or the name is wrong. A session that holds advisory locks must stay with them, and still imports only if nothing has moved.
+
+**Still open.** A gateway in another cell than the former leader has no link to it, and does not find it ([test](../../tests/known-issues/sessions/snapshot_is_not_imported_through_another_cell.py)).

@@ -90,6 +90,7 @@ pub struct LocalTransaction {
     mode: Mode,
     /// FENCE-3. It has gone on in a view, and can never write.
     is_fenced_off: bool,
+    may_hold_advisory_lock: bool,
     pub(crate) buffer: Buffer,
     pub(crate) dependencies: CommitDependencies,
     pub(crate) staging: Staging,
@@ -182,6 +183,7 @@ impl LocalTransaction {
             used_bytes: None,
             mode: Mode::Reading,
             is_fenced_off: false,
+            may_hold_advisory_lock: false,
             buffer: Buffer::default(),
             dependencies: CommitDependencies::default(),
             staging: Staging::default(),
@@ -397,6 +399,9 @@ impl LocalTransaction {
     /// Once is enough. It shows that this leader had every commit acknowledged before the
     /// transaction began, and whatever is read later comes from the same history.
     pub async fn confirm(&mut self) -> kv::Result<()> {
+        if self.could_lose_a_lock_unnoticed() {
+            Box::pin(self.reconfirm()).await?;
+        }
         // It has no locks that must be seen to stand afterwards, and a busy leader's mutex is scarce.
         if !self.confirmed && matches!(self.mode, Mode::ReadOnly(_)) {
             self.confirmed = self.leader.confirm_since(self.began_at_round).await.is_ok();
@@ -438,10 +443,12 @@ impl LocalTransaction {
     /// Shows that the transaction's locks still stand (hazard H2).
     pub async fn reconfirm(&mut self) -> kv::Result<()> {
         let confirmed = self.leader.confirm().await;
+        self.take_up_last_view();
         let stands = confirmed.and_then(|()| self.leader.lock()?.check_unwounded(self.owner));
         if unless_moved(stands)?.is_none() {
             Box::pin(self.leader.handed_over()).await?;
-            if is_remote(&*self.peek()?) {
+            let has_locks = self.leader.shared().readers.lock_holders.contains(&self.owner);
+            if is_remote(&*self.peek()?) || has_locks {
                 self.forward(ForwardedCall::Reconfirm).await?;
             }
         }
@@ -778,6 +785,7 @@ impl LocalTransaction {
     async fn lock_unless_taken_here(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.lists_writes |= claim.is_search_to_write();
         let (leader, owner, began) = (&self.leader, self.owner, self.leader.env.now());
+        let is_whole = self.anchor_guard.is_some();
         // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
         // those who only count them could starve them, and has a weaker one to fall back on.
         let goes_first = claim.index >= IndexId::FIRST_USER
@@ -794,7 +802,9 @@ impl LocalTransaction {
             let granted = take(shared);
             leader.announce(shared);
             let leaving = |(holder, writes): (GlobalTxnId, bool)| {
-                !writes || shared.prepared.contains_key(&holder)
+                // After a merge, nobody here would ask its anchor whether it has just ended.
+                let is_left_over = is_whole && holder.anchor != owner.anchor;
+                !writes || is_left_over || shared.prepared.contains_key(&holder)
             };
             let mut holders = shared.locks.holders(owner, &claim).peekable();
             // With no holder in the way, it is someone who waits.
@@ -1237,6 +1247,7 @@ impl Transaction for LocalTransaction {
     ) -> kv::Result<bool> {
         if index == IndexId::ADVISORY_LOCKS {
             self.intend_to_write().await?;
+            self.may_hold_advisory_lock = true;
         }
         let claim = LockRequest::key(index, key, access);
         if wait == Wait::Yes {

@@ -374,7 +374,7 @@ fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
                 let marked = by_item.and_then(|it| sizes.get(&it)).map_or(0, |it| -it.rows);
                 let family = u8::from(marked < NOTES as i64);
                 let change = format!("UPDATE items SET family = {family} WHERE id = 99");
-                let changed = fleet.outside.timeout(900 * INSTANT, session.run_script(&change));
+                let changed = fleet.outside.timeout(400 * INSTANT, session.run_script(&change));
                 changed.await.expect("it was held up").unwrap();
             }
         };

@@ -84,6 +84,7 @@ const LAST_CATCH_UP_MAX: Duration = Duration::from_millis(40);
 /// A deposed leader's transaction may deadlock with its successor's, at partitions that are not yet in
 /// the layout, where nobody looks for deadlocks.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LONG_FENCE: Duration = Duration::from_secs(1);
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many fences are aborted by the next.
 const FENCES_BEFORE_FORCE: u32 = 8;
@@ -822,6 +823,10 @@ impl Mover {
                 self.stall(Duration::ZERO, NEVER_DRAINED);
             }
             return Ok(false);
+        }
+        // THROTTLE-4. If those who were waited for have written too much, no later fence waits for any.
+        if force && env.now() - began >= LONG_FENCE {
+            self.delay = DELAY_MAX;
         }
         // It grows, so that a move ends even where everything is slow.
         let patience = LAST_CATCH_UP_MAX * (1 + self.failed_handovers / FENCES_BEFORE_FORCE).pow(2);

@@ -40,6 +40,8 @@ pub(crate) struct Branches {
     pub anchor_guard: Option<AnchorGuard>,
     pub members: BTreeMap<PartitionId, Branch>,
     pub mode: Mode,
+    /// FENCE-3. It has taken its snapshot while it held advisory locks.
+    pub has_kept_locks: bool,
     pub signals: Arc<Signals>,
     /// The savepoints and the setting that a new member must start with.
     savepoints: usize,
@@ -91,6 +93,7 @@ impl Branches {
             anchor_guard: Some(anchor_guard),
             members: [(owner.anchor, anchor)].into(),
             mode: Mode::Reading,
+            has_kept_locks: false,
             signals,
             savepoints: 0,
             lock_timeout: None,
@@ -468,7 +471,7 @@ impl Branches {
         self.recover().await?;
         let locking = self.mode != Mode::Snapshot;
         let ops = self.members.iter().filter_map(|(&partition, member)| {
-            if locking && member.read && !member.confirmed {
+            if if locking { member.read && !member.confirmed } else { self.has_kept_locks } {
                 return Some((partition, Op::Reconfirm));
             }
             member.is_flush_due().then_some((partition, Op::Flush))

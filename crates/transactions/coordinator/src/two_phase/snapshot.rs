@@ -194,7 +194,7 @@ impl Coordinator {
                 let mut branches = cell.branches.lock().await;
                 if cell.signals.only_locks() && coordinator.format() >= Format::NINE {
                     cell.signals.set_only_locks(false);
-                    branches.mode = Mode::Reading;
+                    (branches.mode, branches.has_kept_locks) = (Mode::Reading, true);
                     cell.give_way(&coordinator.env, &mut branches).await;
                 }
             });

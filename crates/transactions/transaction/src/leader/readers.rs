@@ -45,7 +45,7 @@ impl Shared {
     /// For a leader that is deposed. Advisory locks outlast it only if they were carried.
     pub fn reads_on(&self, owner: GlobalTxnId) -> bool {
         self.readers.viewers.contains(&owner)
-            && (!self.readers.lock_holders.contains(&owner) || self.forwarder(owner).is_some())
+            && (!self.readers.lock_holders.contains(&owner) || self.is_carried(owner))
     }
 }
 

@@ -7,7 +7,7 @@
 //! THROTTLE-3. The delay ends with the move, or soon after its mover stops renewing it. No answer
 //!             depends on it.
 //! THROTTLE-4. A fence waits for one that is young, so that goes on at once. It is not young if it can begin
-//!             again unnoticed, or if the delay alone lasts as long as youth does.
+//!             again unnoticed. None is young once the delay alone lasts as long as youth does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -90,7 +90,7 @@ impl Leader {
         }
     }
 
-    fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
+    pub(crate) fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
         let is_in_force = state.shadowing.is_some() && self.env.now() < throttle.expires_at;
         if is_in_force { throttle.delay } else { Duration::ZERO }
     }

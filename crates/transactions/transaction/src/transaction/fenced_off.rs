@@ -16,7 +16,16 @@ impl LocalTransaction {
         })
     }
 
-    fn take_up_last_view(&mut self) -> bool {
+    /// It has been carried, or has met a fence. Its advisory locks must then be confirmed after each statement.
+    pub(super) fn could_lose_a_lock_unnoticed(&self) -> bool {
+        let has_left = || {
+            let shared = self.leader.shared();
+            shared.deposed || shared.readers.fenced_off.contains_key(&self.owner)
+        };
+        self.may_hold_advisory_lock && (self.is_fenced_off || has_left())
+    }
+
+    pub(super) fn take_up_last_view(&mut self) -> bool {
         let mut shared = self.leader.shared();
         let view = shared.readers.fenced_off.remove(&self.owner);
         // Some writes need no lock, so the fence could not tell.

@@ -40,6 +40,8 @@ pub(crate) struct Forwarder {
     /// Stands for the view that the stand-in has chosen. No other has the same, so it says whose a read is.
     pub view: Arc<View>,
     pub is_enlisted: bool,
+    /// FORWARD-2.
+    is_lost: bool,
 }
 
 enum Queued {
@@ -114,13 +116,18 @@ impl Forwarder {
             part,
         };
         leader.env.spawn(relay.run(calls));
-        Forwarder { queue, view: Arc::new(view.clone()), is_enlisted }
+        Forwarder { queue, view: Arc::new(view.clone()), is_enlisted, is_lost: false }
     }
 }
 
 impl Shared {
     pub fn forwarder(&self, owner: GlobalTxnId) -> Option<&Forwarder> {
         self.succession.as_ref()?.forwarders.get(&owner)
+    }
+
+    /// Whether it was carried, and its stand-in is not known to be lost.
+    pub fn is_carried(&self, owner: GlobalTxnId) -> bool {
+        self.forwarder(owner).is_some_and(|it| !it.is_lost)
     }
 
     /// Sends a call that has no answer, if `owner` was carried.
@@ -286,6 +293,9 @@ impl Relay {
                 // That node may have handed over and stopped.
                 _ => self.is_lost = self.address.leader.take().is_none(),
             }
+        }
+        if let Some(succession) = &mut leader.shared().succession {
+            succession.forwarders.entry(self.owner).and_modify(|it| it.is_lost = true);
         }
         Err(kv::Error::LeaderLost)
     }

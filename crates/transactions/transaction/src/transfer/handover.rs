@@ -285,7 +285,7 @@ impl Leader {
         if may_begin_again && self.has_moved() && self.shared().awaits_soft_lock(owner) {
             return kv::Error::LeaderMoved;
         }
-        let goes_on = |it: &Shared| it.reads_on(owner) || it.forwarder(owner).is_some();
+        let goes_on = |it: &Shared| it.reads_on(owner) || it.is_carried(owner);
         if goes_on(&self.shared()) {
             std::future::pending::<()>().await;
         }

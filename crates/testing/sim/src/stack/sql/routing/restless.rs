@@ -8,7 +8,7 @@ use rookery_cluster::Shape;
 use rookery_control::api::Cut;
 use rookery_transaction::MovePriority;
 
-use super::{Story, ask, number, play, seeds};
+use super::{Story, ask, number, play};
 use crate::stack::Stack;
 
 /// As rolling restarts do. An operator could order no move during a split.
@@ -48,24 +48,20 @@ fn a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences() 
     });
 }
 
+/// A node makes one cut at a time, so some requests are still waiting when it hands over.
 #[test]
 fn the_workload_is_examined_whenever_its_leader_moves() {
-    seeds(2).for_each(|seed| {
-        play(seed, async |it| {
-            let client = begin(&it).await;
-            for delay in 0..40 {
-                number(&client, "UPDATE t SET n = n + 1 WHERE id = 0 RETURNING n").await;
-                let explain = async {
-                    it.wait(20 + delay).await;
-                    let explained =
-                        it.stack.about(&it.fleet, super::name(0), |it, name| async move {
-                            it.explain_database(&name).await
-                        });
-                    explained.await.unwrap().unwrap();
-                };
-                join(it.move_leaders(), explain).await;
+    play(0, async |it| {
+        begin(&it).await;
+        let explain = async |_: usize| {
+            for _ in 0..100 {
+                let explained = it.stack.about(&it.fleet, super::name(0), |it, name| async move {
+                    it.explain_database(&name).await
+                });
+                explained.await.unwrap().unwrap();
             }
-        });
+        };
+        select(join_all((0..8).map(&explain)).boxed(), keep_moving(&it, 200).boxed()).await;
     });
 }
 

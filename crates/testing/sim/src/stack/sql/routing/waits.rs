@@ -99,7 +99,7 @@ async fn aborted_keyholders(it: Story) {
         it.wait(10_000).await;
         assert!(!is_free().await, "{id}");
         assert_eq!(ask(&holder, "COMMIT").await, Err("40001".into()));
-        assert!(is_free().await);
+        assert!(is_free().await, "{id}");
     }
 }
 

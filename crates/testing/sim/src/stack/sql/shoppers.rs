@@ -1078,6 +1078,41 @@ fn a_crowd_that_pauses_at_one_row_takes_turns_for_nearly_as_long_as_a_wait_may_l
     });
 }
 
+/// Its turns would take over a minute. Only those who have waited for as long as anybody may are refused.
+#[test]
+fn a_crowd_that_is_too_long_for_the_bound_loses_only_those_who_have_reached_it() {
+    // The one whose turn it is when the others go on may lose to one of them. A read may wait
+    // 30 s for the serial lock, as long for its update lock, and then 2 s for a writer.
+    const BOUND: std::ops::Range<Duration> = Duration::from_secs(27)..Duration::from_millis(62_500);
+    in_a_shop(0..1, |shop| async move {
+        let (mut sold, mut all) = (0, Vec::new());
+        for _ in 0..2 {
+            let crowd = shop.shoppers(50).await;
+            let buy = async |number: usize| {
+                let (it, began) = (&crowd[number], shop.fleet.outside.now());
+                let seen = it.run_now("BEGIN; SELECT sold FROM stock WHERE id = 0").await.unwrap();
+                let waited = shop.fleet.outside.now() - began;
+                shop.after(1300).await;
+                let sale = format!("UPDATE stock SET sold = {} WHERE id = 0; COMMIT", seen + 1);
+                let Err(error) = it.client.batch_execute(&sale).await else {
+                    return (waited, true);
+                };
+                assert_eq!(error.code().unwrap().code(), "40001");
+                it.run_now("ROLLBACK").await;
+                (waited, false)
+            };
+            let ends = join_all((0..crowd.len()).map(&buy)).await;
+            sold += ends.iter().filter(|it| it.1).count() as i64;
+            all.extend(ends);
+            assert_eq!(crowd[0].sold(0).await, sold);
+        }
+        all.retain(|&(waited, has_bought)| {
+            waited >= BOUND.end || !has_bought && waited < BOUND.start
+        });
+        assert_eq!(all, []);
+    });
+}
+
 /// On a split tenant, a holder's word that it is done can overtake its only word that it is at work.
 #[test]
 fn the_queue_for_the_serial_lock_moves_when_a_holder_at_another_partition_finishes() {

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio_postgres::Client;
 
-use super::{Story, ask, number, play};
+use super::{MACHINES, Story, ask, number, play};
 use crate::stack::Stack;
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
@@ -95,6 +95,36 @@ fn a_reader_with_advisory_locks_outlasts_splits_merges_and_moves() {
                 assert!(is_free(&rival, id).await, "{id}");
             }
             assert_eq!(number(&rival, "SELECT sum(n) FROM t").await, 20);
+        });
+    }
+}
+
+#[test]
+fn a_reader_that_has_kept_its_advisory_lock_is_told_when_a_failover_loses_it() {
+    for (before, between) in REARRANGEMENTS.into_iter().chain([("3", "2")]) {
+        play(0, async move |it| {
+            let (_, mut holders) = begin(&it, before, 0).await;
+            let listing = &it.stack.listing;
+            for id in 0..2 * MACHINES {
+                let holder = listing
+                    .log_in(&it.fleet, &listing.credentials(0), id % MACHINES)
+                    .await
+                    .unwrap();
+                let job = format!(
+                    "BEGIN; SELECT n FROM t WHERE id = {id}; SELECT pg_advisory_xact_lock({id})"
+                );
+                ask(&holder, &job).await.unwrap();
+                holders.push(holder);
+            }
+            it.rearrange(between).await;
+            for holder in &holders[..MACHINES] {
+                assert_eq!(number(holder, "SELECT count(*) FROM t").await, 20);
+            }
+            it.fleet.crash(it.fleet.leader_of(it.stack.partitions(0)[0]).unwrap().0);
+            for (id, holder) in holders.iter().enumerate() {
+                let told = ask(holder, ["COMMIT", "SELECT n FROM t WHERE id = 1"][id % 2]).await;
+                assert!(told.is_err(), "{before}, {between}: {id}");
+            }
         });
     }
 }

@@ -2,7 +2,7 @@
 
 **Found by.** PostgreSQL's regression scripts, and `make compare`.
 
-**How it showed.** A dump lacked `UNLOGGED`, `REPLICA IDENTITY`, `CLUSTER ON` and `NO INHERIT`. Contradictory options and settings out of range were accepted. A retyped foreign key kept its turn. `RETURN` within `BEGIN ATOMIC`, `LIKE` a composite type and `row.function` gave misleading errors.
+**How it showed.** A dump lacked `UNLOGGED`, `REPLICA IDENTITY`, `CLUSTER ON` and `NO INHERIT`. Contradictory options were accepted. A retyped foreign key kept its turn. `RETURN` within `BEGIN ATOMIC`, `LIKE` a composite type and `row.function` gave misleading errors.
 
 **Cause.** The catalog had no place for those clauses, and the rest was never checked.
 

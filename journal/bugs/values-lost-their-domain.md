@@ -6,7 +6,7 @@
 
 **Cause.** An expression knew only the type that it is computed in.
 
-**Fix.** It also carries its declared type, as it does its collation, by PostgreSQL's rule: only where all branches agree. What has the domain already is not checked again.
+**Fix.** It also carries its declared type, as it does its collation, by PostgreSQL's rule: only where all branches agree. What has the domain already is not checked again. A field of a row still is: the first fix trusted those, and an independent test stored a bad value through the literal of a row.
 
 **Test.** `tests/sql/declared_types.slt`.
 

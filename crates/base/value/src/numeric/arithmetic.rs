@@ -76,6 +76,25 @@ impl Numeric {
         Ok(Numeric::infinity(self.is_negative() != other.is_negative()))
     }
 
+    /// `self` × `factor` + `addend`, exactly. It may lie beyond the type's range, so it is only for a step of a computation.
+    pub fn mul_add(&self, factor: &Numeric, addend: &Numeric) -> Result<Numeric> {
+        let (operands, product_scale) = ([self, factor, addend], self.scale() + factor.scale());
+        if (operands.iter().any(|it| it.small().is_none())
+            || i64::from(product_scale.max(addend.scale())) > SCALE_MAX)
+            && let [Some((a, _)), Some((b, _)), Some((c, _))] = operands.map(Numeric::parts)
+        {
+            let scale = product_scale.max(addend.scale());
+            let sum =
+                a * b * big_power(scale - product_scale) + c * big_power(scale - addend.scale());
+            let scale = u16::try_from(scale).map_err(|_| super::overflow())?;
+            return Ok(match sum.to_i128() {
+                Some(small) => Numeric::new(small, scale),
+                None => Numeric(Repr::Big { coefficient: Arc::new(sum), scale }),
+            });
+        }
+        self.mul(factor)?.add(addend)
+    }
+
     /// The `/` operator: at least sixteen significant digits, and no less scale than either side.
     pub fn div(&self, other: &Numeric) -> Result<Numeric> {
         let ((weight, first), (other_weight, other_first)) = (self.leading(), other.leading());

@@ -5,17 +5,17 @@
 
 use std::cell::RefCell;
 
-use icu_casemap::{CaseMapper, TitlecaseMapper};
+use icu_casemap::CaseMapper;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::{Collator, CollatorBorrowed};
 use icu_locale_core::Locale;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use rookery_value::key::{self, Order};
-use rookery_value::{Error, Result, Type, Value};
-use unicode_segmentation::UnicodeSegmentation;
+use rookery_value::{Error, Result, Settings, Type, Value};
 
 use super::invalid_parameter;
+use crate::Accumulator;
 use crate::argument::{mistyped, pure};
 use crate::limit::check_bytes;
 use crate::registry::Registry;
@@ -76,13 +76,42 @@ pub fn register(r: &mut Registry) {
 }
 
 pub fn register_later(r: &mut Registry) {
-    r.function(
-        "_pg_icu_initcap(text, text) -> text",
-        pure!(|text: &str, locale: &str| capitalize(bounded(text)?, &parse(locale)?)),
-    );
+    r.aggregate("_pg_uncollated_extreme(anyelement) -> anyelement", |_| {
+        Box::new(Lone(Value::Null))
+    });
     for signature in ["_pg_uncollated(asgiven) -> text", "_pg_uncollated(asgiven, asgiven) -> bool"]
     {
         r.function(signature, |_, _, _| Err(indeterminate_collation()));
+    }
+}
+
+/// `min` or `max` without a collation, which has an answer only while it has nothing to compare.
+struct Lone(Value);
+
+impl Accumulator for Lone {
+    fn add(&mut self, arguments: &[Value], _: &Settings) -> Result<()> {
+        self.merge(&arguments[0])
+    }
+
+    fn partial(&self) -> Value {
+        self.0.clone()
+    }
+
+    fn merge(&mut self, partial: &Value) -> Result<()> {
+        match (&self.0, partial) {
+            (_, Value::Null) => {}
+            (Value::Null, _) => self.0 = partial.clone(),
+            _ => return Err(indeterminate_collation()),
+        }
+        Ok(())
+    }
+
+    fn finish(&self) -> Result<Value> {
+        Ok(self.0.clone())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of_val(self) + self.0.as_str().map_or(0, str::len)
     }
 }
 
@@ -90,19 +119,6 @@ pub fn indeterminate_collation() -> Error {
     let message = "could not determine which collation to use for string comparison";
     Error::new(rookery_value::SqlState::INDETERMINATE_COLLATION, message)
         .with_hint("Use the COLLATE clause to set the collation explicitly.")
-}
-
-/// Words are Unicode's, but that for ICU a colon ends one.
-fn capitalize(text: &str, locale: &Locale) -> String {
-    let words = text
-        .split_inclusive(':')
-        .flat_map(str::split_word_bounds)
-        .inspect(|_| rookery_budget::checkpoint());
-    words
-        .map(|word| {
-            TitlecaseMapper::new().titlecase_segment_to_string(word, &locale.id, Default::default())
-        })
-        .collect()
 }
 
 pub fn check_locale(locale: &str) -> Result<()> {

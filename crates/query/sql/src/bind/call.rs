@@ -108,7 +108,7 @@ impl Binder<'_> {
         if let ("pg_typeof", [value @ Expr { declared: Some(declared), .. }]) =
             (name, &arguments[..])
         {
-            if value.as_slot().is_none() && value.domain().is_some() {
+            if value.domain().is_some() {
                 self.require_format_to_store(Format::NINE, "pg_typeof of a domain")?;
             }
             // The value is still computed, and may fail.
@@ -160,9 +160,7 @@ impl Binder<'_> {
     fn chosen_call(&mut self, name: &str, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
         let first_type = arguments.first().map(Expr::row_type);
         let (function, mut arguments) = self.fitted(function, arguments)?;
-        // Indexes hold what `initcap` computes without a locale, so one of them serves no query that has one.
-        let is_localized = matches!(name, "lower" | "upper")
-            || name == "initcap" && self.scope().clause != Clause::Index;
+        let is_localized = matches!(name, "lower" | "upper");
         if is_localized && function.result == Type::Text && self.lacks_collation(&arguments) {
             return super::collation::uncollated(arguments);
         }
@@ -386,9 +384,10 @@ impl Binder<'_> {
         if node.agg_distinct {
             arguments.iter().try_for_each(|argument| comparable(argument.clone()).map(drop))?;
         }
-        if matches!(aggregate.name(), "min" | "max")
-            && let Some(like) = self.tag(&mut arguments)?
-        {
+        let is_extreme = matches!(aggregate.name(), "min" | "max");
+        if is_extreme && self.lacks_collation(&arguments) {
+            aggregate = resolve_named("_pg_uncollated_extreme", &[aggregate.result], &[])?;
+        } else if is_extreme && let Some(like) = self.tag(&mut arguments)? {
             (aggregate, self.tagged, order) =
                 (resolve_named(aggregate.name(), &[Type::Bytea], &[])?, Some(like), Vec::new());
         }

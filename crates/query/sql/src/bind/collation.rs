@@ -143,7 +143,6 @@ impl<'a> Binder<'a> {
         let differs = |field: &Expr| {
             field.collation.oid().is_none_or(|it| self.catalog.locale(it) != usual)
                 || self.has_collated_fields(field)
-                || has_own_order(field.ty) && self.scope().clause != Clause::Index
         };
         match self.parts(expr).or_else(|| self.parts(&Expr::null(ty))) {
             Some(fields) => fields.iter().any(differs),
@@ -178,9 +177,6 @@ impl<'a> Binder<'a> {
     pub(super) fn tag(&self, exprs: &mut [Expr]) -> Result<Option<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
-        }
-        if has_own_order(exprs[0].ty) && !self.names().is_of_stored_text() {
-            return Err(Error::unsupported(format!("the least or the greatest {}", exprs[0].ty)));
         }
         let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let like = Expr::null_like(exprs);

@@ -85,7 +85,7 @@ impl<'a> Binder<'a> {
         let ty = row.ty.element().unwrap_or(row.ty);
         let (whole, mut checks) = (Expr::slot(Slot(0), ty), Vec::new());
         for (at, field) in self.catalog.fields(ty).iter().flatten().enumerate() {
-            let value = field.of(&whole, at).declared_as(None);
+            let value = field.of(&whole, at);
             self.rely_on(field.domain);
             checks.extend(match field.domain {
                 None if field.ty.relation().is_none() => None,
@@ -93,7 +93,9 @@ impl<'a> Binder<'a> {
                 domain => Some(self.in_domain(value, domain)?),
             });
         }
-        if checks.is_empty() {
+        // Earlier releases knew fewer of a view's domains, and stored such casts.
+        let is_of_view = matches!(ty, Type::Row(oid) if matches!(self.catalog.entry(Oid(oid)), Some(crate::catalog::Entry::View(_))));
+        if checks.is_empty() || row.ty.is_array() && is_of_view {
             return Ok(None);
         }
         if row.ty.is_array() {

@@ -206,6 +206,8 @@ impl Binder<'_> {
             self.applied_extensions.pop();
             let is_alike = (a.expr.ty, a.expr.typmod) == (b.expr.ty, b.expr.typmod);
             let common = both[0].ty;
+            let declared = Expr::null_like(&both).declared;
+            both.iter_mut().for_each(|it| it.declared = declared);
             let needs_no_cast =
                 |side: &Output| side.expr.ty == common && (is_alike || side.expr.typmod.is_none());
             columns.push(match join.jointype() {

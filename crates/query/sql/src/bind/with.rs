@@ -215,6 +215,8 @@ impl Binder<'_> {
             binder.resolve_outputs(&mut initial.outputs, &[])?;
             let own = tree::given(binder.scopes[level].ctes.last_mut())?;
             own.columns.clone_from(&initial.outputs);
+            // The later arm may give values that are not of the first's domains.
+            own.columns.iter_mut().for_each(|it| it.expr.declared = None);
             rename(&mut own.columns, &cte.aliascolnames, "WITH query", &cte.ctename)?;
             own.state = State::Work { cache: work, round, is_unread: true };
             let step = binder.select(tree::given(text.rarg.as_deref())?)?;
@@ -231,11 +233,7 @@ impl Binder<'_> {
             ));
         }
         let initial = arms[0].outputs.clone();
-        let mut outputs = self.unify_arms("UNION", &mut arms)?;
-        // The later arm was bound as if all rows had the domains of the first's.
-        if initial.iter().zip(&outputs).any(|it| it.0.expr.declared != it.1.expr.declared) {
-            outputs.iter_mut().for_each(|it| it.expr.declared = None);
-        }
+        let outputs = self.unify_arms("UNION", &mut arms)?;
         for ((first, overall), number) in initial.iter().zip(&outputs).zip(1..) {
             let [first_type, overall_type] =
                 [first, overall].map(|o| o.expr.ty.format(o.expr.typmod));

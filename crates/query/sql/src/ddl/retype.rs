@@ -190,6 +190,8 @@ impl Editor<'_, '_> {
         let affected = all.filter(|(key, child)| {
             is_affected(*child, &key.columns) || is_affected(key.parent, &key.parent_columns)
         });
+        // A pending check names its key.
+        let affected = affected.filter(|it| !self.context.state.duties.wait_on(it.1));
         for (old, child) in BTreeSet::from_iter(affected.map(|it| (it.0.oid, it.1))) {
             let new = self.catalog.new_oid()?;
             self.permitted.insert(child);

@@ -207,7 +207,12 @@ impl Editor<'_, '_> {
         let row = Expr::null(Type::Row(model.0));
         let fields = tree::given(self.catalog.fields(row.ty))?;
         fields.iter().zip(columns).enumerate().try_for_each(|(at, (field, original))| {
-            column::append_for(self, oid, &field.name, &field.of(&row, at))?;
+            column::append_for(
+                self,
+                oid,
+                &field.name,
+                &field.of(&row, at).declared_as(field.domain),
+            )?;
             let comment = original.comment.filter(|_| with_comments);
             self.change_table(oid, |table| {
                 table.columns.last_mut().expect("it was just added").comment = comment

@@ -27,10 +27,10 @@ impl Field {
         Field { name: Text::new(name), ty, typmod: Typmod::NONE, collation: None, domain: None }
     }
 
-    /// Its value in `row`, where it is at `position`.
+    /// Its value in `row`, where it is at `position`. It is not declared as its domain, since not every way to make a row checks that.
     pub(crate) fn of(&self, row: &Expr, position: usize) -> Expr {
         let value = Expr::apply(Op::Field(position), vec![row.clone()], self.ty);
-        value.with_typmod(self.typmod).carrying(self.collation).declared_as(self.domain)
+        value.with_typmod(self.typmod).carrying(self.collation)
     }
 
     /// The fields of `ROW(...)` are called `f1`, `f2` and so on.

@@ -18,15 +18,11 @@ pub enum Kind {
     Always,
     /// Within these bounds.
     Integer(i32, i32),
-    /// The same, if there is a greatest.
-    Real(i32, Option<i32>),
+    Real,
     Milliseconds,
     /// A time that is shown as a bare number, of units of so many milliseconds.
     Ticks(u32),
-    /// At least so many.
-    Kilobytes(u64),
-    /// The same, of 8 kB each.
-    Blocks(u64),
+    Kilobytes,
     /// A flag, or one of these.
     FlagOr(&'static [&'static str]),
     OneOf(&'static [&'static str]),
@@ -68,13 +64,13 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             let number = value.trim().parse().ok().filter(|number| (least..=most).contains(number));
             number.map(|number: i32| number.to_string()).ok_or_else(invalid)
         }
-        Kind::Real(least, most) => {
-            let range = f64::from(least)..=most.map_or(f64::MAX, f64::from);
-            let number = value.trim().parse().ok().filter(|number: &f64| range.contains(number));
+        Kind::Real => {
+            let number = value.trim().parse().ok().filter(|number: &f64| number.is_finite());
             number.map(|number| number.to_string()).ok_or_else(invalid)
         }
-        Kind::Kilobytes(least) => size(value, 1, least).ok_or_else(invalid),
-        Kind::Blocks(least) => size(value, 8, least).ok_or_else(invalid),
+        Kind::Kilobytes => kilobytes(value)
+            .map(|size| in_largest_unit(size, &UNITS_IN_KILOBYTES))
+            .ok_or_else(invalid),
         Kind::FlagOr(all) => among(all).or(flag(value).map(String::from)).ok_or_else(invalid),
         Kind::Milliseconds => {
             let shown = |duration: Duration| {
@@ -146,12 +142,8 @@ pub fn duration(value: &str) -> Option<Duration> {
     quantity(value, &UNITS_IN_MILLISECONDS, ("us", 0.001)).map(Duration::from_millis)
 }
 
-/// A number without a unit counts blocks.
-fn size(value: &str, block_kilobytes: u64, blocks_min: u64) -> Option<String> {
-    let amount = quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0))?;
-    let blocks =
-        if value.contains('B') { (amount + block_kilobytes / 2) / block_kilobytes } else { amount };
-    (blocks >= blocks_min).then(|| in_largest_unit(blocks * block_kilobytes, &UNITS_IN_KILOBYTES))
+fn kilobytes(value: &str) -> Option<u64> {
+    quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0))
 }
 
 /// In the last of the `units`. The `fraction` of that is read, and never shown.

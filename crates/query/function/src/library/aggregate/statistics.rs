@@ -89,10 +89,11 @@ struct Exact {
 }
 
 impl Exact {
-    fn include(&mut self, count: i64, sum: &Numeric, squares: &Numeric) -> Result<()> {
+    /// The sum of their squares is `a` × `b`.
+    fn include(&mut self, count: i64, sum: &Numeric, [a, b]: [&Numeric; 2]) -> Result<()> {
         self.count += count;
         self.sum = self.sum.add(sum)?;
-        self.squares = self.squares.add(squares)?;
+        self.squares = a.mul_add(b, &self.squares)?;
         Ok(())
     }
 }
@@ -104,7 +105,7 @@ impl Accumulator for Exact {
             [Value::Null] => return Ok(()),
             _ => take(arguments.first())?,
         };
-        self.include(1, x, &x.mul(x)?)
+        self.include(1, x, [x, x])
     }
 
     fn partial(&self) -> Value {
@@ -113,7 +114,7 @@ impl Accumulator for Exact {
     }
 
     fn merge(&mut self, partial: &Value) -> Result<()> {
-        self.include(unpack(partial, 0)?, unpack(partial, 1)?, unpack(partial, 2)?)
+        self.include(unpack(partial, 0)?, unpack(partial, 1)?, [unpack(partial, 2)?, &1.into()])
     }
 
     fn finish(&self) -> Result<Value> {
@@ -122,7 +123,8 @@ impl Accumulator for Exact {
             return Ok(Value::Null);
         }
         let count = Numeric::from(self.count);
-        let spread = count.mul(&self.squares)?.sub(&self.sum.mul(&self.sum)?)?;
+        let spread =
+            count.mul_add(&self.squares, &self.sum.neg().mul_add(&self.sum, &Numeric::ZERO)?)?;
         if spread.is_zero() {
             return Ok(Numeric::ZERO.into());
         }

@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+"""Some rare statements give another answer than in PostgreSQL, or an error other than 0A000.
+
+docs/compatibility.md has the causes, under PostgreSQL's regression scripts.
+"""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import *
+
+CASES = [
+    "SELECT variance(9e131071 + n) FROM generate_series(1, 5) n",
+    "SET geqo_threshold = 1",
+    "CREATE UNLOGGED SEQUENCE s",
+    "SELECT relpersistence FROM pg_class WHERE relname = 's'",
+    "SELECT CASE WHEN n > 1 THEN 1/0 ELSE 0 END FROM generate_series(1, 1) n",
+    """SELECT '$ ? (@ like_regex "(a")'::jsonpath""",
+    "SELECT 'a:1dc'::tsvector",
+    "SELECT count(*) > 0 FROM pg_operator",
+    'CREATE TABLE t (a text[] COLLATE "C", b text[] COLLATE "en-x-icu")',
+    "SELECT a < b FROM t",
+]
+
+
+def outcome(url, statement):
+    try:
+        return sql(url, statement)
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+with Cluster("--nodes", 1) as c, postgres() as reference:
+    url = c.create("app")
+    differing = [case for case in CASES if outcome(url, case) != outcome(reference, case)]
+    verdict(bool(differing), f"{len(differing)} differ: {differing}")

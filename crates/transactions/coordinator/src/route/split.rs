@@ -337,12 +337,7 @@ impl SplitTransaction {
             if self.growth.take_disk_check(true) {
                 Box::pin(self.branches().await?.check_disks(true)).await?;
             }
-            let mut branches = self.branches().await?;
-            if let Err(error) = branches.pass_gate().await {
-                Box::pin(branches.disband_and_wait(error.clone())).await;
-                return Err(error);
-            }
-            drop(branches);
+            self.branches().await?.pass_gate().await?;
             self.has_passed_gate = true;
         }
         Ok(())

@@ -23,7 +23,6 @@ use rookery_cluster::RouteError;
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
-use rookery_runtime::format::Format;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally, Timestamp,
 };
@@ -35,7 +34,6 @@ use crate::two_phase::op::Op;
 use crate::two_phase::participant::{Notice, Request, charge};
 use crate::{Coordinator, SEARCH_MAX};
 
-const END_PATIENCE: Duration = Duration::from_millis(250);
 const SETTLE_RETRY: Duration = Duration::from_millis(50);
 
 /// A commit from its first prepare on. It runs on a task of its own, which nothing cancels.
@@ -124,21 +122,6 @@ impl Branches {
         };
         self.terms.coordinator.env.spawn(round.run(told));
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
-    }
-
-    /// FENCE-2. It still has its advisory locks, and its client takes those for free once it is told.
-    pub async fn disband_and_wait(&mut self, doom: kv::Error) {
-        let (coordinator, end) = (self.terms.coordinator.clone(), Request::End(self.terms.owner));
-        let mut ends = Vec::new();
-        for (&partition, member) in &self.members {
-            if let Place::At(node) = member.place {
-                ends.push(coordinator.ask_at::<()>(node, partition, &end));
-            }
-        }
-        self.disband(doom);
-        if coordinator.cluster.format() >= Format::NINE {
-            _ = coordinator.env.timeout(END_PATIENCE, join_all(ends)).await;
-        }
     }
 
     fn take_timestamp(&self) -> Option<Timestamp> {

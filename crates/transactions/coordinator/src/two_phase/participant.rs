@@ -104,8 +104,6 @@ pub(crate) enum Request {
     JoinExport(u128, GlobalTxnId, Account),
     /// From format 9: these have waited this long for locks at the sender.
     WaitedElsewhere(Vec<GlobalTxnId>, Duration),
-    /// From format 9: [`Notice::End`], with an answer.
-    End(GlobalTxnId),
 }
 
 impl Request {
@@ -246,10 +244,6 @@ impl Services {
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
-            Request::End(owner) => {
-                site.end_guest(owner);
-                reply(Ok(()))
-            }
             Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
             Request::SessionWaits(edges) => {
                 site.note_carried_edges(edges, coordinator.env.now());

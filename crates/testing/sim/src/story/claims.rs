@@ -335,9 +335,9 @@ fn a_cursor_that_reads_on_after_a_write_shows_the_rows_as_they_were() {
                 rows.extend(session.query("FETCH c", false).await.unwrap());
             }
             session.run_script(WRITES).await.unwrap();
-            for fetch in
-                ["FETCH c", "FETCH 3 c", "DELETE FROM jobs", "REINDEX TABLE jobs", "FETCH ALL c"]
-            {
+            // One that locks rows would leave out those that are deleted.
+            let delete = format!("DELETE FROM jobs WHERE {}", !query.contains(" FOR "));
+            for fetch in ["FETCH c", "FETCH 3 c", &delete, "REINDEX TABLE jobs", "FETCH ALL c"] {
                 rows.extend(session.query(fetch, false).await.unwrap());
             }
             assert_eq!(rows, expected, "{query}");

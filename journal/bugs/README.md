@@ -2,6 +2,7 @@
 
 Worst kind first. Each file says how its bug showed, its cause, its fix, its test, its cost, and how the fix was attacked. Those that are still open are the [known issues](../../docs/known-issues.md),
 and so is any narrower case that a fix has left. [early.md](early.md) has the bugs up to 371472b, and [what-the-fixes-cost.md](../what-the-fixes-cost.md) the price of the later fixes.
+[One table](what-021c5893-admitted.md) says what became of each fault that 021c5893 admitted.
 
 ## Lost rows, commits, databases or backups
 - [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
@@ -90,6 +91,17 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A bound body mistook the table that it wrote](bound-body-mistook-its-target.md)
 - [A bound TRUNCATE emptied another schema's table](bound-utility-kept-its-path.md)
 - [ON COMMIT DELETE ROWS left orphans](on-commit-left-orphans.md)
+- [A backup that had lost its manifest was passed over](backup-without-manifest-was-passed-over.md)
+- [A bad bit was found only by the restore that it stopped](bad-bit-was-found-too-late.md)
+- [A database that was dropped by mistake was purged to make room](dropped-database-was-purged-for-room.md)
+- [A WITH query that failed was read as empty](guard-swallowed-an-error.md)
+- [An old label in a composite value spoiled a dump](old-label-in-a-composite-value.md)
+- [A prepared label meant another value](prepared-label-meant-another-value.md)
+- [A node that restarted with proof lost a commit, or served without one](restart-by-proof-lost-commits.md)
+- [A cluster was restored from a place that it had left](restore-took-a-place-that-was-left.md)
+- [A salvaged directory lacked an order to change cells](salvage-lost-an-order-to-change-cells.md)
+- [After an undrop, a namesake stayed the latest under that name](undrop-left-a-namesake-the-latest.md)
+- [A polymorphic default was rounded](polymorphic-default-was-rounded.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)
@@ -118,6 +130,18 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A purge in the middle of a rewind left a copy of the rows](purge-in-mid-rewind.md)
 - [A crash just after a purge left its rows in the files](crash-after-a-purge-kept-its-rows.md)
 - [A session was retired though it had changed its role](session-with-a-changed-role-is-retired.md)
+- [Some answers still hid the loss of an advisory lock](answers-without-a-leader-hid-a-lost-lock.md)
+- [A COMMIT passed a size that shrank while it waited](commit-passed-a-smaller-size.md)
+- [DROP OWNED did not act as REVOKE does](drop-owned-did-not-revoke.md)
+- [A reader outlasted a revocation once its leader had moved](moved-reader-outlasted-a-revocation.md)
+- [Purged rows stayed in the files of nodes that held no replica](purged-rows-stayed-in-files.md)
+- [A renamed role lost its session, and kept its schema](renamed-role-lost-its-session.md)
+- [A token that a former root had revoked stayed valid for good](revocation-died-with-its-cell.md)
+- [A revocation missed what a reader had borrowed](revocation-missed-what-a-reader-borrowed.md)
+- [REVOKE missed the functions of an extension](revoke-missed-an-extensions-functions.md)
+- [A rewind brought old passwords back, and forgot commits](rewind-revived-passwords.md)
+- [A customer could copy its suspended database, and some flags were not audited](suspended-database-could-be-copied.md)
+- [A temporary type stood in for a function](temporary-type-stood-in-for-a-function.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -160,6 +184,11 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A returning node filled its disk, and stopped all writes](returning-node-filled-its-disk.md)
 - [A carried transaction could leave bytes on the disks for good](carried-transaction-left-bytes-behind.md)
 - [A temporary object under a key stopped backups and restores](temporary-object-under-a-key-stopped-backups.md)
+- [The cache did not shrink for anything](cache-did-not-shrink.md)
+- [After a compaction had run out of room, TRUNCATE freed nothing](failed-compaction-barred-the-next.md)
+- [Many small replicas filled the disk of a node that returned](small-replicas-filled-a-returning-node.md)
+- [Copies that no budget counted took a node past its memory](uncounted-copies-passed-the-memory.md)
+- [The warning of a crash went unread, and background work ignored it](warning-of-a-crash-went-unread.md)
 
 ## Wrong answers
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
@@ -273,6 +302,26 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [UPDATE OF fired for another column, and missed a generated one](update-of-fired-for-another-column.md)
 - [An upgrade changed the function of an index](upgrade-changed-the-function-of-an-index.md)
 - [WITH queries that write ran in another order than PostgreSQL's](with-queries-wrote-in-another-order.md)
+- [A portal's functions went by the search path of its Bind](bound-portal-ran-functions-by-the-old-path.md)
+- [Clauses were forgotten, and contradictions accepted](clauses-were-forgotten.md)
+- [Giving every cursor images broke three other things](cursors-images-broke-other-things.md)
+- [EXECUTE saw what its argument wrote](execute-saw-its-argument.md)
+- [Format 7 was given what it cannot read](format-7-was-given-what-it-cannot-read.md)
+- [An import computed otherwise than its source](import-computed-otherwise-than-its-source.md)
+- [A moment of a split database held a later commit without an earlier one](moment-lacked-an-earlier-commit.md)
+- [A statement wrote a row that its own function had written](nested-write-was-told-by-values.md)
+- [A notification's payload turned into question marks](notification-turned-into-question-marks.md)
+- [The alert about an old disk did not outlast a crash](old-disk-alert-lived-in-memory.md)
+- [Orphans that an earlier release left were never found](old-orphans-were-not-found.md)
+- [Some expressions were computed less often than in PostgreSQL](order-of-evaluation.md)
+- [Oslo had Berlin's history](oslo-had-berlins-history.md)
+- [A table was altered while its deferred checks were pending](passed-checks-were-not-pending.md)
+- [A bound SELECT INTO and a held cursor minded later settings](portals-and-later-settings.md)
+- [A split aborted the holder of an advisory lock, and a move then freed the lock](split-and-a-transactions-advisory-locks.md)
+- [A STABLE function could not call one that writes](stable-function-could-not-write.md)
+- [A WITH query that nothing reads ran before those that are read](unread-with-query-ran-first.md)
+- [Values lost their domain](values-lost-their-domain.md)
+- [Values were ordered and shown otherwise than in PostgreSQL](values-were-ordered-and-shown-otherwise.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
@@ -330,6 +379,17 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [An import could not restore a replica identity, or gave one that stopped updates](import-left-identities-behind.md)
 - [After the upgrade, no write to a table with a unique expression succeeded](upgrade-stopped-writes.md)
 - [A healthy split database was stopped as if it were on old disks](witness-stopped-a-healthy-database.md)
+- [The autopilot's cut waited up to an hour for advisory locks](autopilots-cut-waited-for-advisory-locks.md)
+- [A node that could make no new connection got no detour](detour-needed-a-new-connection.md)
+- [An UPDATE by key waited for ever for a row that it would not pick](keyed-update-waited-for-a-row-that-it-left.md)
+- [A late order made a lost disk a member again](late-order-invited-a-lost-disk.md)
+- [A carried transaction that was lost kept its locks at other partitions](lost-carried-transaction-kept-its-locks.md)
+- [A wait in a queue that moved had no bound](queue-had-no-bound.md)
+- [A repair waited ten seconds for a disk that was lost](repair-waited-for-a-lost-disk.md)
+- [A node whose clock was reset to 1970 could make no link](reset-clock-shut-a-node-out.md)
+- [While a cell was down, made-up names crowded out real ones](silent-cell-let-a-flood-crowd-names-out.md)
+- [A split failed, or did not end, while leaders kept moving](split-among-moving-leaders.md)
+- [A split slowed each writer by up to 20 s](split-slowed-writers-by-twenty-seconds.md)
 
 ## Needless or untrue errors, and other promises
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
@@ -416,3 +476,28 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A condition on outer rows failed a join that matched nothing](guard-failed-a-join.md)
 - [A fix changed the bytes of a cast that nodes send each other](cast-changed-its-shape.md)
 - [A foreign key was checked in its parent's former storage](parent-was-sought-in-former-storage.md)
+- [A bucket that refused removals was sorted again and again](archive-was-sorted-again-and-again.md)
+- [A cancelled write destroyed an older cursor](cancelled-write-destroyed-a-cursor.md)
+- [A second move aborted a carried read if another table had just changed](carried-read-minded-unrelated-ddl.md)
+- [A carried transaction that reloaded a table asked its stand-in about each row](carried-reload-asked-for-each-row.md)
+- [A change of cells lost open transactions and listeners](change-of-cells-lost-open-transactions.md)
+- [The archive's check woke tenants as soon as the place for backups was back](check-woke-tenants-as-the-archive-returned.md)
+- [A compaction emptied a tenant's share of the cache](compaction-emptied-a-share-of-the-cache.md)
+- [`fleet drain` said that there was no such node, of one that ran](drain-denied-a-node.md)
+- [Dropping a key during an import stopped updates at the source](dropped-key-stopped-updates-at-the-source.md)
+- [Evicted followers unseated the leader of an open transaction](evicted-followers-unseated-their-leader.md)
+- [A listener was cut off when its idle leader left memory](eviction-cut-a-listener-off.md)
+- [A forced backup was taken twice](forced-backup-was-taken-twice.md)
+- [Transactions that begin with a header were predicted not to cross partitions](header-was-predicted-not-to-cross.md)
+- [An import never ended under a timeout of its source](import-obeyed-a-timeout-of-its-source.md)
+- [A restore seemed to fail because its first backup was interrupted](interrupted-backup-was-called-failed.md)
+- [Moments around a branch, a rewind or a lost cluster were refused](moments-of-former-lives-were-refused.md)
+- [A listener that kept up was cut off, and notifications queued without a bound](prompt-listener-was-cut-off.md)
+- [Retirement failed pgx's pings, and closed workers' connections after a split](retirement-failed-pings-and-workers.md)
+- [A snapshot could not be imported after a move, a split or a merge](snapshot-was-not-imported-after-a-move.md)
+- [A split aborted short transactions if several were always open](split-aborted-short-transactions.md)
+- [A graceful stop gave open transactions four seconds, and not seven](stop-gave-less-than-seven-seconds.md)
+- [A survey doubted ids that another partition had found fresh](survey-doubted-fresh-keys.md)
+- [The settings for silent clients were ignored](tcp-settings-were-ignored.md)
+- [statement_timeout rolled back a COMMIT with slow deferred triggers](timeout-limited-a-commit.md)
+- [A wait at another partition cost a transaction its update lock](wait-at-another-partition-cost-a-lock.md)

@@ -12,5 +12,5 @@ through any node. When the same packets were dropped, the longest wait was 2 s.
 **Cost.** While a node is not running, each other node of its cell makes one more TLS handshake every 2 s; not measured. Only nodes that keep a link by its address do this: a call to another cell is still not sent on a refusal.
 
 **Attacked.** An independent review put three nodes in network namespaces of their own, and tried a reset at one end only, ICMP's "port unreachable" and "prohibited", and a reset one way with a drop the other. Writes paused for about 2 s,
-and each was applied once. One case is still open: a node that has lost one link, and can neither make nor take a new connection, [gets no detour](../../tests/known-issues/replicas/node_that_makes_no_new_connections_gets_no_detour.py).
+and each was applied once. A node that had lost one link, and could neither make nor take a new connection, [still got no detour](detour-needed-a-new-connection.md).
 The third node could give up its link to that one, but it cannot tell whether the fault is its own, or only a moment's load.

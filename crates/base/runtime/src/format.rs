@@ -31,8 +31,9 @@ impl Format {
     pub const SEVEN: Format = Format(7);
     pub const EIGHT: Format = Format(8);
     pub const NINE: Format = Format(9);
+    pub const TEN: Format = Format(10);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::NINE;
+    pub const NEWEST: Format = Format::TEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -90,6 +90,9 @@ pub trait Transaction: Send {
     /// Where a query would read around an idle writer, that fails with [`crate::Error::SearchHeldUp`].
     fn set_plain_read(&mut self, _is_plain: bool) {}
 
+    /// The statement under way has changed `lock_timeout`.
+    fn change_lock_timeout(&mut self, _limit: Option<Duration>) {}
+
     /// Says that a key was made of random bits a moment ago, and that nobody has been told of it.
     /// So whichever index it is about to go into, it is not there yet.
     fn declare_random(&mut self, _key: &[u8]) {}

@@ -60,7 +60,9 @@ impl<'c> Context<'c> {
     }
 
     pub(crate) fn resume(&mut self, FormerRole { assumed, settings }: FormerRole) {
-        settings.into_iter().for_each(|it| self.session.restore_settings(it));
+        if let Some(settings) = settings {
+ self.change_settings(|it| it.restore_settings(settings));
+ }
         self.state.nesting.assumed = assumed;
         self.follow_search_path();
     }
@@ -120,7 +122,7 @@ impl rookery_function::Context for Context<'_> {
             self.refuse_if_restricted(&action)?;
             return Err(denied(format!("cannot {action} within security-definer function")));
         }
-        let shown = self.session.set_setting(name, value, local)?;
+        let shown = self.change_settings(|it| it.set_setting(name, value, local))?;
         self.follow_role_name();
         self.follow_search_path();
         Ok(shown)

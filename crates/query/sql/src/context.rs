@@ -72,6 +72,8 @@ pub struct TransactionState {
     pub asked_for_lock: bool,
     /// The schema has changed under a statement, which then made no sense. For the caller to take.
     pub has_failed_to_plan: bool,
+    /// A statement has begun to change rows or the schema since this was cleared.
+    pub has_begun_write: bool,
     /// The latest catalog in which this role was found to have lost nothing.
     pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
     /// It may have waited for an advisory lock of its session's.
@@ -251,6 +253,16 @@ impl Context<'_> {
 
     pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {
         self
+    }
+
+    /// Every change within a statement goes through here, so that its next wait for a lock heeds it.
+    pub(crate) fn change_settings<T>(&mut self, change: impl FnOnce(&mut dyn Session) -> T) -> T {
+        let former = self.session.lock_timeout();
+        let outcome = change(self.session);
+        if self.session.lock_timeout() != former {
+            self.kv.change_lock_timeout(self.session.lock_timeout());
+        }
+        outcome
     }
 
     pub(crate) fn catalog(&self) -> &Arc<Catalog> {

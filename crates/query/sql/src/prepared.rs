@@ -508,6 +508,7 @@ impl Context<'_> {
         }
         self.refuse_if_read_only(command)?;
         self.state.has_written = true;
+        self.state.has_begun_write = true;
         self.state.writing_statements += 1;
         self.state.nesting.statement = self.state.writing_statements;
         Ok(())

@@ -64,6 +64,10 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
 
     fn restore_settings(&mut self, saved: Box<dyn Any + Send>);
 
+    fn lock_timeout(&self) -> Option<Duration> {
+        None
+    }
+
     /// The one in force in the cluster. Nothing that needs a later one may be stored.
     fn format(&self) -> Format;
 

@@ -292,7 +292,7 @@ impl Session {
         } else if self.gateway.cluster.format() < rookery_runtime::format::Format::SIX {
             return Err(Error::unsupported(format!("{WHAT} before `rookery fleet upgrade`")));
         }
-        self.block.has_queried = true;
+        (self.block.has_queried, self.block.has_snapshot) = (true, true);
         self.step(Work::ImportSnapshot(id), Ending::Stay).await.map(drop)
     }
 
@@ -317,13 +317,17 @@ impl Session {
             &self.user,
             self.gateway.cluster.format(),
         )?;
-        let is_late = self.block.has_queried || self.block.depth() > 0;
-        let tightens = name == "transaction_read_only" && value.as_deref() == Some("on");
-        if is_late
-            && settings::is_transaction_mode(name)
-            && !tightens
-            && value.as_deref() != self.settings.current().get(name)
-        {
+        let changes = value.as_deref() != self.settings.current().get(name);
+        let is_after = |event| event || self.block.depth() > 0;
+        let is_late = match name {
+            "transaction_read_only" => {
+                changes && value.as_deref() != Some("on") && is_after(self.block.has_queried)
+            }
+            "transaction_isolation" => changes && is_after(self.block.has_snapshot),
+            "transaction_deferrable" => is_after(self.block.has_snapshot),
+            _ => false,
+        };
+        if is_late {
             let message = format!("{name} must be set before any query or savepoint");
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }

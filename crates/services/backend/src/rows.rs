@@ -87,7 +87,12 @@ impl Worker<'_, '_, '_> {
                 return Ok(Progress::BatchFull);
             }
             portal.rows.expect(output.limit.map_or(usize::MAX, |limit| (limit - *sent) as usize));
-            let Some(row) = portal.next(&mut self.sql().0).await? else {
+            let row = portal.next(&mut self.sql().0).await?;
+            if output.limit == Some(Output::HELD) {
+                // Only now is it known whether a STABLE function calls one that writes.
+                self.admit_held_cursor(self.open.state.has_begun_write)?;
+            }
+            let Some(row) = row else {
                 return Ok(Progress::Done {
                     tag: portal.rows.tag(*sent).to_smolstr(),
                     rows: *sent,

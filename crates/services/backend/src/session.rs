@@ -346,6 +346,10 @@ impl rookery_sql::Session for Session<'_, '_> {
         }
     }
 
+    fn lock_timeout(&self) -> Option<Duration> {
+        self.undoable.summary.lock_timeout
+    }
+
     fn keeps_labels(&self) -> bool {
         self.labels.is_some()
     }

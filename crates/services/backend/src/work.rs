@@ -290,7 +290,8 @@ impl Worker<'_, '_, '_> {
         let earlier = is_computed.then(|| self.sql().0.keep_rows());
         let (prepared, arguments) = self.bind(query).await?;
         if output.limit == Some(Output::HELD) {
-            self.admit_held_cursor(&prepared)?;
+            self.admit_held_cursor(prepared.minds_reading_ahead() && !prepared.is_pure_read())?;
+            self.open.state.has_begun_write = false;
         }
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
@@ -364,14 +365,11 @@ impl Worker<'_, '_, '_> {
     }
 
     /// Its calls would come before the statements that precede its FETCH.
-    fn admit_held_cursor(&mut self, prepared: &Prepared) -> Result<()> {
-        if prepared.minds_reading_ahead()
-            && !prepared.is_pure_read()
-            && self.sql().0.session.in_block()
-        {
+    pub fn admit_held_cursor(&mut self, may_write: bool) -> Result<()> {
+        if may_write && self.sql().0.session.in_block() {
             let what = "in a block, a cursor with SCROLL or WITH HOLD whose functions may write";
             return Err(Error::unsupported(what)
-                .with_hint("Declare the functions STABLE, or the cursor without these options."));
+                .with_hint("Declare the functions STABLE if they write nothing, or the cursor without these options."));
         }
         Ok(())
     }

@@ -321,7 +321,7 @@ impl LocalTransaction {
     }
 
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
-        self.lock_timeout = limit;
+        (self.lock_timeout, self.advice.lock_timeout) = (limit, limit);
     }
 
     pub fn advise(&mut self, advice: Advice) {
@@ -1107,6 +1107,10 @@ impl Drop for Relocking<'_> {
 
 #[async_trait]
 impl Transaction for LocalTransaction {
+    fn change_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.set_lock_timeout(limit);
+    }
+
     fn set_plain_read(&mut self, is_plain: bool) {
         self.advice.is_plain_read = is_plain;
     }

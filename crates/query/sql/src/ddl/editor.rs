@@ -56,6 +56,7 @@ pub struct Editor<'a, 'c> {
 impl<'a, 'c> Editor<'a, 'c> {
     pub async fn open(context: &'a mut Context<'c>, command: &'static str) -> Result<Self> {
         context.refuse_if_read_only(command)?;
+        context.state.has_begun_write = true;
         context.kv.intend_to_write().await.sql()?;
         context.refresh().await?;
         let base = context.catalog().clone();

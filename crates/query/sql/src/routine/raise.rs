@@ -53,7 +53,7 @@ impl<'a> Interpreter<'a, '_> {
             self.context.rollback_to(savepoint);
             self.context.release(savepoint);
         }
-        self.context.session.restore_settings(settings);
+        self.context.change_settings(|it| it.restore_settings(settings));
         self.context.follow_search_path();
         self.cursors.retain(|_, cursor| cursor.opened <= began);
         let error = self.placed(error);

@@ -84,3 +84,32 @@ fn idle_cursors_do_not_multiply_the_memory_of_a_write() {
     sql(&url, &format!("BEGIN; {cursors} UPDATE t SET note = ''; COMMIT"));
     assert_eq!(sql(&url, "SELECT max(length(note)) FROM t"), "0");
 }
+
+#[test]
+fn a_held_cursor_writes_nothing_ahead_of_its_fetch() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(
+        &url,
+        "CREATE TABLE log (n int);
+         CREATE FUNCTION define() RETURNS int LANGUAGE sql AS 'CREATE TABLE more (); SELECT 2';
+         CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n';
+         CREATE FUNCTION veiled(n int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF n = 1 THEN RETURN note(n); ELSIF n = 2 THEN RETURN define(); END IF;
+             RETURN n;
+         EXCEPTION WHEN OTHERS THEN RETURN -1; END $$",
+    );
+    let mut client = connect(&url).unwrap();
+    for kind in ["CURSOR WITH HOLD", "SCROLL CURSOR"] {
+        let declare = |n| {
+            format!("BEGIN; INSERT INTO log VALUES (0); DECLARE c {kind} FOR SELECT veiled({n}), 0")
+        };
+        for writes in [1, 2] {
+            let error = client.simple_query(&declare(writes)).unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+            rows(&mut client, "ROLLBACK");
+        }
+        let fetched = rows(&mut client, &format!("{}; FETCH ALL c; ROLLBACK", declare(3)));
+        assert_eq!(fetched, rows(&mut client, "SELECT 3, 0"));
+    }
+}

@@ -28,6 +28,7 @@ mod formats;
 mod founding;
 mod harness;
 mod imports;
+mod lock_timeouts;
 mod lost_disks;
 mod machines;
 mod monitoring;

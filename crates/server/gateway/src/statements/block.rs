@@ -18,8 +18,10 @@ pub struct Block {
     state: State,
     /// When the transaction's first statement came.
     pub start: Option<UnixMicros>,
-    /// From then on, its modes are fixed.
+    /// From then on, the leader may have put it on a snapshot for good.
     pub has_queried: bool,
+    /// PostgreSQL would have taken its snapshot, which fixes its other modes.
+    pub has_snapshot: bool,
     /// As the leader last said.
     pub has_run_statement: bool,
     /// The same, of the statements that the gateway runs by itself.
@@ -85,6 +87,11 @@ impl Block {
             return Err(Error::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
         }
         Ok(())
+    }
+
+    pub fn note_query(&mut self, text: &str) {
+        self.has_queried = true;
+        self.has_snapshot = self.has_snapshot || rookery_syntax::takes_snapshot(text);
     }
 
     pub fn require_shared(&self, what: &str) -> Result<()> {

@@ -508,7 +508,11 @@ impl Session {
         if !self.has_parted {
             self.check_login().await?;
         }
-        self.block.has_queried |= matches!(work, Work::Execute(..) | Work::Open(..));
+        for work in std::iter::once(&work).chain(&following) {
+            if let Work::Execute(query, _) | Work::Open(query, _) = work {
+                self.block.note_query(query.text);
+            }
+        }
         if matches!(work, Work::Execute(..) | Work::Open(..) | Work::Describe { .. }) {
             self.reading = None;
         }

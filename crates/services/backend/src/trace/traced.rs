@@ -280,6 +280,10 @@ impl Transaction for Traced {
         self.inner.kv().set_plain_read(is_plain);
     }
 
+    fn change_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.inner.kv().change_lock_timeout(limit);
+    }
+
     fn declare_random(&mut self, key: &[u8]) {
         self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
         self.inner.kv().declare_random(key);

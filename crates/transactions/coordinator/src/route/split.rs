@@ -611,7 +611,15 @@ impl Transaction for SplitTransaction {
         }
     }
 
-    /// Unlike other marks it comes within a statement, whose scans and reads ahead must go on.
+    /// Unlike other marks, this and the next come within a statement, whose scans and reads ahead must go on.
+    fn change_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
+        if let Some(Unsent::Mark(Mark::LockTimeout(_))) = self.unsent.back() {
+            self.unsent.pop_back();
+        }
+        self.unsent.push_back(Unsent::Mark(Mark::LockTimeout(limit)));
+    }
+
     fn set_plain_read(&mut self, is_plain: bool) {
         if let Some(Unsent::Mark(Mark::PlainRead(_))) = self.unsent.back() {
             self.unsent.pop_back();

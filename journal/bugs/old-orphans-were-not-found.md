@@ -7,7 +7,7 @@
 **Cause.** Only indexes were verified.
 
 **Fix.** A table's foreign keys are checked along with its last old index. A broken one becomes NOT VALID, and `VALIDATE CONSTRAINT` then names an
-orphan. A table without any index is not checked.
+orphan. That [missed some tables](orphans-were-missed-without-an-index.md).
 
 **Test.** `a_foreign_key_that_format_7_broke_is_no_longer_called_valid`, on a backup by 021c5893.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/sql/corner_values.slt`, and the test on `tests/backups/historic`.
 
-**Cost.** Until `fleet upgrade`, such an index can miss a row from before 1970.
+**Cost.** Until `fleet upgrade`, such an index [is not read](zone-index-was-read-before-the-upgrade.md).

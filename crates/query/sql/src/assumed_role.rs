@@ -61,8 +61,8 @@ impl<'c> Context<'c> {
 
     pub(crate) fn resume(&mut self, FormerRole { assumed, settings }: FormerRole) {
         if let Some(settings) = settings {
- self.change_settings(|it| it.restore_settings(settings));
- }
+            self.change_settings(|it| it.restore_settings(settings));
+        }
         self.state.nesting.assumed = assumed;
         self.follow_search_path();
     }

@@ -51,8 +51,8 @@ pub struct Prepared {
     sizes: Vec<(IndexId, i64)>,
     /// The tables that it may write, and that have an index that needs building.
     stale: Vec<Oid>,
-    /// An index of its tables that awaits verification.
-    unverified: Option<Box<ddl::Verification>>,
+    /// An index or a foreign key of its tables that awaits verification.
+    unverified: Option<Box<DdlContinuation>>,
     /// The one that was in force.
     format: Format,
     uses: AtomicU32,
@@ -443,7 +443,7 @@ impl Context<'_> {
         let prepared = replanned.as_ref().unwrap_or(prepared);
         prepared.bound.require_access(self)?;
         if let Some(first) = prepared.unverified.as_deref() {
-            self.cache.note_chore(DdlContinuation::Verify(first.clone()));
+            self.cache.note_chore(first.clone());
         }
         if !self.state.searches.is_empty() {
             Box::pin(self.validate_searches_of(|table| prepared.may_use(table))).await?;
@@ -790,9 +790,8 @@ fn first_verification(
     catalog: &Catalog,
     bound: &Bound,
     format: Format,
-) -> Option<Box<ddl::Verification>> {
-    let index = tables(catalog, bound).find_map(|table| table.next_to_verify(format))?;
-    Some(Box::new(ddl::Verification::of(index.oid, index.entries)))
+) -> Option<Box<DdlContinuation>> {
+    tables(catalog, bound).find_map(|table| ddl::next_check(table, format)).map(Box::new)
 }
 
 /// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.

@@ -45,5 +45,7 @@ pub mod ast {
 /// Whether PostgreSQL takes its transaction's snapshot for this statement, of those that a leader runs.
 pub fn takes_snapshot(statement: &str) -> bool {
     let first = lexer::Lexer::new(statement).next();
-    !first.is_some_and(|it| ["lock", "notify", "set", "checkpoint"].iter().any(|word| it.is_word(word)))
+    !first.is_some_and(|it| {
+        ["lock", "notify", "set", "checkpoint"].iter().any(|word| it.is_word(word))
+    })
 }

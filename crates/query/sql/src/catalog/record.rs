@@ -42,6 +42,8 @@ enum Extension {
     Clauses(super::InertClauses),
     /// In place of `VerifiedIndex`, for one that computes with a time zone.
     VerifiedZones(Oid),
+    // Since format 10.
+    CheckedKeys,
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -78,6 +80,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                     index.is_stale |= version != rookery_function::SORT_KEY_VERSION;
                 }
                 Extension::ColumnDomain(id, domain) => table.column_mut(id).domain = Some(domain),
+                Extension::CheckedKeys => table.has_checked_keys = true,
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
@@ -125,6 +128,7 @@ impl Extension {
             }
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
+            CheckedKeys => Format::TEN,
         }
     }
 }
@@ -157,6 +161,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
             (table.clauses != Default::default())
                 .then(|| Extension::Clauses(table.clauses.clone())),
         )
+        .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -193,6 +198,7 @@ mod tests {
                 options: Vec::new(),
                 materialized: None,
                 triggers: Vec::new(),
+                has_checked_keys: false,
                 has_row_security: false,
             }));
             let bytes = encode(&entry);

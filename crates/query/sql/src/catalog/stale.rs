@@ -107,7 +107,10 @@ impl Index {
     }
 
     pub(crate) fn is_readable(&self, in_force: Format) -> bool {
-        let may_lack_entries = self.is_stale || self.is_in_doubt(in_force) && self.is_intricate();
+        // This build computes its keys otherwise from its start, before that can be verified.
+        let has_other_keys = !self.is_verified && self.settled_in() > Format::EIGHT;
+        let may_lack_entries =
+            self.is_stale || has_other_keys || self.is_in_doubt(in_force) && self.is_intricate();
         self.is_complete() && self.has_entries() && !may_lack_entries
     }
 

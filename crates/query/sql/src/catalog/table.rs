@@ -35,6 +35,9 @@ pub struct Table {
     pub triggers: Vec<Trigger>,
     #[serde(skip)]
     pub has_row_security: bool,
+    /// No earlier build has left an orphan under a foreign key that is called valid.
+    #[serde(skip)]
+    pub has_checked_keys: bool,
     /// It binds the table's owner too.
     #[serde(skip)]
     pub forces_row_security: bool,
@@ -329,6 +332,7 @@ impl Table {
             options,
             materialized,
             triggers,
+            has_checked_keys: false,
             has_row_security: false,
             forces_row_security: false,
             clauses: InertClauses::default(),

@@ -26,6 +26,7 @@ use super::editor::Editor;
 use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
+use super::orphans::OrphanSearch;
 use super::verification::Verification;
 use super::{Arguments, change_schema};
 use crate::Context;
@@ -59,6 +60,8 @@ pub enum DdlContinuation {
     Invert(Inversion),
     /// Since format 8.
     Verify(Verification),
+    /// Since format 10.
+    FindOrphans(OrphanSearch),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -94,6 +97,7 @@ impl DdlContinuation {
                 DdlContinuation::Define { text } => define(context, &text).await,
                 DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
                 DdlContinuation::Invert(step) => step.run(context, failures).await,
+                DdlContinuation::FindOrphans(step) => step.run(context, failures).await,
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,

@@ -32,6 +32,7 @@ mod inversion;
 mod job;
 mod maintenance;
 mod naming;
+mod orphans;
 mod ownership;
 mod policy;
 mod rename;
@@ -64,7 +65,7 @@ pub use editor::write_head;
 pub use index::rebuild_stale;
 pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
-pub use verification::Verification;
+pub(crate) use verification::next_check;
 
 /// The parameters of CREATE TABLE AS.
 #[derive(Clone)]

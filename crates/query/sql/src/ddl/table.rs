@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, SequenceId};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -90,6 +91,7 @@ impl Editor<'_, '_> {
         let oid = self.catalog.new_oid()?;
         let table = Table {
             on_commit,
+            has_checked_keys: self.context.session.format() >= Format::TEN,
             ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
@@ -267,6 +269,7 @@ impl Editor<'_, '_> {
         parameters: Vec<Value>,
         former: Option<&Arc<Table>>,
     ) -> Result<u64> {
+        self.require_types_of(oid, query)?;
         bound.require_populated()?;
         bound.require_access(self.context)?;
         self.sources.extend(&bound.relations);
@@ -287,6 +290,23 @@ impl Editor<'_, '_> {
         former.map_or(Ok(()), |former| former.withdraw(context))?;
         context.settle().await?;
         Ok(count)
+    }
+
+    /// A stored query may have given other types under an earlier release. Strings are all stored alike.
+    fn require_types_of(&self, oid: Oid, query: &Query) -> Result<()> {
+        let table = self.catalog.table(oid);
+        for (column, output) in table.columns.iter().zip(&query.outputs) {
+            let (name, stored, given) = (&column.name, column.ty, output.expr.ty);
+            if stored != given && !(stored.is_string() && given.is_string()) {
+                let message = format!(
+                    "column \"{name}\" of \"{}\" is of type {stored}, but its query now gives {given}",
+                    table.name
+                );
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+                    .with_hint("Drop the materialized view, and create it again."));
+            }
+        }
+        Ok(())
     }
 
     pub async fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {

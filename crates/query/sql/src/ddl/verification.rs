@@ -2,10 +2,8 @@
 //!
 //! Earlier builds could leave an entry behind, lose one, or store one key at two partitions. Writers now keep right whatever is right,
 //! so each batch that agrees goes on agreeing. An index that differs anywhere becomes stale (`crate::catalog::stale`).
-//!
-//! Their cascades could also leave orphans. So a table's foreign keys are checked along with its last index, and one that is broken becomes NOT VALID.
 
-use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees};
+use rookery_kv::{Access, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees};
 use rookery_runtime::format::Format;
 use rookery_value::{Result, Value};
 use serde::{Deserialize, Serialize};
@@ -13,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::backfill::{DdlContinuation, batch_rows, secure, table_of};
 use super::editor::Editor;
 use super::inversion::find;
+use super::orphans::OrphanSearch;
 use crate::Context;
 use crate::catalog::{Oid, Table, row};
 use crate::error::KvResult;
-use crate::write::{IndexWriter, Link, WRITE_STEPS};
+use crate::write::{IndexWriter, WRITE_STEPS};
 
 /// The work ends if the index has got other storage since it began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,32 +34,23 @@ enum VerificationStep {
     Finish {
         is_sound: bool,
     },
-    /// From format 9. Each row has its parents.
-    Parents {
-        range: KeyRange,
-        is_sound: bool,
-    },
-    /// From format 9. The next batch breaks this foreign key.
-    Orphan {
-        key: Oid,
-        range: KeyRange,
-        is_sound: bool,
-    },
+}
+
+/// The first of those that a table from an earlier format still awaits.
+pub(crate) fn next_check(table: &Table, in_force: Format) -> Option<DdlContinuation> {
+    let Some(index) = table.next_to_verify(in_force) else {
+        return OrphanSearch::due_for(table, in_force).map(DdlContinuation::FindOrphans);
+    };
+    let step = VerificationStep::Entries(KeyRange::ALL);
+    Some(DdlContinuation::Verify(Verification { index: index.oid, entries: index.entries, step }))
 }
 
 impl Verification {
-    pub(crate) fn of(index: Oid, entries: IndexId) -> Verification {
-        Verification { index, entries, step: VerificationStep::Entries(KeyRange::ALL) }
-    }
-
     pub(super) async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
         use VerificationStep::*;
         let range = match self.step.clone() {
-            Entries(range) | Rows(range) | Parents { range, .. } => range,
+            Entries(range) | Rows(range) => range,
             Finish { .. } => return self.finish(context).await,
-            Orphan { key, range, is_sound } => {
-                return self.invalidate(context, key, Parents { range, is_sound }).await;
-            }
         };
         context.refresh().await?;
         if !self.is_due(context) {
@@ -75,12 +65,7 @@ impl Verification {
             .writer(table_of(context, self.index)?, context.session.format())?;
         let own = crate::tree::given(writer.indexes().find(|it| it.index.oid == self.index))?;
         let (table, reads_rows) = (&*writer.table, matches!(self.step, Rows(_)));
-        let links = Vec::from_iter(writer.parents.iter().filter(|it| it.key.validated));
         let (index, access) = match reads_rows {
-            _ if matches!(self.step, Parents { .. }) => {
-                let columns = links.iter().fold(ColumnSet::NONE, |all, it| all | it.child_columns);
-                (table.rows, Access::read(columns))
-            }
             true => (table.rows, Access::read(own.inputs)),
             false if self.entries == table.rows => (table.rows, Access::EXISTS),
             false => (self.entries, Access::read(row::POINTER)),
@@ -94,21 +79,6 @@ impl Verification {
             false => context.kv.scan(&mut scan).await.sql()?,
         };
         let has_ended = batch.is_empty() || scan.range.is_empty();
-        if let Parents { is_sound, .. } = self.step {
-            let step = match first_broken(context, table, &links, &batch).await? {
-                Some(key) => {
-                    let range = KeyRange { start: batch[0].0.clone(), end: None };
-                    Orphan { key, range, is_sound }
-                }
-                None if has_ended => Finish { is_sound },
-                None => Parents { range: scan.range, is_sound },
-            };
-            return self.go_on(context, step);
-        }
-        let format = context.session.format();
-        let checks_parents = format >= Format::NINE
-            && !links.is_empty()
-            && table.indexes.iter().filter(|it| it.awaits_verification(format)).count() == 1;
         let owner = context.restricted_to(context.catalog().owner(table.oid));
         let agrees = match reads_rows {
             true => have_entries(owner.context, table, own, &batch).await,
@@ -119,13 +89,8 @@ impl Verification {
             (true, false) if reads_rows => Rows(scan.range),
             (true, false) => Entries(scan.range),
             (true, true) if !reads_rows && self.entries != table.rows => Rows(KeyRange::ALL),
-            (is_sound, _) if checks_parents => Parents { range: KeyRange::ALL, is_sound },
             (is_sound, _) => Finish { is_sound },
         };
-        self.go_on(context, step)
-    }
-
-    fn go_on(self, context: &mut Context<'_>, step: VerificationStep) -> Result<()> {
         context.session.leave(DdlContinuation::Verify(Verification { step, ..self }));
         Ok(())
     }
@@ -134,23 +99,6 @@ impl Verification {
         find(context, self.index).is_some_and(|index| {
             index.entries == self.entries && index.awaits_verification(context.session.format())
         })
-    }
-
-    async fn invalidate(
-        self,
-        context: &mut Context<'_>,
-        key: Oid,
-        next: VerificationStep,
-    ) -> Result<()> {
-        let mut editor = Editor::open(context, "ALTER TABLE").await?;
-        if !self.is_due(editor.context) {
-            return Ok(());
-        }
-        editor.change_table(table_of(editor.context, self.index)?, |table| {
-            table.foreign_keys.iter_mut().for_each(|it| it.validated &= it.oid != key);
-        });
-        editor.save().await?;
-        self.go_on(context, next)
     }
 
     async fn finish(self, context: &mut Context<'_>) -> Result<()> {
@@ -174,35 +122,12 @@ impl Verification {
                     (index.is_verified, index.is_stale) = (format >= index.settled_in(), !is_sound);
                 }
             }
-            table.next_to_verify(format).map(|it| Verification::of(it.oid, it.entries))
+            next_check(table, format)
         });
         editor.save().await?;
-        next.into_iter().for_each(|next| context.session.leave(DdlContinuation::Verify(next)));
+        next.into_iter().for_each(|next| context.session.leave(next));
         Ok(())
     }
-}
-
-async fn first_broken(
-    context: &mut Context<'_>,
-    table: &Table,
-    links: &[&Link],
-    rows: &[Pair],
-) -> Result<Option<Oid>> {
-    for link in links {
-        let mut children = vec![vec![Value::Null; table.columns.len()]; rows.len()];
-        for (values, (_, stored)) in children.iter_mut().zip(rows) {
-            row::decode(table, stored, link.child_columns, values)?;
-        }
-        let reads = children.iter().filter_map(|it| link.check_for(context, it)).collect();
-        context.prefetch_reads(reads).await?;
-        for child in &children {
-            context.take_turns(WRITE_STEPS).await;
-            if link.is_orphan(context, child).await? {
-                return Ok(Some(link.key.oid));
-            }
-        }
-    }
-    Ok(None)
 }
 
 async fn have_rows(

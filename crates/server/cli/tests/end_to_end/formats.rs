@@ -91,6 +91,23 @@ fn pin_sample() {
     success(tar.args(left_out).arg("-C").arg(cluster.dir.path()).arg("."));
 }
 
+/// That format is still in force in it.
+pub fn start_on_sample(format: Format) -> Cluster {
+    let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
+    success(
+        Command::new("tar")
+            .arg("-xzf")
+            .arg(pinned(format, "cluster.tar.gz"))
+            .arg("-C")
+            .arg(dir.path()),
+    );
+    let mut shape: Value =
+        serde_json::from_slice(&fs::read(dir.path().join("cluster.json")).unwrap()).unwrap();
+    shape["port"] = ports.first.into();
+    fs::write(dir.path().join("cluster.json"), shape.to_string()).unwrap();
+    Cluster::start_on_copies(dir, ports)
+}
+
 #[test]
 fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
     if is_pinning() {
@@ -99,21 +116,8 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
     // One that is still being made may have no sample yet.
     for format in all_formats().filter(|&it| is_sealed(it) || pinned(it, "cluster.tar.gz").exists())
     {
-        let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
-        success(
-            Command::new("tar")
-                .arg("-xzf")
-                .arg(pinned(format, "cluster.tar.gz"))
-                .arg("-C")
-                .arg(dir.path()),
-        );
-        let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
-        let (mut shape, logins): (Value, _) =
-            (serde_json::from_str(&read("cluster.json")).unwrap(), read("logins"));
-        shape["port"] = ports.first.into();
-        fs::write(dir.path().join("cluster.json"), shape.to_string()).unwrap();
-
-        let cluster = Cluster::start_on_copies(dir, ports);
+        let cluster = start_on_sample(format);
+        let logins = fs::read_to_string(cluster.dir.path().join("logins")).unwrap();
         let address = text(&cluster.json("local status")["address"]);
         let copy = cluster.run(&format!(
             "db restore again --from {}/backups/split",

@@ -17,14 +17,18 @@ fn the_next_wait_heeds_what_a_function_has_set_and_not_what_has_been_undone() {
     cluster.run("db split split --partitions 3 --by hash");
     let limited = [
         format!("SET LOCAL lock_timeout = 20; {WRITE}"),
-        format!("PERFORM count(*) FROM other; PERFORM set_config('lock_timeout', '20', true); {WRITE}"),
+        format!(
+            "PERFORM count(*) FROM other; PERFORM set_config('lock_timeout', '20', true); {WRITE}"
+        ),
         "SET LOCAL lock_timeout = 20; PERFORM FROM t WHERE id = $id FOR UPDATE".into(),
         "SET LOCAL lock_timeout = 20; ALTER TABLE t ADD note text".into(),
         "PERFORM hasty($id)".into(),
     ];
     let unlimited = [
         format!("PERFORM hasty(0); {WRITE}"),
-        format!("BEGIN SET LOCAL lock_timeout = 20; RAISE 'no'; EXCEPTION WHEN OTHERS THEN END; {WRITE}"),
+        format!(
+            "BEGIN SET LOCAL lock_timeout = 20; RAISE 'no'; EXCEPTION WHEN OTHERS THEN END; {WRITE}"
+        ),
     ];
     for (url, id) in [(&urls[0], 1)].into_iter().chain((1..=6).map(|id| (&urls[1], id))) {
         let _holder = open_write(url, &format!("UPDATE t SET n = 1 WHERE id = {id}"));

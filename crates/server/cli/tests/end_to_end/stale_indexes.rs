@@ -2,6 +2,8 @@
 //!
 //! `tests/backups/README.md` says what the backup holds.
 
+use rookery_runtime::format::Format;
+
 use crate::harness::{Cluster, eventually, pinned_backup, sql, try_sql};
 
 const TITLE: &str = "substring(name from '^(Mr|Mrs).*')";
@@ -147,14 +149,24 @@ fn no_write_waits_for_the_build_of_an_old_index_that_nothing_speaks_against() {
 #[test]
 fn a_foreign_key_that_format_7_broke_is_no_longer_called_valid() {
     let cluster = Cluster::start();
-    let url = restore(&cluster, "orphans", "orphans");
-    let invalid = eventually("the orphans to be found", || {
-        assert_ne!(sql(&url, "SELECT count(offer) FROM line, cart"), "0");
-        let names = sql(&url, "SELECT conname FROM pg_constraint WHERE NOT convalidated");
-        Some(names).filter(|it| !it.is_empty())
-    });
-    assert_eq!(invalid, "line_offer_fkey");
-    let validate = "ALTER TABLE line VALIDATE CONSTRAINT line_offer_fkey";
-    assert_eq!(state(&url, validate), "23503");
-    sql(&url, &format!("DELETE FROM line WHERE offer IS NOT NULL; {validate}"));
+    for backup in ["orphans", "unindexed-orphans"] {
+        let url = restore(&cluster, backup, backup);
+        let invalid = eventually("the orphans to be found", || {
+            assert_ne!(sql(&url, "SELECT count(offer) FROM line"), "0");
+            let names = sql(&url, "SELECT conname FROM pg_constraint WHERE NOT convalidated");
+            Some(names).filter(|it| !it.is_empty())
+        });
+        assert_eq!(invalid, "line_offer_fkey");
+        let validate = "ALTER TABLE line VALIDATE CONSTRAINT line_offer_fkey";
+        assert_eq!(state(&url, validate), "23503");
+        sql(&url, &format!("DELETE FROM line WHERE offer IS NOT NULL; {validate}"));
+    }
+}
+
+#[test]
+fn an_index_on_a_corrected_zone_is_not_read_before_the_upgrade_is_finished() {
+    let cluster = crate::formats::start_on_sample(Format::EIGHT);
+    let url = restore(&cluster, "historic", "historic");
+    let noon = "SELECT id FROM birth WHERE at AT TIME ZONE 'Europe/Oslo' = '1960-07-01 14:00'";
+    assert_eq!(sql(&url, noon), "0");
 }

@@ -474,3 +474,13 @@ fn a_restored_index_that_compares_citext_is_still_an_arbiter() {
         );
     }
 }
+
+#[test]
+fn a_materialized_view_whose_query_has_changed_its_types_is_not_refreshed() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "rounded");
+    let url = cluster.run(&format!("db restore old --from {}", backup.display()));
+    let refusal = try_sql(&url, "REFRESH MATERIALIZED VIEW prices").unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "42804");
+    assert_eq!(sql(&url, "REFRESH MATERIALIZED VIEW nets; TABLE prices"), "100");
+}

@@ -178,7 +178,9 @@ impl Branches {
             Mark::KeepLocks(_) | Mark::WaitedForUpdateLocks(_) => {}
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
             Mark::LockTimeout(limit) if limit == self.lock_timeout => return,
-            Mark::LockTimeout(limit) => (self.lock_timeout, self.advice.lock_timeout) = (limit, limit),
+            Mark::LockTimeout(limit) => {
+                (self.lock_timeout, self.advice.lock_timeout) = (limit, limit)
+            }
             Mark::PlainRead(is_plain_read) => {
                 return self.mark(Mark::Advise(kv::Advice { is_plain_read, ..self.advice }));
             }

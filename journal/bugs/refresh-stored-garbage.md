@@ -7,6 +7,7 @@
 **Cause.** [The fix of such defaults](polymorphic-default-was-rounded.md) changed the query's type. Its values were stored in the old column, and read as integers.
 
 **Fix.** A table is never filled from a query of other types. The refresh gets 42804, which says to create the view again. A cast would have rounded in silence.
+`CREATE OR REPLACE FUNCTION` could do the same by changing such a default's type. That now gets 42P13, as in PostgreSQL (`tests/sql/corner_values.slt`).
 
 **Test.** `a_materialized_view_whose_query_has_changed_its_types_is_not_refreshed`.
 

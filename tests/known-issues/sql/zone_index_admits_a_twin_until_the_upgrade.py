@@ -8,7 +8,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import *
-from _compare import ask
+from statements._compare import ask
 
 with Cluster.sample(8) as c, connect(c.restore_pinned("historic")) as client:
     assert ask(client, "INSERT INTO birth VALUES (-1, '1950-07-01'), (-2, '1950-07-01')") == "23505"

@@ -23,6 +23,11 @@ impl Worker<'_, '_, '_> {
         if !matches!(work, Work::Execute(..) | Work::Open(..)) {
             return Ok(());
         }
+        self.confirm_privileges().await
+    }
+
+    pub async fn confirm_privileges(&mut self) -> Result<()> {
+        self.sql().0.refresh().await?;
         // A leader that is deposed, or whose partition a merge has left out, hears of no more changes.
         let leader = self.open.leader.clone();
         let is_current = || {
@@ -49,6 +54,7 @@ impl Worker<'_, '_, '_> {
     async fn confirm_privileges_at(&mut self, leader: &Arc<Leader>) -> Result<()> {
         // In a split tenant, a change is acknowledged while it is only prepared here.
         leader.await_schema().await.map_err(kv_error)?;
+        self.sql().0.refresh().await?;
         if self.sql().0.privileges_upheld_at() != leader.schema_version() {
             let mut present = leader.begin(None).map_err(kv_error)?;
             self.sql().0.confirm_privileges(&mut present).await?;

@@ -57,6 +57,10 @@ impl Worker<'_, '_, '_> {
             self.open.kv.declare_read_only();
         }
         if let Work::Execute(query, _) | Work::Open(query, _) = work {
+            // Afterwards would be too late for its signals, and for the rows of one that is stopped.
+            if self.session.undoable.summary.has_role && !self.begins {
+                Box::pin(self.confirm_privileges()).await?;
+            }
             self.session.begin_planning(query.arguments.bound_under())?;
         }
         let mut progress = self.perform(work, then).await;

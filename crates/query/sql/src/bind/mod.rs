@@ -317,6 +317,10 @@ impl<'a> Binder<'a> {
         self.catalog
     }
 
+    pub fn note_deletion(&mut self, table: Oid) {
+        self.shape.deleted_from.push(table);
+    }
+
     /// Notes that one more part of the statement writes `table`.
     pub fn note_target(&mut self, table: Oid) {
         self.shape.targets.push(table);

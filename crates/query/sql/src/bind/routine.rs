@@ -120,7 +120,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn default_types(&mut self, routine: &Routine) -> Result<Vec<(usize, Type)>> {
+    pub fn default_types(&mut self, routine: &Routine) -> Result<Vec<(usize, Type)>> {
         let polymorphic = routine.arguments().enumerate().filter(|it| it.1.ty.is_polymorphic());
         let defaults =
             polymorphic.filter_map(|(position, it)| Some((position, it.default.as_ref()?)));

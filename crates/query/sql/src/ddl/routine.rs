@@ -331,6 +331,10 @@ impl Editor<'_, '_> {
         if pairs().any(|(old, new)| old.default.is_some() && new.default.is_none()) {
             return invalid("cannot remove parameter defaults from existing function");
         }
+        let default_types = self.binder().default_types(new)?;
+        if !self.binder().default_types(old)?.iter().all(|it| default_types.contains(it)) {
+            return invalid("cannot change data type of existing parameter default value");
+        }
         let mut users = Object::Routine(old.oid).dependents(&self.catalog).into_iter();
         let meaning = |it: &Routine| {
             let bound = it.bound_body.as_ref().filter(|_| old.bound_body.is_some());

@@ -123,7 +123,9 @@ impl Link {
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
         self.note_pending(context);
-        if self.parent_exists(context, &key, buffer).await? {
+        if self.parent_exists(context, &key, buffer).await?
+            && !context.state.doomed_parents.contains(&self.key.parent)
+        {
             return Ok(());
         }
         let (table, constraint, key) = (self.child.oid, self.key.oid, key.into_vec());

@@ -79,6 +79,9 @@ pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
     };
     let write = Write { kind, afterwards: binder.take_unread_writes() };
     binder.note_target(write.source().0.oid);
+    if let NodeEnum::DeleteStmt(_) | NodeEnum::MergeStmt(_) = statement {
+        binder.note_deletion(write.source().0.oid);
+    }
     Ok(write)
 }
 

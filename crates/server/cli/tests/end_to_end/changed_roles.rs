@@ -21,6 +21,8 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             ("ALTER ROLE clerk NOINHERIT", false),
             ("REVOKE SELECT ON pay FROM staff", false),
             ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY", false),
+            ("REVOKE SELECT ON pay FROM staff; DROP TABLE pay", false),
+            ("DROP TABLE news", true),
             ("REVOKE SELECT ON pay FROM other", true),
             ("CREATE TABLE later (); GRANT ALL ON pay TO clerk", true),
         ] {
@@ -29,10 +31,26 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             clerk.query("BEGIN; TABLE news");
             sql(&url, "UPDATE news SET n = 2");
             sql(&url, change);
-            let heard = clerk.query("TABLE pay");
+            // Its row is sent before it fails.
+            let heard = clerk
+                .query("TABLE pay UNION ALL SELECT length(repeat('x', 2000000000 + n)) FROM news");
             assert_eq!(heard.contains("row 100"), still_reads, "{change}: {heard}");
         }
     }
+}
+
+#[test]
+fn a_reader_on_an_older_snapshot_ends_no_session_of_a_role_that_it_has_lost() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, &format!("{SCHEMA}; ALTER ROLE staff LOGIN PASSWORD 'a-long-enough-word'"));
+    let mut staff = Wire::open(&as_clerk(&url).replace("clerk", "staff"));
+    let mut clerk = Wire::open(&as_clerk(&url));
+    clerk.query("BEGIN; TABLE news");
+    sql(&url, "UPDATE news SET n = 2; REVOKE staff FROM clerk");
+    let pid = sql(&url, "SELECT pid FROM pg_stat_activity WHERE usename = 'staff'");
+    assert!(clerk.query(&format!("SELECT pg_terminate_backend({pid}, 5000)")).contains("40001"));
+    assert!(staff.query("TABLE pay").contains("row 100"));
 }
 
 #[test]

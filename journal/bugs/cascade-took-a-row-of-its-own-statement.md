@@ -1,0 +1,13 @@
+# A cascade deleted a row that its own statement had just written
+
+**Found by.** An independent test of constraints.
+
+**How it showed.** `WITH gone AS (DELETE FROM a WHERE id = 2) UPDATE b SET a = 2` answered `UPDATE 1`, and the row was gone. PostgreSQL gives 23503. `MERGE` did the same.
+
+**Cause.** A child whose parent existed when it was written was not checked again.
+
+**Fix.** If the statement also deletes from the parent's table, the check is queued for its end, in order with the cascades.
+
+**Test.** `tests/sql/late_checks.slt`.
+
+**Cost.** For the rest of that transaction, each child of that table is checked twice.

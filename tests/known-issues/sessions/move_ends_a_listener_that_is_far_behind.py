@@ -16,7 +16,7 @@ def after_a_move(batches):
         listener.execute("LISTEN news"), listener.execute("BEGIN")
         for _ in range(batches):
             sql(url, "SELECT pg_notify('news', g || repeat('x', 7000)) FROM generate_series(1, 150) g")
-        c("db", "move", "app", "--leader", (int(c.leader("app")) + 1) % 3), time.sleep(3)
+        c("db", "move", "app", "--partition", c.json("db", "show", "app")["partitions"][0]["id"], "--to", (int(c.leader("app")) + 1) % 3, "--wait"), time.sleep(3)
         ask(listener, "COMMIT"), time.sleep(3)
         return ask(listener, "SELECT 1")
 

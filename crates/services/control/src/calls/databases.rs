@@ -282,8 +282,9 @@ impl Control {
         self.coordinator.report(record.home().id, &hints, REPORT_PATIENCE).await
     }
 
-    /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it
-    /// can also be found, even if the directory goes down the very next moment (R12).
+    /// Waits until each of a new tenant's own nodes that answers knows of it. So wherever it can be served,
+    /// it can also be found, even if the directory goes down the very next moment (R12). Most would
+    /// not do: after `fleet forget` it may be served from any one of them.
     pub(crate) async fn introduce(&self, replicas: &[NodeId]) -> usize {
         if self.names.is_some() {
             // A pool that is given a decoy may keep its connections there for hours.
@@ -294,8 +295,7 @@ impl Control {
         let request = agent::Request::CatchUp;
         let tell = |node| agent::ask::<()>(&self.cluster, node, &request, REPORT_PATIENCE);
         let answers: FuturesUnordered<_> = nodes.iter().map(tell).collect();
-        let majority = replicas.len() / 2 + 1;
-        answers.filter(|answer| ready(answer.is_ok())).take(majority).count().await
+        answers.filter(|answer| ready(answer.is_ok())).count().await
     }
 
     /// Only hurries what the feed would do anyway, so failures do not matter.

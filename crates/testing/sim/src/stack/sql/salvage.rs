@@ -1,6 +1,7 @@
 //! Partitions that have lost two replicas of three, or seem to have, and what `fleet forget` does then.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,18 @@ pub(super) fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
 ) {
-    for seed in 0..SEEDS {
+    play_seeds(0..SEEDS, machines, cell_nodes, act);
+}
+
+/// `SEEDS=N` plays that many instead.
+fn play_seeds<F: Future<Output = ()> + Send + 'static>(
+    seeds: Range<u64>,
+    machines: usize,
+    cell_nodes: usize,
+    act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
+) {
+    for seed in std::env::var("SEEDS").map_or(seeds, |count| 0..count.parse().unwrap()) {
+        println!("seed {seed}");
         let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
@@ -245,6 +257,45 @@ fn a_salvaged_directory_erases_no_tenant_that_it_missed_and_draws_no_id_twice() 
         fleet.insist("drop a tenant", || stack.drop_tenant(fleet, 0)).await;
         let is_erased = || async { (!scene.hosted().await.contains(&first)).then_some(()) };
         fleet.insist("erase a tenant from before the salvage", is_erased).await;
+    });
+}
+
+#[test]
+fn each_node_of_a_new_database_knows_it_by_the_time_that_it_is_confirmed() {
+    play(3, async |scene: Scene| {
+        let fleet = &scene.fleet;
+        fleet.outside.sleep(REST).await;
+        scene.holders(PartitionId::ROOT).await;
+        let leader = fleet.leader_of(PartitionId::ROOT).unwrap().0;
+        let (slow, control) = (
+            fleet.node((leader + 1) % 3).unwrap().process.clone(),
+            scene.stack.listing.nodes.lock()[&leader].control.clone(),
+        );
+        // Too short for its links to end.
+        slow.set_paused(true);
+        let resume = async {
+            fleet.outside.sleep(Duration::from_millis(600)).await;
+            slow.set_paused(false);
+            std::future::pending().await
+        };
+        let order =
+            CreateDatabase { name: "new".into(), size_bytes: 1 << 20, tps: 1, customer: None };
+        let create = async move { control.create_database(&Scope::Operator, order, None).await };
+        tokio::select! {
+            biased;
+            created = fleet.on(leader, |_| create) => drop(created.unwrap().unwrap()),
+            () = resume => {}
+        }
+        fleet.machines().for_each(|machine| fleet.crash(machine));
+        fleet.start((leader + 1) % 3);
+        fleet.outside.sleep(REST).await;
+        scene.forget(leader).await;
+        scene.forget((leader + 2) % 3).await;
+        let list = async || {
+            let list = |it: Arc<rookery_control::Control>| async move { it.list_databases(&Scope::Operator).await };
+            scene.stack.control(fleet, list).await?.ok()
+        };
+        assert_eq!(fleet.insist("list", list).await.len(), 2);
     });
 }
 

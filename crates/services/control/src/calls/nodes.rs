@@ -78,8 +78,14 @@ impl Control {
     }
 
     pub(crate) async fn alerts_here(&self) -> Vec<String> {
-        let answers = self.agent.ask_all::<Vec<_>>(&Request::Alerts, STATUS_PATIENCE).await;
-        answers.into_iter().flat_map(|(_, alerts)| alerts).flatten().collect()
+        let of_purges = async {
+            (self.cluster.format() >= Format::TEN).then_some(())?;
+            let request = directory::Request::Drops(directory::DropRequest::ExplainCondemned);
+            directory::ask::<Option<String>>(&self.cluster, &request, STATUS_PATIENCE).await.ok()?
+        };
+        let of_nodes = self.agent.ask_all::<Vec<_>>(&Request::Alerts, STATUS_PATIENCE);
+        let (answers, of_purges) = tokio::join!(biased; of_nodes, of_purges);
+        answers.into_iter().flat_map(|(_, alerts)| alerts).flatten().chain(of_purges).collect()
     }
 
     async fn status_of_nodes(&self) -> FleetStatus {

@@ -56,6 +56,8 @@ pub enum DropRequest {
     List(Scope, Option<String>),
     /// `()`, once this cell, which must have no tenant of that name, has given the name up.
     ReleaseName(String),
+    /// `Option<String>`: what purged tenants wait for, to be erased. From format 10 on.
+    ExplainCondemned,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -135,12 +137,13 @@ impl DirectoryLeader {
             DropRequest::Undrop { name, id, check } => reply(self.undrop(&name, id, check).await),
             DropRequest::List(scope, name) => reply(self.list_dropped(&scope, name).await),
             DropRequest::ReleaseName(name) => reply(self.release_unused(&name).await),
+            DropRequest::ExplainCondemned => reply(self.explain_condemned().await),
         }
     }
 
     async fn drop_and_keep(&self, name: &str, id: TenantId, held_bytes: Option<u64>) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let mut record = match rows.record_even_if_dropped(name, id).await? {
+        let record = match rows.record_even_if_dropped(name, id).await? {
             Some(record) if record.is_dropped() => return rows.conclude(Ok(())).await,
             Some(record) if record.leaving_for().is_none() => record,
             _ if rows.has_partition(PartitionId(id.0)).await? => {
@@ -151,9 +154,14 @@ impl DirectoryLeader {
         if record.is_restoring() {
             return self.erase(rows, record).await; // DROP-4
         }
+        self.publish_dropped(rows, record, held_bytes).await
+    }
+
+    /// `rows` must have the tenant locked.
+    pub(super) async fn publish_dropped(&self, mut rows: Rows, mut record: TenantRecord, held_bytes: Option<u64>) -> Result<()> {
         let former = record.name.clone();
         self.mark_dropped(&mut rows, &mut record, held_bytes).await?;
-        let release = self.release(&mut rows, name).await?;
+        let release = self.release(&mut rows, &former).await?;
         self.publish_renamed(rows, former, record).await?;
         release.await;
         Ok(())
@@ -199,7 +207,9 @@ impl DirectoryLeader {
             Some(record) if record.is_dropped() => record,
             record => return rows.conclude(record.ok_or_else(|| Error::not_dropped(name))).await,
         };
-        let verdict = if rows.record(name).await?.is_some() {
+        let verdict = if rows.is_condemned(id).await? {
+            Err(Error::not_dropped(name))
+        } else if rows.record(name).await?.is_some() {
             Err(Error::name_taken(name))
         } else if record.migration.is_some() {
             // The cell that it is leaving knows it by the other name.
@@ -303,9 +313,13 @@ impl DirectoryLeader {
         }
     }
 
+    /// Those that are condemned are left out (PURGE-3).
     async fn with_retentions(&self, records: Vec<Arc<TenantRecord>>) -> Result<Vec<Kept>> {
         let (mut rows, mut kept) = (Rows::snapshot(&self.leader)?, Vec::new());
         for record in records {
+            if rows.is_condemned(record.id).await? {
+                continue;
+            }
             let retention = rows.retention(record.id, SHARED).await?;
             kept.push((record, retention));
         }
@@ -396,6 +410,9 @@ impl DirectoryLeader {
 
     /// Does nothing if the tenant has been brought back since it was seen, even if it was dropped again.
     async fn purge(&self, (seen, retention): &Kept) -> Result<()> {
+        if !self.may_erase(seen.given_name(), seen.id).await? {
+            return Ok(());
+        }
         self.await_last_commits(seen.given_name(), seen.id).await;
         self.erase_rewind(seen.given_name(), seen.id).await?;
         let mut rows = Rows::locking(&self.leader).await?;

@@ -21,6 +21,7 @@ mod ids;
 mod migration;
 mod precedence;
 mod provision;
+mod purges;
 mod quotas;
 mod reconciler;
 mod recovery;
@@ -233,7 +234,7 @@ impl Request {
             | Request::AwaitNews { .. }
             | Request::Orphans(_)
             | Request::Dropped(_)
-            | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_))
+            | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_) | DropRequest::ExplainCondemned)
             | Request::Fates(_)
             | Request::MoveBack { .. }
             | Request::Members

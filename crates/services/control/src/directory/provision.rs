@@ -186,10 +186,11 @@ impl DirectoryLeader {
         Ok(record)
     }
 
-    /// The purge: it erases the tenant now, whether or not it has been dropped.
+    /// The purge: it erases the tenant as soon as it may (PURGE-2), whether or not it has been dropped.
     pub(super) async fn drop_tenant(&self, name: &str, id: TenantId) -> Result<()> {
         self.await_last_commits(name, id).await;
         self.on_own_authority().erase_rewind(name, id).await?;
+        let may_erase = self.may_erase(name, id).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         let record = rows.record_even_if_dropped(name, id).await?;
         let Some(record) = record.filter(|it| it.leaving_for().is_none()) else {
@@ -198,7 +199,10 @@ impl DirectoryLeader {
                 .conclude(if has_left { Err(Error::changing_cells(name)) } else { Ok(()) })
                 .await;
         };
-        self.erase(rows, record).await
+        match may_erase || record.is_restoring() {
+            true => self.erase(rows, record).await,
+            false => Box::pin(self.condemn(rows, record)).await,
+        }
     }
 
     /// `rows` must have the tenant locked.

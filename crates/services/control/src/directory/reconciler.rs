@@ -132,6 +132,7 @@ impl DirectoryLeader {
                     controller.keep_scrubbing(),
                     controller.keep_noting_departures(),
                     controller.purge_when_due(),
+                    controller.erase_when_cleared(),
                     controller.remove_archives_when_due(),
                 );
             });
@@ -285,7 +286,8 @@ impl DirectoryLeader {
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
         let (controller, to, id) =
             (self.clone(), Move { voters, lead: None }, self.leader.partition());
-        let work = async move { Ok(controller.reshape(id, &[], &to, MovePriority::Firm).await?) };
+        let work = async move { controller.revise_bystanders(BTreeSet::new()).await?; // PURGE-1
+ Ok(controller.reshape(id, &[], &to, MovePriority::Firm).await?) };
         self.launch(Task::Move(id), work).await;
     }
 

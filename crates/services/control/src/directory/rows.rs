@@ -68,6 +68,8 @@ pub enum Single {
     Sites = 48,
     /// `bool`: whether some cell has yet to say, since a recovery, which tenants have gone there.
     IsUnreviewed = 40,
+    /// `BTreeSet<NodeId>`: the nodes that are known to have no replica of the directory. From format 10 on.
+    Bystanders = 64,
     // A directory of format 4 may have a row at 56, which nothing reads.
 }
 

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_control::api::{CreateDatabase, Cut, RestoreSetAside, SplitDatabase};
-use rookery_control::{Control, Result, Scope, directory_of};
+use rookery_control::{Control, Error, Result, Scope, directory_of, http};
+use axum::body::Body;
+use axum::http::{Request, StatusCode, header};
+use tower::ServiceExt;
 use rookery_layout::PartitionId;
 use tokio_postgres::{Config, SimpleQueryMessage};
 
 use super::salvage::{REST, Scene, play, play_in_cells};
-use super::{Tenant, name};
+use super::{Tenant, name, secret};
 use crate::stack::{Operator, Stack};
 
 const FILL: &str = "CREATE TABLE t (v text PRIMARY KEY); INSERT INTO t VALUES ('first')";
@@ -201,6 +204,94 @@ fn a_purge_at_forgotten_nodes_neither_erases_nor_cripples_the_database() {
             });
         }
     }
+}
+
+impl Scene {
+    /// A machine with a replica of the directory, and none of the tenant.
+    async fn suspect(&self) -> usize {
+        let holders = self.holders(self.stack.partitions(0)[0]).await;
+        self.holders(PartitionId::ROOT).await.into_iter().find(|it| !holders.contains(it)).unwrap()
+    }
+
+    async fn alerts_at(&self, machine: usize) -> Vec<String> {
+        self.at(machine, "ask", |it| async move { Ok(it.fleet_status().await.alerts) }).await
+    }
+}
+
+#[test]
+fn a_purge_at_forgotten_nodes_spares_a_database_of_which_they_have_every_replica() {
+    // In two minutes the forgotten nodes replace the survivor in their directory.
+    for (machines, cut_seconds) in [(4, 6), (4, 120), (6, 6), (6, 120)] {
+        play(machines, move |scene: Scene| async move {
+            let fleet = &scene.fleet;
+            scene.run(FILL).await;
+            let survivor = scene.suspect().await;
+            let lost = Vec::from_iter(fleet.machines().filter(|&it| it != survivor));
+            scene.rest().await;
+            scene.set_cut_off(&lost, true);
+            fleet.outside.sleep(Duration::from_secs(cut_seconds)).await;
+            scene.forget_at(survivor, &lost).await;
+            scene.purge_at(lost[0]).await;
+            scene.rest().await;
+            scene.bring_back(&lost);
+            fleet.outside.sleep(10 * REST).await;
+            let count = async || scene.stack.connect(fleet, survivor).count("t").await;
+            assert_eq!(fleet.insist("count", count).await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgotten() {
+    for (is_dropped, returns) in [(false, false), (false, true), (true, false), (true, true)] {
+        play(6, move |scene: Scene| async move {
+            let (fleet, home) = (&scene.fleet, scene.stack.partitions(0)[0]);
+            scene.run(FILL).await;
+            let (suspect, holders) = (scene.suspect().await, scene.holders(home).await);
+            let (at, operator) = (holders[0], &Scope::Operator);
+            if is_dropped {
+                scene.at(at, "drop", |it| async move { it.drop_database(operator, &name(0)).await }).await;
+            }
+            scene.rest().await;
+            fleet.crash(suspect);
+            scene.rest().await;
+            let id = rookery_layout::TenantId(home.0);
+            let purge = |it| async move {
+                let request = Request::delete(format!("/v1/databases/{}?purge=true", name(0)))
+                    .header(header::AUTHORIZATION, format!("Bearer {}", secret().operator_token()))
+                    .header(header::IF_MATCH, id.to_string());
+                Ok(http::router(it).oneshot(request.body(Body::empty()).unwrap()).await.unwrap().status())
+            };
+            assert_eq!(scene.at(at, "purge", purge).await, StatusCode::OK);
+            scene.rest().await;
+            let kept = scene.at(at, "list", |it| async move { it.list_dropped(operator, None).await });
+            assert!(kept.await.is_empty());
+            let undrop = |it: Arc<Control>| async move { Ok(it.undrop_database(operator, &name(0)).await) };
+            assert!(matches!(scene.at(at, "undrop", undrop).await, Err(Error::NotFound(_))));
+            assert_eq!(scene.stack.connect(fleet, at).count("t").await, None);
+            assert!(fleet.hosted(at).await.unwrap().contains(&home));
+            assert!(scene.alerts_at(at).await.concat().contains(&format!("forget {suspect}`")));
+
+            if returns { fleet.start(suspect) } else { scene.forget_at(at, &[suspect]).await }
+            for &machine in &holders {
+                scene.await_end(machine, home).await;
+                assert!(!scene.has_set_aside(machine, "first"));
+            }
+            assert_eq!(scene.alerts_at(at).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_purge_waits_for_no_node_that_is_known_to_have_no_replica_of_the_directory() {
+    play(9, async |scene: Scene| {
+        let (fleet, home) = (&scene.fleet, scene.stack.partitions(0)[0]);
+        scene.rest().await;
+        let busy = [scene.holders(home).await, scene.holders(PartitionId::ROOT).await].concat();
+        fleet.crash(fleet.machines().find(|it| !busy.contains(it)).unwrap());
+        scene.purge_at(busy[0]).await;
+        scene.await_end(busy[0], home).await;
+    });
 }
 
 #[test]

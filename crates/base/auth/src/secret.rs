@@ -60,6 +60,11 @@ impl Secret {
         format!("rk_{}", hex(&self.derive("operator token")))
     }
 
+    /// Likewise, but it opens only what a node tells of itself, which is needed most while the directory is down.
+    pub fn metrics_token(&self) -> String {
+        format!("rk_{}", hex(&self.derive("metrics token")))
+    }
+
     /// What to call a node, in order to be answered under this secret.
     pub fn server_name(&self) -> ServerName<'static> {
         let name = format!("s{}.{DOMAIN}", hex(&self.derive("server name")[..8]));

@@ -33,9 +33,16 @@ impl SecretFile {
     }
 
     pub fn token(&self) -> Result<Output> {
-        let token = operator_token(&self.secret_file)?;
-        Ok(Output::new(&json!({ "token": token }), &token))
+        Ok(show(&operator_token(&self.secret_file)?))
     }
+
+    pub fn metrics_token(&self) -> Result<Output> {
+        Ok(show(&Secret::stretch(&read_secret(&self.secret_file)?).metrics_token()))
+    }
+}
+
+fn show(token: &str) -> Output {
+    Output::new(&json!({ "token": token }), token)
 }
 
 pub fn operator_token(secret_file: &Path) -> Result<String> {

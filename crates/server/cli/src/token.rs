@@ -16,6 +16,9 @@ pub struct Options {
     command: Option<Command>,
     #[command(flatten)]
     secret: Option<SecretFile>,
+    /// Print the token that opens only nodes' metrics, also while a directory is down
+    #[arg(long, requires = "secret_file")]
+    metrics: bool,
 }
 
 #[derive(Subcommand)]
@@ -45,6 +48,7 @@ impl Options {
     pub fn run(self, endpoint: &Endpoint) -> Result<Output> {
         match (self.command, self.secret) {
             (Some(command), _) => command.run(&endpoint.client()?),
+            (None, Some(secret)) if self.metrics => secret.metrics_token(),
             (None, secret) => {
                 secret.context("give --secret-file, or a command; see --help")?.token()
             }

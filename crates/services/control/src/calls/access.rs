@@ -1,8 +1,8 @@
 //! Tokens, and whose databases each reaches.
 //!
-//! The operator's first token is derived from the cluster's secret, and changes with it. All others
-//! are random, and the directory keeps their hashes. Only the root can say that one of those still stands.
-//! A node goes by its mirror alone for what it tells of itself, so that it can be watched while the root is down.
+//! The operator's first token and the one for metrics are derived from the cluster's secret, and change with it.
+//! All others are random, and the directory keeps their hashes. Only the root can say that one of those still
+//! stands, and only all cells together that it still is the root (HEIR-6).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,8 +58,9 @@ pub struct Bearer {
     pub token: TokenId,
     pub scope: Scope,
     pub read_only: bool,
-    /// All but the token that is derived from the secret are.
+    /// All but the tokens that are derived from the secret are.
     pub is_revocable: bool,
+    pub is_for_metrics: bool,
 }
 
 impl Control {
@@ -74,19 +75,19 @@ impl Control {
     }
 
     fn find_token(&self, token: TokenId) -> Option<(TokenHash, Bearer)> {
-        let secrets = self.keyring.all();
-        let mut derived = secrets.iter().map(|secret| TokenHash::of(&secret.operator_token()));
-        if let Some(hash) = derived.find(|hash| hash.id() == token) {
-            return Some((
-                hash,
-                Bearer { token, scope: Scope::Operator, read_only: false, is_revocable: false },
-            ));
+        for secret in self.keyring.all().iter() {
+            for (text, is_for_metrics) in [(secret.operator_token(), false), (secret.metrics_token(), true)] {
+                let (hash, scope, read_only) = (TokenHash::of(&text), Scope::Operator, is_for_metrics);
+                if hash.id() == token {
+                    return Some((hash, Bearer { token, scope, read_only, is_revocable: false, is_for_metrics }));
+                }
+            }
         }
         let record = self.mirror.read().tokens.get(&token)?.clone();
         let scope = record.customer.map_or(Scope::Operator, Scope::Customer);
         Some((
             record.hash,
-            Bearer { token, scope, read_only: record.read_only, is_revocable: true },
+            Bearer { token, scope, read_only: record.read_only, is_revocable: true, is_for_metrics: false },
         ))
     }
 
@@ -103,21 +104,14 @@ impl Control {
         is_too_eager
     }
 
-    /// Keeps a revoked token from reading through a node that has come back on an old disk.
-    pub(crate) async fn is_valid_by_mirror(&self, bearer: &Bearer) -> Result<bool> {
-        if bearer.is_revocable {
-            self.mirror.await_checked(CHECK_PATIENCE).await?;
-            self.agent.await_missed_news().await;
-        }
-        Ok(self.token_hash(bearer.token).is_some())
-    }
-
     /// Keeps a revoked token from being used at a node that has not heard of that yet.
     pub async fn is_still_valid(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
         if !bearer.is_revocable {
             return Ok(self.token_hash(bearer.token).is_some());
         }
         let (env, began) = (self.cluster.env(), self.cluster.env().now());
+        // An heir that the mirror hears of later has not been asked about the token.
+        let succession = self.mirror.read().succession;
         let caught_up = env.timeout(patience, self.catch_up_with_root()).await;
         // A peer's mirror may have told of the revocation meanwhile.
         let is_known = self.token_hash(bearer.token).is_some();
@@ -129,19 +123,6 @@ impl Control {
             ));
         }
         if is_known {
-            self.agent.confirm_root(patience.saturating_sub(env.now() - began)).await?;
-        }
-        Ok(self.token_hash(bearer.token).is_some())
-    }
-
-    /// The same for a call that changes anything, which must be sure of the root (HEIR-6).
-    pub async fn may_still_change(&self, bearer: &Bearer, patience: Duration) -> Result<bool> {
-        let (env, began) = (self.cluster.env(), self.cluster.env().now());
-        // An heir that the mirror hears of later has not been asked about the token.
-        let succession = self.mirror.read().succession;
-        if !self.is_still_valid(bearer, patience).await? {
-            return Ok(false);
-        } else if bearer.is_revocable {
             let patience = patience.saturating_sub(env.now() - began);
             self.agent.rule_out_heirs(succession, patience).await?;
         }
@@ -188,7 +169,7 @@ impl Control {
         Ok(records.iter().map(summary).collect())
     }
 
-    /// When it returns, the token opens nothing but the status and the metrics of a node that is cut off.
+    /// When it returns, the token opens nothing.
     pub async fn revoke_token(&self, scope: &Scope, id: &str) -> Result<Propagated<Token>> {
         let mut records = self.tokens_in(scope).await?.into_iter();
         let record =

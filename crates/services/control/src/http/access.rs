@@ -70,10 +70,8 @@ const AUDITED_FIELDS: &[&str] = &[
     "force",
     "retire",
 ];
-/// They name no tenant, and are needed most from a node that is alone.
-const METRICS: &str = "/metrics";
-/// Nor does this, which says what the node waits for.
-const NODE_STATUS: &str = "/v1/node";
+/// All that the token for metrics opens.
+const FOR_METRICS: [&str; 2] = ["/metrics", "/v1/node"];
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
                          The token that you sent was not looked at, but others may have seen it";
@@ -122,6 +120,9 @@ async fn serve(
     {
         return Err(Error::not_for_customers());
     }
+    if bearer.is_for_metrics && !FOR_METRICS.contains(&route) {
+        return Err(Error::Forbidden("this token opens only /metrics and /v1/node".into()));
+    }
     if !request.method().is_safe() {
         if bearer.read_only {
             return Err(Error::Forbidden("this token may only read".into()));
@@ -135,21 +136,14 @@ async fn serve(
             return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(Failure { error })).into_response());
         };
         entry.details = details(&head.uri, &body);
-        if !control.may_still_change(bearer, CHANGE_PATIENCE).await? {
+        if !control.is_still_valid(bearer, CHANGE_PATIENCE).await? {
             return Ok(unauthorized());
         }
         // The caller may hang up, or this node die, with the change made and no answer to record.
         record(control, entry.clone()).await;
         request = Request::from_parts(head, Body::from(body));
-    } else {
-        let is_valid = match route {
-            METRICS => true,
-            NODE_STATUS => control.is_valid_by_mirror(bearer).await?,
-            _ => control.is_still_valid(bearer, CHECK_PATIENCE).await?,
-        };
-        if !is_valid {
-            return Ok(unauthorized());
-        }
+    } else if !control.is_still_valid(bearer, CHECK_PATIENCE).await? {
+        return Ok(unauthorized());
     }
     request.extensions_mut().insert(bearer.scope.clone());
     Ok(next.run(request).await)

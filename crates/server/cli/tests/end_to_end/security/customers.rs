@@ -252,7 +252,11 @@ fn any_node_knows_tokens_and_passwords_while_the_directory_is_down() {
     [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
 
     let asks = |token: &Value| plain_http(&api, "GET /v1/node", token["token"].as_str());
-    eventually("an answer", || asks(&kept).starts_with("HTTP/1.1 200").then_some(()));
+    let secret = cluster.dir.path().join("secret");
+    let for_metrics = cluster.json(&format!("token --metrics --secret-file {}", secret.display()));
+    eventually("an answer", || asks(&for_metrics).starts_with("HTTP/1.1 200").then_some(()));
+    // The others may be revoking it.
+    eventually("a refusal", || asks(&kept).starts_with("HTTP/1.1 503").then_some(()));
     assert!(asks(&revoked).starts_with("HTTP/1.1 401"));
     assert!(connect(&new).is_ok() && connect(&old).is_err());
 }

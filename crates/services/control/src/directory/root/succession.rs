@@ -7,10 +7,10 @@
 //! HEIR-3. Its records come after all of the former root's, and so does its word on a suspension.
 //! HEIR-4. A former root that returns asks the cells that do not report to it, and so learns that it was given up.
 //! HEIR-5. Until then it takes itself for the root, whether it was down, paused or cut off. So a node of the
-//!     root's cell obeys an issued token, or changes a fleet-wide record, only once another cell has said that
+//!     root's cell changes a fleet-wide record only once another cell has said that
 //!     it knows of no heir. That cell's directory says so, or else any of its nodes.
 //! HEIR-6. That cell may have been forgotten too, and that node may have been away. Only the heir's own directory is
-//!     sure to know, and any cell may be the heir. So an issued token changes nothing, at any node, until the
+//!     sure to know, and any cell may be the heir. So an issued token opens nothing, at any node, until the
 //!     directory of every listed cell has said that it knows of no heir.
 
 use std::collections::BTreeMap;

@@ -355,7 +355,7 @@ fn a_node_that_cannot_know_of_a_revocation_shows_an_issued_token_nothing_of_the_
             }
             fleet.outside.sleep(REST).await;
             let state = format!("/v1/databases/{}/state", name(0));
-            for path in ["/v1/fleet", "/v1/audit", "/v1/search?q=t", &state] {
+            for path in ["/v1/fleet", "/v1/audit", "/v1/search?q=t", &state, "/metrics", "/v1/node"] {
                 assert_eq!(
                     get(path, &issued.token).await,
                     StatusCode::SERVICE_UNAVAILABLE,
@@ -363,6 +363,13 @@ fn a_node_that_cannot_know_of_a_revocation_shows_an_issued_token_nothing_of_the_
                 );
             }
             assert_eq!(get("/v1/fleet", &secret().operator_token()).await, StatusCode::OK);
+            let for_metrics = secret().metrics_token();
+            for path in ["/metrics", "/v1/node"] {
+                assert_eq!(get(path, &for_metrics).await, StatusCode::OK);
+            }
+            for path in ["/v1/fleet", "/v1/audit", &state] {
+                assert_eq!(get(path, &for_metrics).await, StatusCode::FORBIDDEN);
+            }
             cut(Wires::mend);
             fleet.outside.sleep(REST * 3).await;
             assert_eq!(get("/v1/fleet", &issued.token).await, StatusCode::UNAUTHORIZED);

@@ -1346,20 +1346,11 @@ impl Scene {
             .map(|it| it.outcome)
     }
 
-    /// As the API decides before it carries out a call. For one that changes anything it then goes on to `lets_change`.
+    /// As the API decides before it carries out a call.
     async fn obeys(&self, machine: usize, token: &IssuedToken) -> Result<bool, Error> {
         let token = token.token.clone();
         let check = async move |it: Arc<Control>| match it.recognize(&token) {
             Some(bearer) => it.is_still_valid(&bearer, REST).await,
-            None => Ok(false),
-        };
-        self.at(machine, check).await
-    }
-
-    async fn lets_change(&self, machine: usize, token: &IssuedToken) -> Result<bool, Error> {
-        let token = token.token.clone();
-        let check = async move |it: Arc<Control>| match it.recognize(&token) {
-            Some(bearer) => it.may_still_change(&bearer, REST).await,
             None => Ok(false),
         };
         self.at(machine, check).await
@@ -1395,15 +1386,11 @@ impl Scene {
         }
         let id = revoked.about.id.clone();
         self.at(heir, async move |it| it.revoke_token(&Scope::Operator, &id).await).await.unwrap();
-        assert_eq!(self.lets_change(heir, &kept).await, Ok(true));
+        assert_eq!(self.obeys(heir, &kept).await, Ok(true));
         lost.iter().filter(|_| is_down).for_each(|&machine| fleet.start(machine));
         fleet.outside.sleep(REST).await;
         for &machine in absent {
-            assert_ne!(self.lets_change(machine, &revoked).await, Ok(true), "at {machine}");
-            // It may still read, which is a stated limit, but only in the cells that were forgotten.
-            if !lost.contains(&machine) {
-                assert_ne!(self.obeys(machine, &revoked).await, Ok(true), "at {machine}");
-            }
+            assert_ne!(self.obeys(machine, &revoked).await, Ok(true), "at {machine}");
         }
 
         self.set_apart(absent, false);
@@ -1413,8 +1400,8 @@ impl Scene {
         }
         self.start_over(lost).await;
         for machine in fleet.machines() {
-            assert_eq!(self.lets_change(machine, &kept).await, Ok(true));
-            assert_eq!(self.lets_change(machine, &revoked).await, Ok(false));
+            assert_eq!(self.obeys(machine, &kept).await, Ok(true));
+            assert_eq!(self.obeys(machine, &revoked).await, Ok(false));
         }
     }
 }
@@ -1442,7 +1429,7 @@ fn a_revoked_token_changes_nothing_at_a_former_root_that_reaches_only_a_node_tha
 }
 
 #[test]
-fn an_issued_token_reads_while_a_cell_is_down_and_changes_things_once_that_is_forgotten() {
+fn an_issued_token_waits_while_a_cells_directory_is_down_and_works_once_that_is_forgotten() {
     play((9, 3), async |scene: Scene| {
         let fleet = &*scene.fleet;
         let [root, second, third] = [0, 1, 2].map(|cell| fleet.machines_in(CellId(cell)));
@@ -1450,20 +1437,19 @@ fn an_issued_token_reads_while_a_cell_is_down_and_changes_things_once_that_is_fo
         [root[2], second[2], third[2]].into_iter().for_each(|machine| fleet.crash(machine));
         fleet.outside.sleep(REST).await;
         for machine in [root[0], second[0], third[0]] {
-            assert_eq!(scene.lets_change(machine, &token).await, Ok(true));
+            assert_eq!(scene.obeys(machine, &token).await, Ok(true));
         }
 
         third[..2].iter().for_each(|&machine| fleet.crash(machine));
         for machine in [root[0], second[0]] {
-            assert_eq!(scene.obeys(machine, &token).await, Ok(true));
-            let refusal = scene.lets_change(machine, &token).await.unwrap_err();
+            let refusal = scene.obeys(machine, &token).await.unwrap_err();
             assert!(refusal.to_string().contains("cell 2 does not answer"), "{refusal}");
         }
         for &machine in &third {
             scene.forget(machine).await;
         }
         for machine in [root[0], second[0]] {
-            assert_eq!(scene.lets_change(machine, &token).await, Ok(true));
+            assert_eq!(scene.obeys(machine, &token).await, Ok(true));
         }
     });
 }
@@ -1537,7 +1523,7 @@ fn a_former_root_that_reaches_no_other_cell_obeys_no_issued_token_and_acknowledg
 }
 
 #[test]
-fn a_root_obeys_issued_tokens_while_any_node_of_another_cell_answers_and_once_all_are_forgotten() {
+fn a_root_issues_tokens_while_any_node_of_another_cell_answers_and_once_all_are_forgotten() {
     play((9, 3), async |scene: Scene| {
         let fleet = &*scene.fleet;
         let [root, second, third] = [0, 1, 2].map(|cell| fleet.machines_in(CellId(cell)));
@@ -1545,11 +1531,11 @@ fn a_root_obeys_issued_tokens_while_any_node_of_another_cell_answers_and_once_al
         second.iter().chain(&third[1..]).chain(&root).for_each(|&machine| fleet.crash(machine));
         root.iter().for_each(|&machine| fleet.start(machine));
         fleet.outside.sleep(REST).await;
-        assert_eq!(scene.obeys(root[0], &token).await, Ok(true));
+        assert!(scene.obeys(root[0], &token).await.is_err());
         scene.issue_token_at(root[0]).await.unwrap();
 
         fleet.crash(third[0]);
-        let refusal = scene.obeys(root[0], &token).await.unwrap_err();
+        let refusal = scene.issue_token_at(root[0]).await.unwrap_err();
         assert!(refusal.to_string().contains("`rookery fleet forget`"), "{refusal}");
         for &machine in second.iter().chain(&third) {
             scene.forget(machine).await;

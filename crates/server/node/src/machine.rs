@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rookery_control::Machine;
+use rookery_control::{FormerFiles, Machine};
 use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_packer::{Capacity, CpuUse, DiskLearner, SavedDiskModel, Written};
 use rookery_runtime::format::{self, Format, Formats};
@@ -27,6 +27,8 @@ pub struct RealMachine {
     cpu: CpuMeter,
     cache_bytes: u64,
     data_dir: Arc<DataDir>,
+    /// Directories are set aside only as a node starts.
+    set_aside: Vec<String>,
     /// Of a simulated disk, which holds the data directory and nothing else.
     disk_bytes: Option<u64>,
     gauge: DiskGauge,
@@ -50,6 +52,7 @@ impl RealMachine {
             cpu: CpuMeter::new(cores),
             cache_bytes,
             data_dir: data_dir.clone(),
+            set_aside: data_dir.list_set_aside(),
             disk_bytes,
             gauge,
             scrubber: scrubber.clone(),
@@ -121,6 +124,14 @@ impl Machine for RealMachine {
 
     fn adopt_files(&self) -> std::io::Result<()> {
         self.data_dir.adopt_files()
+    }
+
+    fn former_files(&self) -> Vec<FormerFiles> {
+        self.set_aside.iter().filter_map(|name| self.data_dir.former_files(name)).collect()
+    }
+
+    fn remove_former_files(&self, name: &str) -> std::io::Result<()> {
+        self.data_dir.remove_former_files(name)
     }
 
     fn damage(&self) -> Option<String> {

@@ -117,3 +117,36 @@ fn a_purge_reaches_the_files_of_a_node_that_its_replica_had_left() {
         eventually("the last byte", || (!holds_secret(&cluster.data_dir(node))).then_some(()));
     }
 }
+
+#[test]
+fn a_purge_reaches_the_files_of_a_damaged_node_unless_they_may_have_a_last_copy() {
+    for is_forgotten in [false, true] {
+        let cluster = Cluster::start();
+        let (disk, kept) = (cluster.data_dir(2), cluster.create("kept"));
+        sql(&kept, "CREATE TABLE t AS SELECT 7");
+        sql(&cluster.create("shop"), &format!("CREATE TABLE t AS SELECT '{SECRET}' AS note"));
+        eventually("the rows", || holds_secret(&disk.join("log")).then_some(()));
+        cluster.kill(2);
+        fs::remove_dir_all(disk.join("store")).unwrap();
+        if is_forgotten {
+            let forget = || cluster.command("fleet forget 2").output().unwrap().status.success();
+            eventually("the node to be forgotten", || forget().then_some(()));
+        }
+        cluster.restart(2);
+        let aside = disk.join("set-aside-1");
+        eventually("a new start", || holds_secret(&aside).then_some(()));
+        cluster.await_up(2);
+        assert!(holds_secret(&aside));
+
+        cluster.run("db drop shop --purge");
+        let is_alerted = || cluster.run("fleet status").contains("set-aside-1");
+        if is_forgotten {
+            eventually("the alert", || is_alerted().then_some(()));
+            assert!(holds_secret(&aside));
+            fs::remove_dir_all(aside).unwrap();
+        }
+        eventually("the last byte", || (!holds_secret(&disk)).then_some(()));
+        assert!(!is_alerted());
+        assert_eq!(sql(&kept, "TABLE t"), "7");
+    }
+}

@@ -21,8 +21,8 @@
 //! I1. An identity is written only after its log and store are durable, and is never changed.
 //! I2. An identity whose log or store is not whole is never used again: it may have made promises
 //!     that it no longer remembers. The node starts over under a new one, once its peers allow that.
-//! I3. Nothing is deleted unless all peers have verified their copies of it, and the room is needed.
-//!     A directory that is refused is not changed.
+//! I3. Nothing is deleted unless all peers have verified their copies of it, and the room is needed, or it has
+//!     been rebuilt and may hold purged rows (FORMER-1 to 3). A directory that is refused is not changed.
 //! I4. Files that are not where `inodes` says are copies, and may be old. They count as such, through
 //!     any number of restarts, until the node has caught up on them.
 //! I5. Earlier builds are shut out before anything is written that they would misread, but not from a
@@ -40,6 +40,7 @@ use parking_lot::Mutex;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use rookery_auth::Fingerprint;
 use rookery_cluster::{DiskOrigin, is_partition};
+use rookery_control::FormerFiles;
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_runtime::format::{self, Format, FormatError, Formats};
@@ -61,6 +62,8 @@ const ERASURE: &str =
     "\nIts peers had verified their copies and room was short, so its files go.\n";
 const SECRETS: &str = "secrets";
 const PEERS: &str = "peers";
+const SET_ASIDE: &str = "set-aside-";
+const WITH_ROWS: [&str; 2] = ["log", "store"];
 /// The identity is first, so that a crash while they are being set aside leaves none.
 const PARTS: [&str; 4] = [IDENTITY, "log", "store", DAMAGED];
 
@@ -69,6 +72,17 @@ struct Identity {
     node: NodeId,
     cluster: Fingerprint,
     salt: [u8; 16],
+}
+
+impl Identity {
+    /// `None` if it is damaged.
+    fn decode(bytes: &[u8]) -> Result<Option<Identity>> {
+        let (body, checksum) = bytes.split_at(bytes.len().saturating_sub(SHA256_OUTPUT_LEN));
+        match format::decode(bytes) {
+            Err(newer @ FormatError::Newer(_)) => bail!(newer),
+            decoded => Ok(decoded.ok().filter(|_| digest(&SHA256, body).as_ref() == checksum)),
+        }
+    }
 }
 
 pub struct DataDir {
@@ -221,10 +235,8 @@ impl DataDir {
 
     fn identity(&self, secrets: &[Fingerprint]) -> Result<Option<Identity>> {
         let Some(bytes) = self.read(IDENTITY)? else { return Ok(None) };
-        let (body, checksum) = bytes.split_at(bytes.len().saturating_sub(SHA256_OUTPUT_LEN));
-        match format::decode::<Identity>(&bytes) {
-            Err(newer @ FormatError::Newer(_)) => bail!(newer),
-            Ok(identity) if digest(&SHA256, body).as_ref() == checksum => {
+        match Identity::decode(&bytes)? {
+            Some(identity) => {
                 let latest = self.read(SECRETS)?.unwrap_or_default();
                 let is_ours =
                     |it: &Fingerprint| *it == identity.cluster || latest.as_chunks().0.contains(it);
@@ -235,7 +247,7 @@ impl DataDir {
                 }
                 Ok(Some(identity))
             }
-            _ => Ok(None),
+            None => Ok(None),
         }
     }
 
@@ -290,7 +302,7 @@ impl DataDir {
 
     /// In its log and its store.
     pub fn stored_bytes(&self) -> u64 {
-        ["log", "store"].map(|part| stored_bytes(&self.path.join(part))).iter().sum()
+        WITH_ROWS.map(|part| stored_bytes(&self.path.join(part))).iter().sum()
     }
 
     /// Keeps the next start from opening the log and the store, until [`DataDir::resume`].
@@ -316,7 +328,7 @@ impl DataDir {
         if parts.is_empty() {
             return Ok(());
         }
-        let mut names = (1..).map(|number| self.path.join(format!("set-aside-{number}")));
+        let mut names = (1..).map(|number| self.path.join(format!("{SET_ASIDE}{number}")));
         let aside = names.find(|name| !name.exists()).expect("numbers do not run out");
         fs::create_dir(&aside)?;
         let is_erased = self.read(DAMAGED)?.is_some_and(|it| it.ends_with(ERASURE.as_bytes()));
@@ -333,6 +345,29 @@ impl DataDir {
             aside.display()
         );
         Ok(())
+    }
+
+    /// The names of the directories that were set aside.
+    pub fn list_set_aside(&self) -> Vec<String> {
+        let entries = self.path.read_dir().into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        names.filter(|it| it.strip_prefix(SET_ASIDE).is_some_and(|it| it.parse::<u32>().is_ok())).collect()
+    }
+
+    /// `None` if that one has no log and no store.
+    pub fn former_files(&self, name: &str) -> Option<FormerFiles> {
+        let aside = self.path.join(name);
+        WITH_ROWS.iter().find(|part| aside.join(part).exists())?;
+        let identity = Identity::decode(&fs::read(aside.join(IDENTITY)).unwrap_or_default());
+        Some(FormerFiles { name: name.into(), disk: identity.ok().flatten().map(|it| it.node) })
+    }
+
+    /// The identity and the note of the damage stay.
+    pub fn remove_former_files(&self, name: &str) -> io::Result<()> {
+        let aside = self.path.join(name);
+        let mut parts = WITH_ROWS.iter().map(|part| aside.join(part)).filter(|it| it.exists());
+        parts.try_for_each(fs::remove_dir_all)?;
+        sync_directory(&aside)
     }
 
     /// Lets the directory be opened with any of these from now on, and with the one it was made under.

@@ -58,6 +58,8 @@ pub enum DropRequest {
     ReleaseName(String),
     /// `Option<String>`: what purged tenants wait for, to be erased. From format 10 on.
     ExplainCondemned,
+    /// `bool`: whether this cell may ever have purged a tenant. From format 10 on.
+    HasPurged,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,6 +139,7 @@ impl DirectoryLeader {
             DropRequest::Undrop { name, id, check } => reply(self.undrop(&name, id, check).await),
             DropRequest::List(scope, name) => reply(self.list_dropped(&scope, name).await),
             DropRequest::ReleaseName(name) => reply(self.release_unused(&name).await),
+            DropRequest::HasPurged => reply(self.has_purged().await),
             DropRequest::ExplainCondemned => reply(self.explain_condemned().await),
         }
     }

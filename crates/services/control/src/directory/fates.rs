@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::IndexId;
+use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::{PartitionId, TenantId, TenantNonce};
 use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ const ENDED: IndexId = IndexId(SUBJECTS.0 + 80);
 /// Formats 5 to 7 have the nonces of purged tenants here. They prove nothing.
 #[expect(dead_code, reason = "its id must not be used again")]
 const PURGED: IndexId = IndexId(SUBJECTS.0 + 81);
+/// Among more, one is taken to be a purge.
+const ENDS_READ_MAX: usize = 1024;
 
 /// Where cells differ, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +100,12 @@ impl DirectoryLeader {
 
     pub(super) async fn was_purged(&self, rows: &mut Rows, tenant: TenantId) -> Result<bool> {
         Ok(rows.get(ENDED, &tenant.0.to_be_bytes(), SHARED).await? == Some(Fate::Purged))
+    }
+
+    pub(super) async fn has_purged(&self) -> Result<bool> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let fates: Vec<Fate> = rows.scan(ENDED, KeyRange::ALL, SHARED, Some(ENDS_READ_MAX)).await?;
+        Ok(fates.contains(&Fate::Purged) || fates.len() == ENDS_READ_MAX)
     }
 
     pub(super) async fn record_purge(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {

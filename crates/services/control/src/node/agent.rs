@@ -94,6 +94,8 @@ pub enum Request {
     RemoveSetAside(String),
     /// `bool`: whether its disk is short of the room that purged rows still take. From format 9 on.
     AwaitsRoom,
+    /// `Option<Quarantine>`: why this node has barred that disk, if it has. From format 10 on.
+    Bar(NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,6 +149,8 @@ pub struct Agent {
     pub shredding: Mutex<BTreeSet<PartitionId>>,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
+    /// The files of its former disks that may have the last copy of something (FORMER-3).
+    pub needed_files: Mutex<BTreeSet<String>>,
     /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
     pub awaited_mirrors: Mutex<Vec<NodeId>>,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
@@ -177,6 +181,7 @@ impl Service for Agent {
             Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::AwaitsRoom) => reply(Ok(self.cluster.awaits_room())),
+            Ok(Request::Bar(disk)) => reply(Ok(self.cluster.durable_bar(disk).await)),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
             Ok(Request::Found) => reply(self.found().await),
@@ -255,6 +260,7 @@ impl Agent {
             unproved_starts: unproved_starts.into(),
             shredding: Mutex::default(),
             rebuilt: Mutex::default(),
+            needed_files: Mutex::default(),
             awaited_mirrors: Mutex::default(),
             forgotten,
             returners,
@@ -361,7 +367,7 @@ impl Agent {
         Report { waiting_for, blocked_by, replicas, leaders, holds_directory, connections }
     }
 
-    /// Each is a sentence for `fleet status`, and has a metric of its own.
+    /// Each is a sentence for `fleet status`.
     pub async fn alerts(&self) -> Vec<String> {
         let (status, name, mut alerts) = (self.cluster.status().await, self.me().name, Vec::new());
         if status.served_from_old_disk {
@@ -372,6 +378,7 @@ impl Agent {
             ));
         }
         alerts.extend(self.difference_alerts().await);
+        alerts.extend(self.former_files_alerts());
         if let Ok(count @ 1..) = self.cluster.list_set_aside().await.map(|files| files.len()) {
             alerts.push(format!(
                 "Node {name} has set {count} replicas aside, which may hold the last copy of some \

@@ -18,6 +18,7 @@ use crate::api::{AuditEntry, AuditQuery};
 use crate::connections::Entered;
 use crate::node::agent::Agent;
 use crate::record::TenantRecord;
+use crate::recovery::former_files::FormerFiles;
 
 /// A node that hears no more from the directory forgets which nodes were slow.
 const BRIEFING_LASTS: Duration = Duration::from_secs(10);
@@ -46,6 +47,16 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Durably takes its present files for its own, though they began as copies. It may block.
     fn adopt_files(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    /// Those that still have a log or a store. If there are any, it may block briefly.
+    fn former_files(&self) -> Vec<FormerFiles> {
+        Vec::new()
+    }
+
+    /// It may block.
+    fn remove_former_files(&self, _name: &str) -> std::io::Result<()> {
         Ok(())
     }
 

@@ -59,6 +59,7 @@ impl Agent {
             listed.for_each(|(partition, _)| self.cluster.clear_tombstone(partition));
         }
         self.shred_departed().await;
+        Box::pin(self.dispose_of_former_files()).await;
         self.remove_purged_files().await.map(|()| in_use)
     }
 

@@ -2,6 +2,7 @@
 
 pub mod damage;
 pub mod disposal;
+pub mod former_files;
 pub mod lost_disks;
 pub mod rebuilding;
 pub mod salvage;

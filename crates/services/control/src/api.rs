@@ -598,6 +598,9 @@ pub struct Forgotten {
     pub risk: String,
     /// The databases that may have lost commits by this.
     pub at_risk: Vec<String>,
+    /// Those of them that may be split, and so may have lost only a part of a transaction.
+    #[serde(default)]
+    pub may_be_torn: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -122,6 +122,13 @@ impl Command {
                 if !done.at_risk.is_empty() {
                     text += &format!("\nThese may have lost commits: {}", done.at_risk.join(", "));
                 }
+                if !done.may_be_torn.is_empty() {
+                    text += &format!(
+                        "\nThese may be split, and so may show part of a transaction: {}. For a whole \
+                         state, use `rookery db restore`",
+                        done.may_be_torn.join(", ")
+                    );
+                }
                 if !done.not_told.is_empty() {
                     let away = list(&done.not_told);
                     text += &format!("\nRun this again when these nodes answer: {away}");

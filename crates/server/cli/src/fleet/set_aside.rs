@@ -2,13 +2,15 @@
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use rookery_control::api::{RestoreSetAside, SetAside, SetAsideReplica};
+use rookery_control::api::{RestoreSetAside, RestoredSetAside, SetAside, SetAsideReplica};
 use ureq::http::Method;
 
 use crate::backup::await_restore;
 use crate::client::Client;
 use crate::db::parse_size;
 use crate::output::{Output, list, or_dash, size, table};
+
+const TORN: &str = "it is made from several files, which may be from different moments, so it may show part of a transaction";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -47,9 +49,11 @@ impl Command {
             Command::List => Ok(describe(&client.get(&["fleet", "set-aside"])?)),
             Command::Restore { name, from, size: size_bytes, tps, customer, no_wait } => {
                 let order = RestoreSetAside { name, from, size_bytes, tps, customer };
-                let created =
+                let RestoredSetAside { created, may_be_torn } =
                     client.call(Method::POST, &["fleet", "set-aside", "restores"], &order)?;
-                await_restore(client, created, no_wait)
+                let mut output = await_restore(client, created, no_wait)?;
+                output.warning = may_be_torn.then(|| TORN.into());
+                Ok(output)
             }
             Command::Remove { replica } => {
                 let (node, file) = (replica.rsplit_once('/'))

@@ -39,3 +39,12 @@ pub struct RestoreSetAside {
     /// Who is to own it.
     pub customer: Option<String>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RestoredSetAside {
+    #[serde(flatten)]
+    pub created: super::CreatedDatabase,
+    /// It is made from several files, which may be from different moments. So it may show part of a transaction.
+    #[serde(default)]
+    pub may_be_torn: bool,
+}

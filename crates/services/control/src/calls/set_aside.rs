@@ -9,7 +9,7 @@ use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
-use crate::api::{CreateDatabase, CreatedDatabase, RestoreSetAside, SetAside, SetAsideReplica};
+use crate::api::{CreateDatabase, RestoreSetAside, RestoredSetAside, SetAside, SetAsideReplica};
 use crate::cells::CellRequest;
 use crate::directory::Restore;
 use crate::node::agent;
@@ -126,7 +126,7 @@ impl Control {
         &self,
         order: RestoreSetAside,
         request_key: Option<&[u8]>,
-    ) -> Result<CreatedDatabase> {
+    ) -> Result<RestoredSetAside> {
         let RestoreSetAside { name, from, size_bytes, tps, customer } = order;
         let all = self.set_aside_everywhere().await?;
         let parts = all.parts(all.find(&from)?)?;
@@ -142,7 +142,8 @@ impl Control {
         let backup_job = Box::new(BackupJob::RestoreSetAside(parts.iter().map(part).collect()));
         let restore =
             Restore { backup_job, granted_tps: quota.tps, stored_bytes, partitions: parts.len() };
-        self.create(&Scope::Operator, order, request_key, Some(restore)).await
+        let created = self.create(&Scope::Operator, order, request_key, Some(restore)).await?;
+ Ok(RestoredSetAside { created, may_be_torn: parts.len() > 1 })
     }
 
     async fn set_aside_everywhere(&self) -> Result<SetAsideFiles> {

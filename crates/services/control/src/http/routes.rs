@@ -403,7 +403,7 @@ async fn restore_set_aside(
     State(control): Shared,
     headers: HeaderMap,
     Body(order): Body<RestoreSetAside>,
-) -> Answer<CreatedDatabase> {
+) -> Answer<RestoredSetAside> {
     let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
     control.restore_set_aside(order, request_key).await.map(Json)
 }

@@ -105,7 +105,9 @@ impl Scene {
             let order = RestoreSetAside { name, from, size_bytes: None, tps: None, customer: None };
             async move { it.restore_set_aside(order, Some(b"key")).await }
         };
-        let login: Config = self.at(machine, "restore", restore).await.url.parse().unwrap();
+        let restored = self.at(machine, "restore", restore).await;
+        assert_eq!(restored.may_be_torn, all.replicas.iter().any(|it| it.partitions > Some(1)));
+        let login: Config = restored.created.url.parse().unwrap();
         let run = async || {
             let client = self.stack.listing.log_in(&self.fleet, &login, machine).await.ok()?;
             client.simple_query(script).await.ok()
@@ -544,4 +546,23 @@ fn a_drop_at_forgotten_nodes_is_undone_when_they_return() {
         let count = async || scene.stack.connect(fleet, 1).count("t").await;
         assert_eq!(fleet.insist("count", count).await, 1);
     });
+}
+
+#[test]
+fn a_forget_names_the_split_databases_that_may_show_part_of_a_transaction() {
+    for partitions in [1, 2] {
+        play(3, move |scene: Scene| async move {
+            if partitions > 1 {
+                scene.split(0, partitions).await;
+            }
+            scene.rest().await;
+            [1, 2].into_iter().for_each(|machine| scene.fleet.crash(machine));
+            scene.rest().await;
+            scene.forget_at(0, &[1]).await;
+            scene.fleet.redundancy.set_forgotten(scene.fleet.id(2), true);
+            let told = scene.at(0, "forget", |it| async move { it.forget("2").await }).await;
+            assert!(told.at_risk.contains(&name(0)));
+            assert_eq!(told.may_be_torn, Vec::from_iter((partitions > 1).then(|| name(0))));
+        });
+    }
 }

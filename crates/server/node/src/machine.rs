@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rookery_control::{FormerFiles, Machine};
 use rookery_control::api::{AuditEntry, AuditQuery};
+use rookery_control::{FormerFiles, Machine};
 use rookery_packer::{Capacity, CpuUse, DiskLearner, SavedDiskModel, Written};
 use rookery_runtime::format::{self, Format, Formats};
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe, Scrubber};

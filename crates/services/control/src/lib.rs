@@ -51,9 +51,9 @@ pub use credentials::password_id;
 pub use error::{Error, Result};
 pub use names::{NAME_LIFETIME, NameAnswer, NameSettings, Names};
 pub use node::machine::{Commons, Machine};
-pub use recovery::former_files::FormerFiles;
 pub use node::tenants::{Edition, Tenant, Tenants};
 pub use recovery::damage::Prospect;
+pub use recovery::former_files::FormerFiles;
 pub use strikes::Strikes;
 
 use crate::directory::Directory;

@@ -351,7 +351,9 @@ impl DataDir {
     pub fn list_set_aside(&self) -> Vec<String> {
         let entries = self.path.read_dir().into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-        names.filter(|it| it.strip_prefix(SET_ASIDE).is_some_and(|it| it.parse::<u32>().is_ok())).collect()
+        names
+            .filter(|it| it.strip_prefix(SET_ASIDE).is_some_and(|it| it.parse::<u32>().is_ok()))
+            .collect()
     }
 
     /// `None` if that one has no log and no store.

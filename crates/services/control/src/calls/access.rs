@@ -76,10 +76,16 @@ impl Control {
 
     fn find_token(&self, token: TokenId) -> Option<(TokenHash, Bearer)> {
         for secret in self.keyring.all().iter() {
-            for (text, is_for_metrics) in [(secret.operator_token(), false), (secret.metrics_token(), true)] {
-                let (hash, scope, read_only) = (TokenHash::of(&text), Scope::Operator, is_for_metrics);
+            for (text, is_for_metrics) in
+                [(secret.operator_token(), false), (secret.metrics_token(), true)]
+            {
+                let (hash, scope, read_only) =
+                    (TokenHash::of(&text), Scope::Operator, is_for_metrics);
                 if hash.id() == token {
-                    return Some((hash, Bearer { token, scope, read_only, is_revocable: false, is_for_metrics }));
+                    return Some((
+                        hash,
+                        Bearer { token, scope, read_only, is_revocable: false, is_for_metrics },
+                    ));
                 }
             }
         }
@@ -87,7 +93,13 @@ impl Control {
         let scope = record.customer.map_or(Scope::Operator, Scope::Customer);
         Some((
             record.hash,
-            Bearer { token, scope, read_only: record.read_only, is_revocable: true, is_for_metrics: false },
+            Bearer {
+                token,
+                scope,
+                read_only: record.read_only,
+                is_revocable: true,
+                is_for_metrics: false,
+            },
         ))
     }
 

@@ -269,7 +269,8 @@ impl Control {
         let at_risk = Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten()));
         // What is no database is in brackets. Another cell's is not in the mirror.
         let may_be_split = |name: &&String| {
-            !name.starts_with('(') && self.mirror.record(name).is_none_or(|it| it.partitions.len() > 1)
+            !name.starts_with('(')
+                && self.mirror.record(name).is_none_or(|it| it.partitions.len() > 1)
         };
         Ok(Forgotten {
             node: node.into(),

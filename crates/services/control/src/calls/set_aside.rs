@@ -143,7 +143,7 @@ impl Control {
         let restore =
             Restore { backup_job, granted_tps: quota.tps, stored_bytes, partitions: parts.len() };
         let created = self.create(&Scope::Operator, order, request_key, Some(restore)).await?;
- Ok(RestoredSetAside { created, may_be_torn: parts.len() > 1 })
+        Ok(RestoredSetAside { created, may_be_torn: parts.len() > 1 })
     }
 
     async fn set_aside_everywhere(&self) -> Result<SetAsideFiles> {

@@ -161,7 +161,12 @@ impl DirectoryLeader {
     }
 
     /// `rows` must have the tenant locked.
-    pub(super) async fn publish_dropped(&self, mut rows: Rows, mut record: TenantRecord, held_bytes: Option<u64>) -> Result<()> {
+    pub(super) async fn publish_dropped(
+        &self,
+        mut rows: Rows,
+        mut record: TenantRecord,
+        held_bytes: Option<u64>,
+    ) -> Result<()> {
         let former = record.name.clone();
         self.mark_dropped(&mut rows, &mut record, held_bytes).await?;
         let release = self.release(&mut rows, &former).await?;

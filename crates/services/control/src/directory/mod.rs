@@ -234,7 +234,12 @@ impl Request {
             | Request::AwaitNews { .. }
             | Request::Orphans(_)
             | Request::Dropped(_)
-            | Request::Drops(DropRequest::List(..) | DropRequest::ReleaseName(_) | DropRequest::ExplainCondemned | DropRequest::HasPurged)
+            | Request::Drops(
+                DropRequest::List(..)
+                | DropRequest::ReleaseName(_)
+                | DropRequest::ExplainCondemned
+                | DropRequest::HasPurged,
+            )
             | Request::Fates(_)
             | Request::MoveBack { .. }
             | Request::Members

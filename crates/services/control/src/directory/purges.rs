@@ -37,7 +37,10 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Rows {
     pub(super) async fn is_condemned(&mut self, id: TenantId) -> Result<bool> {
-        Ok(self.get::<(TenantId, Arc<str>)>(CONDEMNED, &id.0.to_be_bytes(), SHARED).await?.is_some())
+        Ok(self
+            .get::<(TenantId, Arc<str>)>(CONDEMNED, &id.0.to_be_bytes(), SHARED)
+            .await?
+            .is_some())
     }
 
     async fn condemned(&mut self) -> Result<Vec<(TenantId, Arc<str>)>> {
@@ -64,15 +67,19 @@ impl DirectoryLeader {
         let bystanders = Rows::snapshot(&self.leader)?.bystanders().await?;
         let (state, fleet) = (self.leader.state(), self.fleet_with(self.mirrored_members(), &[]));
         let nodes = fleet.nodes().filter(|it| !it.is_gone()).map(|it| it.member.info.clone());
-        Ok(nodes.filter(|it| state.members.contains(it.id) || !bystanders.contains(&it.id)).collect())
+        Ok(nodes
+            .filter(|it| state.members.contains(it.id) || !bystanders.contains(&it.id))
+            .collect())
     }
 
     /// Those of `suspects` that are silent, or know of a rival.
     async fn uncleared(&self, suspects: Vec<NodeInfo>) -> Vec<NodeInfo> {
         let request = agent::Request::LastMembers(vec![self.leader.partition()]);
         let asks = suspects.into_iter().map(|node| async {
-            let lists = agent::ask::<Lists>(self.cluster(), &node, &request, SUSPECT_PATIENCE).await;
-            let is_ours = |lists: Lists| lists.iter().all(|it| it.1.since_term <= self.leader.term());
+            let lists =
+                agent::ask::<Lists>(self.cluster(), &node, &request, SUSPECT_PATIENCE).await;
+            let is_ours =
+                |lists: Lists| lists.iter().all(|it| it.1.since_term <= self.leader.term());
             (!lists.is_ok_and(is_ours)).then_some(node)
         });
         join_all(asks).await.into_iter().flatten().collect()
@@ -145,9 +152,12 @@ impl DirectoryLeader {
     /// A sentence for `fleet status`, if condemned tenants wait for nodes that are away.
     pub(super) async fn explain_condemned(&self) -> Result<Option<String>> {
         let condemned = Rows::snapshot(&self.leader)?.condemned().await?;
-        let tenants = Vec::from_iter(condemned.iter().filter_map(|it| self.agent().mirror.record(&it.1)));
+        let tenants =
+            Vec::from_iter(condemned.iter().filter_map(|it| self.agent().mirror.record(&it.1)));
         let (mut away, linked) = (self.suspects().await?, self.agent().linked());
-        away.retain(|node| !linked.contains(&node.id) && tenants.iter().any(|it| must_answer(node, it)));
+        away.retain(|node| {
+            !linked.contains(&node.id) && tenants.iter().any(|it| must_answer(node, it))
+        });
         let names = Vec::from_iter(away.iter().map(|node| node.name.as_str()));
         Ok((!names.is_empty()).then(|| {
             format!(

@@ -286,8 +286,10 @@ impl DirectoryLeader {
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
         let (controller, to, id) =
             (self.clone(), Move { voters, lead: None }, self.leader.partition());
-        let work = async move { controller.revise_bystanders(BTreeSet::new()).await?; // PURGE-1
- Ok(controller.reshape(id, &[], &to, MovePriority::Firm).await?) };
+        let work = async move {
+            controller.revise_bystanders(BTreeSet::new()).await?; // PURGE-1
+            Ok(controller.reshape(id, &[], &to, MovePriority::Firm).await?)
+        };
         self.launch(Task::Move(id), work).await;
     }
 

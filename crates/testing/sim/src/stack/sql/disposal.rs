@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_control::api::{CreateDatabase, Cut, RestoreSetAside, SplitDatabase};
-use rookery_control::{Control, Error, Result, Scope, directory_of, http};
 use axum::body::Body;
 use axum::http::{Request, StatusCode, header};
-use tower::ServiceExt;
+use rookery_control::api::{CreateDatabase, Cut, RestoreSetAside, SplitDatabase};
+use rookery_control::{Control, Error, Result, Scope, directory_of, http};
 use rookery_layout::PartitionId;
 use tokio_postgres::{Config, SimpleQueryMessage};
+use tower::ServiceExt;
 
 use super::salvage::{REST, Scene, play, play_in_cells};
 use super::{Tenant, name, secret};
@@ -252,7 +252,9 @@ fn a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgot
             let (suspect, holders) = (scene.suspect().await, scene.holders(home).await);
             let (at, operator) = (holders[0], &Scope::Operator);
             if is_dropped {
-                scene.at(at, "drop", |it| async move { it.drop_database(operator, &name(0)).await }).await;
+                scene
+                    .at(at, "drop", |it| async move { it.drop_database(operator, &name(0)).await })
+                    .await;
             }
             scene.rest().await;
             fleet.crash(suspect);
@@ -262,19 +264,29 @@ fn a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgot
                 let request = Request::delete(format!("/v1/databases/{}?purge=true", name(0)))
                     .header(header::AUTHORIZATION, format!("Bearer {}", secret().operator_token()))
                     .header(header::IF_MATCH, id.to_string());
-                Ok(http::router(it).oneshot(request.body(Body::empty()).unwrap()).await.unwrap().status())
+                Ok(http::router(it)
+                    .oneshot(request.body(Body::empty()).unwrap())
+                    .await
+                    .unwrap()
+                    .status())
             };
             assert_eq!(scene.at(at, "purge", purge).await, StatusCode::OK);
             scene.rest().await;
-            let kept = scene.at(at, "list", |it| async move { it.list_dropped(operator, None).await });
+            let kept =
+                scene.at(at, "list", |it| async move { it.list_dropped(operator, None).await });
             assert!(kept.await.is_empty());
-            let undrop = |it: Arc<Control>| async move { Ok(it.undrop_database(operator, &name(0)).await) };
+            let undrop =
+                |it: Arc<Control>| async move { Ok(it.undrop_database(operator, &name(0)).await) };
             assert!(matches!(scene.at(at, "undrop", undrop).await, Err(Error::NotFound(_))));
             assert_eq!(scene.stack.connect(fleet, at).count("t").await, None);
             assert!(fleet.hosted(at).await.unwrap().contains(&home));
             assert!(scene.alerts_at(at).await.concat().contains(&format!("forget {suspect}`")));
 
-            if returns { fleet.start(suspect) } else { scene.forget_at(at, &[suspect]).await }
+            if returns {
+                fleet.start(suspect)
+            } else {
+                scene.forget_at(at, &[suspect]).await
+            }
             for &machine in &holders {
                 scene.await_end(machine, home).await;
                 assert!(!scene.has_set_aside(machine, "first"));

@@ -355,7 +355,8 @@ fn a_node_that_cannot_know_of_a_revocation_shows_an_issued_token_nothing_of_the_
             }
             fleet.outside.sleep(REST).await;
             let state = format!("/v1/databases/{}/state", name(0));
-            for path in ["/v1/fleet", "/v1/audit", "/v1/search?q=t", &state, "/metrics", "/v1/node"] {
+            for path in ["/v1/fleet", "/v1/audit", "/v1/search?q=t", &state, "/metrics", "/v1/node"]
+            {
                 assert_eq!(
                     get(path, &issued.token).await,
                     StatusCode::SERVICE_UNAVAILABLE,

@@ -292,7 +292,9 @@ fn each_node_of_a_new_database_knows_it_by_the_time_that_it_is_confirmed() {
         scene.forget(leader).await;
         scene.forget((leader + 2) % 3).await;
         let list = async || {
-            let list = |it: Arc<rookery_control::Control>| async move { it.list_databases(&Scope::Operator).await };
+            let list = |it: Arc<rookery_control::Control>| async move {
+                it.list_databases(&Scope::Operator).await
+            };
             scene.stack.control(fleet, list).await?.ok()
         };
         assert_eq!(fleet.insist("list", list).await.len(), 2);

@@ -29,7 +29,7 @@ Every change to a fleet-wide record names the cells that did not confirm a copy.
 also asked whether it follows a later root. That is one more call to each cell for each such change. Retiring a password needs none of this: the database's own partitions refuse it before the call returns.
 
 ## What stays a limit
-Two forgotten cells that meet only each other still let a revoked token read, as does a former root beside a node that missed its succession. Finality does not help, since nobody who knows is in reach. Two ways to close them were weighed, and not built:
+Two forgotten cells that met only each other let a revoked token read, as did a former root beside a node that missed its succession. Finality does not help, since nobody who knows is in reach. Two ways to close them were weighed. [The first was built later](bugs/revoked-token-read-where-nobody-knew.md):
 - Ask every cell's directory for each read, as for a change. Any one cell's outage would then take the console and `fleet status` from every issued token.
 - Ask them once in each run. That closes the case of a restart but not that of a cut, and a node that restarts while any cell is down would refuse issued tokens, which it is documented to obey.
 

@@ -41,10 +41,18 @@ The plan was that a forgotten identity is never heeded again, and that its node 
 The six scripts of the known issues passed, and stories in `sim/src/stack/sql/disposal.rs` have taken their place. A cluster of the released build gave a commit up and set its replicas aside, and was then rolled to this build,
 with drops at each step. After `fleet upgrade` the old file restored with all 50,001 rows, and a purge removed it.
 
+## A purge beside a silent node
+Forgotten nodes obey their own directory until they meet the others. They hear just what they would if the one node that forgot them were dead. So a purge that is to spare the only replicas must also wait in some ordinary outages.
+PURGE-1 to 3 in `control/src/directory/purges.rs` make those few: only a node that may have a replica of the directory, and has none of the database, is waited for. In a cell of three there is none.
+
+The database waits as a dropped one that no call finds. We left these:
+- **Refuse the purge meanwhile.** Programs that drop and create in a loop would stop.
+- **Record the purge, and have each node wait.** A replica that no record lists is not repaired or drained, and would go on serving a gateway that is behind.
+- **Set the replicas aside.** That needs room, and the database would come back only by hand and under another URL.
+- **Wait for a day at most.** Time is no evidence. `fleet forget` is the operator's word, and ends the wait.
+
 ## What is left
-- Forgotten nodes obey their own directory until they meet the others. A purge there erases their own replicas and files, even of a database that has no others. So does a node that they reach, if it has never read the salvaged directory's feed.
-  They hear just what they would if the one node that forgot them were dead. So whatever they keep, every purge must keep while any node of the cell is down and not forgotten. We weighed a wait, and one copy in a file.
-  Either keeps rows that a customer was told are gone, and their room, through an ordinary outage, to save rows that the same customer has ordered erased. Neither was built.
-  `tests/known-issues/replicas/purge_at_forgotten_nodes_erases_the_only_replicas.py` shows it.
+- If the node that went on has a replica, the forgotten nodes erase theirs. Commits that only they had, which `fleet forget` gave up and the customer then purged, are in no file.
+- Until format 10 is in force, a purge waits for nobody.
 - Until `fleet upgrade`, a directory has no such records, and a missing row counts as before. No tombstone does, on a node of this build.
-- The directories that a damaged node sets aside whole (`set-aside-N`) are not read, and no purge reaches them.
+- The directories that a damaged node sets aside whole (`set-aside-N`) are not read. [A purge removes them whole](bugs/purged-rows-stayed-in-a-damaged-nodes-files.md).

@@ -8,8 +8,7 @@
 
 **Fix.** A node shreds what a departed replica left once its cell no longer lists the partition (END-7). That deletes nothing, so it needs no record. A file that cannot be read is matched by the partition in its name.
 
-**What is left.** The `set-aside-N` directory of a damaged node is a whole log and store. They do not open, so one database cannot be taken out, and to remove them for one purge could take the last copy of another.
-It is the operator's to delete. `tests/known-issues/replicas/purge_misses_the_files_of_a_damaged_node.py` shows it.
+The `set-aside-N` directory of a damaged node [came later](purged-rows-stayed-in-a-damaged-nodes-files.md).
 
 **Test.** `a_purge_reaches_the_files_of_a_node_that_its_replica_had_left`.
 

@@ -7,7 +7,7 @@
 **Fix.** Every call with an issued token asks the root, and gets 503 after five seconds if that does not answer (`control/src/http/access.rs`). The error names the token of `rookery init`,
 which is derived from the secret, cannot be revoked in the directory, and so still works everywhere.
 
-**What has no fix.** `/metrics` and `/v1/node` still go by the mirror. They tell of one node and name no database. It is promised that any node checks tokens while the directory is down, and the alerts for that very outage come from `/metrics`.
+**What was left,** until [a later fix](revoked-token-read-where-nobody-knew.md). `/metrics` and `/v1/node` still went by the mirror. They tell of one node and name no database. It is promised that any node checks tokens while the directory is down, and the alerts for that very outage come from `/metrics`.
 A node that hears nobody sees the same whether the others are dead or are revoking its token, so it cannot serve a good token in the one case and refuse a revoked one in the other.
 The only way out is for a revocation to fail while any node is down, and that would leave a stolen token valid on all of them.
 

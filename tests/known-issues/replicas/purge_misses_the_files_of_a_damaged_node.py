@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""The rows of a purged database stay in the `set-aside-N` directory of a node that had started over for damage.
+"""The rows of a purged database stay in the `set-aside-N` directory of a node that was forgotten, and then started over for damage.
 
 Cause: that directory is a damaged log and store with the rows of many databases (node/src/disk/data_dir.rs). It cannot be opened to take one out,
-and to remove it whole could take the last copy of another (journal/bugs/purged-rows-stayed-in-files.md).
+and to remove it whole could take the last copy of another (journal/bugs/purged-rows-stayed-in-a-damaged-nodes-files.md).
 """
 import sys
 from pathlib import Path
@@ -23,7 +23,9 @@ def holders(directory):
 
 with Lab(*SMALL) as c:
     must(c.create("a"), f"create table t as select generate_series(1, 1000) as id, '{SECRET}' as note"), time.sleep(1)
-    c.kill(2), shutil.rmtree(c.disk(2) / "store"), c.start(2)
+    c.kill(2), shutil.rmtree(c.disk(2) / "store")
+    assert until(lambda: c.at(0, "fleet", "forget", 2), 20)
+    c.start(2)
     assert until((c.disk(2) / "set-aside-1").exists, 30) and c.all_up()
     c("db", "drop", "a", "--purge")
     until(lambda: not any(holders(c.disk(2) / "set-aside-1")), 10)

@@ -10,4 +10,4 @@
 
 **Test.** `a_purge_at_forgotten_nodes_spares_a_database_of_which_they_have_every_replica`, `a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgotten` and `a_purge_waits_for_no_node_that_is_known_to_have_no_replica_of_the_directory`.
 
-**Cost.** While a node of the directory is down, purged databases of which it has no replica keep their rows and their room. If it is gone for good, that takes `fleet forget`, and `fleet status` says so. A purge makes one more round trip. Format 10 has two new kinds of row in the directory, and one request.
+**Cost.** While a node of the directory is down, purged databases of which it has no replica keep their rows and their room. If it is gone for good, that takes `fleet forget`, and `fleet status` says so. A purge makes one more round trip. Format 10 has a new row in the directory and a new request, and a dropped database of size zero is one that waits.

@@ -215,7 +215,7 @@ impl DirectoryLeader {
             Some(record) if record.is_dropped() => record,
             record => return rows.conclude(record.ok_or_else(|| Error::not_dropped(name))).await,
         };
-        let verdict = if rows.is_condemned(id).await? {
+        let verdict = if record.is_condemned() {
             Err(Error::not_dropped(name))
         } else if rows.record(name).await?.is_some() {
             Err(Error::name_taken(name))
@@ -324,10 +324,7 @@ impl DirectoryLeader {
     /// Those that are condemned are left out (PURGE-3).
     async fn with_retentions(&self, records: Vec<Arc<TenantRecord>>) -> Result<Vec<Kept>> {
         let (mut rows, mut kept) = (Rows::snapshot(&self.leader)?, Vec::new());
-        for record in records {
-            if rows.is_condemned(record.id).await? {
-                continue;
-            }
+        for record in records.into_iter().filter(|it| !it.is_condemned()) {
             let retention = rows.retention(record.id, SHARED).await?;
             kept.push((record, retention));
         }

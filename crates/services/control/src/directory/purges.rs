@@ -15,40 +15,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::TenantId;
 use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, NodeInfo};
 
 use super::DirectoryLeader;
-use super::rows::{Rows, SHARED, SUBJECTS, Single};
+use super::rows::{Rows, Single};
 use crate::Result;
 use crate::node::agent;
 use crate::node::node_sync::PATIENCE;
-use crate::record::{TenantRecord, dropped_name};
+use crate::record::{Change, TenantRecord, dropped_name};
 use crate::recovery::lost_disks::advice;
 use crate::recovery::strays::Lists;
-
-/// From a condemned tenant to its id and its name as a dropped one. From format 10 on.
-const CONDEMNED: IndexId = IndexId(SUBJECTS.0 + 90);
 
 const SUSPECT_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Rows {
-    pub(super) async fn is_condemned(&mut self, id: TenantId) -> Result<bool> {
-        Ok(self
-            .get::<(TenantId, Arc<str>)>(CONDEMNED, &id.0.to_be_bytes(), SHARED)
-            .await?
-            .is_some())
-    }
-
-    async fn condemned(&mut self) -> Result<Vec<(TenantId, Arc<str>)>> {
-        self.scan(CONDEMNED, KeyRange::ALL, SHARED, None).await
-    }
-
     async fn bystanders(&mut self) -> Result<BTreeSet<NodeId>> {
         Ok(self.single(Single::Bystanders).await?.unwrap_or_default())
+    }
+}
+
+impl TenantRecord {
+    /// PURGE-3. No call can give a tenant that size. It is in the record, so that it outlasts a salvage.
+    pub(super) fn is_condemned(&self) -> bool {
+        self.is_dropped() && self.quota.size_bytes == 0
     }
 }
 
@@ -101,15 +93,16 @@ impl DirectoryLeader {
     }
 
     /// PURGE-3. `rows` must have the tenant locked.
-    pub(super) async fn condemn(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
-        let (id, name) = (record.id, dropped_name(record.given_name(), record.id));
-        rows.set(CONDEMNED, &id.0.to_be_bytes(), Some(&(id, name))).await?;
-        // Its rows no longer count against its customer.
-        if record.is_dropped() {
-            rows.remove_retention(id).await?;
-            return rows.commit().await;
+    pub(super) async fn condemn(&self, rows: Rows, mut record: TenantRecord) -> Result<()> {
+        record.quota.size_bytes = 0;
+        match record.is_dropped() {
+            true => rows.publish(&self.directory.feed, Change::Tenant(record)).await,
+            false => self.publish_dropped(rows, record, None).await,
         }
-        self.publish_dropped(rows, record, Some(0)).await
+    }
+
+    fn condemned(&self) -> Vec<Arc<TenantRecord>> {
+        self.agent().mirror.dropped().into_iter().filter(|it| it.is_condemned()).collect()
     }
 
     /// Runs until the term ends.
@@ -127,23 +120,16 @@ impl DirectoryLeader {
     }
 
     async fn erase_condemned(&self) -> Result<()> {
-        let condemned = Rows::snapshot(&self.leader)?.condemned().await?;
+        let mut condemned = self.condemned();
         if condemned.is_empty() {
             return Ok(());
         }
-        self.agent().mirror.catch_up(PATIENCE).await?;
         let uncleared = self.uncleared(self.suspects().await?).await;
-        for (id, name) in condemned {
-            let seen = self.agent().mirror.record(&name);
-            if uncleared.iter().any(|node| seen.as_ref().is_none_or(|it| must_answer(node, it))) {
-                continue;
-            }
+        condemned.retain(|it| !uncleared.iter().any(|node| must_answer(node, it)));
+        for seen in condemned {
             let mut rows = Rows::locking(&self.leader).await?;
-            let record = rows.tenant(&name).await?;
-            rows.set::<()>(CONDEMNED, &id.0.to_be_bytes(), None).await?;
-            match record {
-                Some(record) => self.erase(rows, record).await?,
-                None => rows.commit().await?,
+            if let Some(record) = rows.tenant(&seen.name).await?.filter(|it| *it == *seen) {
+                self.erase(rows, record).await?;
             }
         }
         Ok(())
@@ -151,9 +137,7 @@ impl DirectoryLeader {
 
     /// A sentence for `fleet status`, if condemned tenants wait for nodes that are away.
     pub(super) async fn explain_condemned(&self) -> Result<Option<String>> {
-        let condemned = Rows::snapshot(&self.leader)?.condemned().await?;
-        let tenants =
-            Vec::from_iter(condemned.iter().filter_map(|it| self.agent().mirror.record(&it.1)));
+        let tenants = self.condemned();
         let (mut away, linked) = (self.suspects().await?, self.agent().linked());
         away.retain(|node| {
             !linked.contains(&node.id) && tenants.iter().any(|it| must_answer(node, it))

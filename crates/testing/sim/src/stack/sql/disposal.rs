@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, StatusCode, header};
-use rookery_control::api::{CreateDatabase, Cut, RestoreSetAside, SplitDatabase};
+use rookery_control::api::{CreateDatabase, Cut, MovePartition, RestoreSetAside, SplitDatabase};
 use rookery_control::{Control, Error, Result, Scope, directory_of, http};
 use rookery_layout::PartitionId;
 use tokio_postgres::{Config, SimpleQueryMessage};
@@ -143,6 +143,14 @@ impl Scene {
         }
     }
 
+    async fn give_replica_to(&self, machine: usize) {
+        let partition = self.stack.partitions(0)[0].0;
+        let order = move || MovePartition { partition, to: machine.to_string().as_str().into() };
+        self.at(machine, "move", |it| async move { it.move_partition(&name(0), order()).await })
+            .await;
+        self.fleet.insist("move", || self.stack.settled(&self.fleet, 0)).await;
+    }
+
     /// The directory loses a purge, which a holder of the tenant has missed too. Returns that one.
     async fn lose_a_purge(&self) -> usize {
         let (fleet, home) = (&*self.fleet, self.stack.partitions(0)[0]);
@@ -150,8 +158,12 @@ impl Scene {
         let holders = self.holders(home).await;
         let cell =
             fleet.cells().into_iter().find(|&it| fleet.machines_in(it).contains(&holders[0]));
-        let directory = self.holders(directory_of(cell.unwrap())).await;
-        let holder = holders.into_iter().find(|it| !directory.contains(it)).unwrap();
+        let mut directory = self.holders(directory_of(cell.unwrap())).await;
+        directory.sort_by_key(|it| !holders.contains(it));
+        // Or the purge would wait for the node that misses it (PURGE-2).
+        self.give_replica_to(directory[0]).await;
+        let holder =
+            self.holders(home).await.into_iter().find(|it| !directory.contains(it)).unwrap();
         self.rest().await;
         [holder, directory[0]].into_iter().for_each(|machine| fleet.crash(machine));
         self.purge_at(directory[1]).await;
@@ -278,7 +290,8 @@ fn a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgot
             let undrop =
                 |it: Arc<Control>| async move { Ok(it.undrop_database(operator, &name(0)).await) };
             assert!(matches!(scene.at(at, "undrop", undrop).await, Err(Error::NotFound(_))));
-            assert_eq!(scene.stack.connect(fleet, at).count("t").await, None);
+            let login = scene.stack.listing.tenants.lock()[0].credentials.clone();
+            assert!(scene.stack.listing.log_in(fleet, &login, at).await.is_err());
             assert!(fleet.hosted(at).await.unwrap().contains(&home));
             assert!(scene.alerts_at(at).await.concat().contains(&format!("forget {suspect}`")));
 

@@ -1,7 +1,6 @@
 //! Partitions that have lost two replicas of three, or seem to have, and what `fleet forget` does then.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,19 +38,12 @@ pub(super) fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
 ) {
-    play_seeds(0..SEEDS, machines, cell_nodes, act);
-}
-
-/// `SEEDS=N` plays that many instead.
-fn play_seeds<F: Future<Output = ()> + Send + 'static>(
-    seeds: Range<u64>,
-    machines: usize,
-    cell_nodes: usize,
-    act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
-) {
-    for seed in std::env::var("SEEDS").map_or(seeds, |count| 0..count.parse().unwrap()) {
+    // `SEEDS=N` plays that many instead.
+    for seed in 0..std::env::var("SEEDS").map_or(SEEDS, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
+        let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
+        let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
         let scene = Scene { fleet: fleet.clone(), stack };

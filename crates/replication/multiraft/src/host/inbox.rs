@@ -11,7 +11,7 @@ use super::slots::{Input, Slot};
 use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due, take_slice};
 use crate::messaging::message::{Message, ReplicaMessage};
 use crate::record::Standing;
-use crate::recovery::rejoin::ReplicaReport;
+use crate::recovery::rejoin::{ReplicaReport, TERM_JUMP};
 use crate::recovery::runs::KnownRun;
 use crate::{Envelope, Position};
 
@@ -160,10 +160,25 @@ impl Host {
             }
             Message::Dropped { partition, .. } => self.hear_of_drop(partition),
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
+            // P16. Raft repeats whatever is lost.
+            Message::Replica(partition, ReplicaMessage::Raft(message))
+                if self.is_unheeded_leap(partition, message.term()) =>
+            {
+                self.ask(from, vec![partition], false)
+            }
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
             }
         }
+    }
+
+    /// The leap began from the terms of other replicas, which may have been behind, so half of it counts.
+    fn is_unheeded_leap(&self, partition: PartitionId, term: u64) -> bool {
+        let leaps_from = |known| term >= known + TERM_JUMP / 2;
+        let record = || self.slots.get(&partition).map(Slot::record);
+        leaps_from(0)
+            && record().is_some_and(|it| it.is_whole() && leaps_from(it.term))
+            && self.heeded_leaps.get(&partition).is_none_or(|&heeded| leaps_from(heeded))
     }
 
     pub(super) fn ask_recall(&mut self) {
@@ -313,6 +328,9 @@ impl Host {
         let known_since = record.map(|record| record.members.made_at()).unwrap_or_default();
         let (since, listed) = (promise.members.made_at(), promise.members.contains(self.out.me));
         let behind = record.is_none_or(|record| record.last() < promise.last);
+        if self.is_unheeded_leap(partition, promise.term) {
+            self.heeded_leaps.insert(partition, promise.term);
+        }
         let remembers_all = self.newborn && !self.cleared.contains(&partition);
         if !held && listed && since >= known_since && !remembers_all {
             self.rejoin.begin(partition, promise.members.clone());
@@ -497,6 +515,42 @@ mod tests {
         let (msg_type, term) = (MessageType::MsgHeartbeat, Position::BIRTH.term + 1);
         let message = eraftpb::Message { msg_type, term, commit, ..Default::default() };
         Message::Replica(PARTITION, ReplicaMessage::Raft(RaftMessage::new(message)))
+    }
+
+    #[test]
+    fn a_replica_takes_a_term_from_after_a_leap_only_if_the_senders_list_leaves_it_in_place() {
+        use MessageType::{MsgAppendResponse, MsgHeartbeat};
+        let (sender, term) = (VOTERS[1], 2 + TERM_JUMP);
+        for (msg_type, voters) in [MsgHeartbeat, MsgAppendResponse]
+            .into_iter()
+            .flat_map(|it| [(it, &VOTERS[..]), (it, &VOTERS[1..2])])
+        {
+            let own =
+                Members { voters: VOTERS.into(), since: 1, since_term: 1, ..Members::default() };
+            let mut host = newborn();
+            host.create(PARTITION, own.clone());
+            let hear = |host: &mut Host, message| {
+                let message = ReplicaMessage::Raft(RaftMessage::new(message));
+                host.receive_message(sender, Message::Replica(PARTITION, message));
+                settle(host);
+                host.slots[&PARTITION].record().term
+            };
+            let entries = vec![eraftpb::Entry { term: 2, index: 2, ..Default::default() }].into();
+            let append =
+                eraftpb::Message { term: 2, log_term: 1, index: 1, entries, ..Default::default() };
+            hear(&mut host, eraftpb::Message { msg_type: MessageType::MsgAppend, ..append });
+            let leapt = eraftpb::Message { msg_type, term, ..Default::default() };
+            assert_eq!(hear(&mut host, leapt.clone()), 2);
+
+            let members = Members { voters: voters.into(), since: 9, since_term: term, ..own };
+            let report = ReplicaReport { members, term, ..ReplicaReport::default() };
+            host.receive_message(sender, recalled(vec![(PARTITION, report)]));
+            settle(&mut host);
+            match voters == VOTERS {
+                true => assert_eq!(hear(&mut host, leapt), term),
+                false => assert_eq!(host.members(PARTITION), None),
+            }
+        }
     }
 
     #[test]

@@ -277,6 +277,8 @@ pub struct Host {
     cleared: BTreeSet<PartitionId>,
     /// For replicas here that are behind, the latest list that has them. No log may be left to take it from.
     later_lists: BTreeMap<PartitionId, Members>,
+    /// P16. The terms after a leap whose reporters' lists have left the replicas here in place.
+    heeded_leaps: BTreeMap<PartitionId, u64>,
     /// The replicas that a job is making the only members of their partitions.
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
@@ -349,6 +351,7 @@ impl Host {
             tombstones_heard: 0,
             cleared: BTreeSet::new(),
             later_lists: BTreeMap::new(),
+            heeded_leaps: BTreeMap::new(),
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,

@@ -294,6 +294,7 @@ impl Host {
     ) {
         let was_recalling = self.rejoin.cancel(partition);
         self.later_lists.remove(&partition);
+        self.heeded_leaps.remove(&partition);
         let held = self.slots.get(&partition).map(Slot::record);
         if was_recalling && held.is_none_or(|it| it.standing != Standing::Member) {
             tracing::debug!(%partition, "a node without a replica stops recalling");

@@ -198,6 +198,10 @@ impl RaftMessage {
         }
     }
 
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     /// Whether only a leader sends this.
     pub fn is_from_leader(&self) -> bool {
         [MessageType::MsgAppend, MessageType::MsgHeartbeat]

@@ -40,6 +40,8 @@
 //!
 //! P15. A node that holds none of its partitions may be the only one to know that a disk is old, and is not
 //!     waited for. If it speaks when a replica has gone on that P13 would have held, an alert is raised.
+//! P16. A replica takes a term from after a leap only once it has a report of that term, whose list has not ended it (P14).
+//!     Or a forgotten majority would elect a leader in the next term, and that one's log would beat the survivor's.
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.

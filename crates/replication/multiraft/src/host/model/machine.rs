@@ -185,8 +185,12 @@ impl Machine {
     /// All that the machine knows, but for its timers. Of each peer it matters only whether its
     /// present run is known, and not which that is.
     pub fn fingerprint(&self, peers: &[Machine], hasher: &mut impl Hasher) {
-        let Host { out, slots, rejoin, returns, .. } = &self.host;
+        let Host { out, slots, rejoin, returns, heeded_leaps, .. } = &self.host;
         (&self.disk, returns, rejoin.describe()).hash(hasher);
+        heeded_leaps
+            .get(&PARTITION)
+            .filter(|&&it| it > slots[&PARTITION].record().term)
+            .hash(hasher);
         for peer in peers {
             let knows_run = out.peers.incarnation(peer.node()) == peer.host.out.incarnation;
             knows_run.hash(hasher);

@@ -591,3 +591,38 @@ fn a_forget_names_the_split_databases_that_may_show_part_of_a_transaction() {
         });
     }
 }
+
+/// Their leader is at work as the cut heals, so its heartbeats are answered with the survivor's term.
+#[test]
+fn a_forgotten_majority_that_returns_at_work_undoes_no_commit_of_the_survivor() {
+    for millis in (0..500).step_by(50) {
+        play(3, move |scene: Scene| async move {
+            let (fleet, home) = (&scene.fleet, scene.stack.partitions(0)[0]);
+            scene.run(FILL).await;
+            scene.rest().await;
+            scene.set_cut_off(&[1, 2], true);
+            scene.rest().await;
+            scene.forget_at(0, &[1, 2]).await;
+            scene.run_at(0, "INSERT INTO t VALUES ('after') ON CONFLICT DO NOTHING").await;
+            fleet.outside.sleep(Duration::from_millis(millis)).await;
+            let read = async {
+                loop {
+                    scene.stack.connect(fleet, 1).count("t").await;
+                    fleet.outside.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let heal = async {
+                fleet.outside.sleep(Duration::from_secs(1)).await;
+                scene.bring_back(&[1, 2]);
+                scene.rest().await;
+            };
+            tokio::select! { biased; () = heal => {} () = read => {} }
+            scene.repair().await;
+            assert_eq!(scene.holders(home).await.len(), 3);
+            for machine in fleet.machines() {
+                let count = async || scene.stack.connect(fleet, machine).count("t").await;
+                assert_eq!(fleet.insist("count", count).await, 2);
+            }
+        });
+    }
+}

@@ -457,7 +457,14 @@ mod tests {
         let control = stack.listing.nodes.lock()[&asked].control.clone();
         let forget = fleet.on(asked, |_| async move { control.forget(&lost.to_string()).await });
         forget.await.unwrap().unwrap();
+        // Only now do those links end. Each node must still take it for forgotten, and so not miss it.
+        fleet.outside.sleep(Duration::from_secs(2)).await;
         fleet.crash(lost);
+        for machine in fleet.machines().filter(|&it| it != lost) {
+            let control = stack.listing.nodes.lock()[&machine].control.clone();
+            let files = fleet.on(machine, |_| async move { control.list_set_aside().await });
+            assert_eq!(files.await.unwrap().unwrap().not_heard, [""; 0], "at {machine}");
+        }
         let is_struck_off = async || {
             let status = stack.control(&fleet, |it| async move { it.fleet_status().await }).await?;
             (status.nodes.len() < fleet.machines().len()).then_some(())

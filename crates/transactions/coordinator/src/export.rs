@@ -5,11 +5,13 @@
 //! with one partition just keeps a view. A split one takes a `snapshot`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId, IndexSize, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId};
-use rookery_transaction::{Leader, LocalTransaction};
+use rookery_runtime::Moment;
+use rookery_transaction::{Leader, LocalTransaction, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
@@ -58,6 +60,17 @@ impl Coordinator {
         let (layout, id) = (branches.layout.clone(), branches.terms.owner.id);
         drop(branches);
         Ok(Export { cell, layout, id })
+    }
+
+    /// The timestamp of a snapshot that nobody reads, and when it was taken. Whatever the clocks say, no commit
+    /// up to it began after one beyond it was acknowledged (SNAPSHOT-2).
+    pub async fn cut_cleanly(
+        self: &Arc<Self>,
+        home: &Arc<Leader>,
+    ) -> kv::Result<Option<(Timestamp, Range<Moment>)>> {
+        let cell =
+            Branches::new(self.site(home), self.clone(), None, home.anchor(None).await?)?.enrol();
+        cell.branches.lock().await.cut_cleanly().await
     }
 }
 

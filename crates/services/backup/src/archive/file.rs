@@ -17,15 +17,25 @@ use rookery_runtime::format::{self, Format};
 use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::clean_cuts::CleanCut;
 use super::resolved::Cut;
 use crate::manifest::{Checksum, checksum};
 
 const SUFFIX: &str = ".log";
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct ArchiveHead {
+pub(super) struct FileHead {
     pub sections: Vec<Section>,
     pub resolved: Vec<(TenantId, Cut)>,
+    /// From format 10 on.
+    pub clean_cuts: Vec<CleanCut>,
+}
+
+/// A [`FileHead`] that has no clean cuts.
+#[derive(Serialize, Deserialize)]
+struct ArchiveHead {
+    sections: Vec<Section>,
+    resolved: Vec<(TenantId, Cut)>,
 }
 
 /// What a run of one partition's entries did to its tenant's rows.
@@ -55,7 +65,7 @@ pub(super) struct LoggedLayout {
 /// A file that is being put together.
 #[derive(Default)]
 pub(super) struct Draft {
-    pub head: ArchiveHead,
+    pub head: FileHead,
     bodies: Vec<u8>,
 }
 
@@ -79,9 +89,13 @@ impl<const N: usize> Name<N> {
     }
 
     /// From the start of the file. `None` if that is damaged.
-    pub fn head(&self, file: &[u8]) -> Option<ArchiveHead> {
+    pub fn head(&self, file: &[u8]) -> Option<FileHead> {
         let head = file.get(..self.head_bytes as usize)?;
-        format::decode(Some(head).filter(|it| short_checksum(it) == self.checksum)?).ok()
+        let head = Some(head).filter(|it| short_checksum(it) == self.checksum)?;
+        format::decode(head).ok().or_else(|| {
+            let ArchiveHead { sections, resolved } = format::decode(head).ok()?;
+            Some(FileHead { sections, resolved, clean_cuts: Vec::new() })
+        })
     }
 
     /// Each with where its body lies in the file.
@@ -153,12 +167,16 @@ impl Draft {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.head.sections.is_empty() && self.head.resolved.is_empty()
+        self.head.sections.is_empty()
+            && self.head.resolved.is_empty()
+            && self.head.clean_cuts.is_empty()
     }
 
     /// Its name, which begins with `numbers`, and its bytes.
     pub fn seal(&self, numbers: &[u64]) -> (String, Bytes) {
-        let head = format::encode_in(Format::SIX, &self.head);
+        // Earlier builds pass over the clean cuts, and would take a later format for damage.
+        let mut head = format::encode_in(Format::SIX, &self.head);
+        head.pop_if(|_| self.head.clean_cuts.is_empty());
         let fields = numbers.iter().copied().chain([short_checksum(&head), head.len() as u64]);
         let name = Vec::from_iter(fields.map(|it| format!("{it:x}"))).join("-") + SUFFIX;
         (name, [&head[..], &self.bodies].concat().into())

@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rookery_layout::{LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 
-use super::file::{ArchiveHead, LoggedLayout, Name, Section};
+use super::clean_cuts::CleanCut;
+use super::file::{FileHead, LoggedLayout, Name, Section};
 use super::resolved::Cut;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Result};
@@ -17,6 +18,8 @@ use crate::{Address, Backups, Result};
 pub(super) struct Index {
     pub logs: BTreeMap<PartitionId, ArchivedLog>,
     pub resolved: Vec<Cut>,
+    /// In order of time.
+    pub clean_cuts: Vec<CleanCut>,
     /// The tenant's files whose heads cannot be read, each with its partition and its last entry.
     pub damaged: Vec<(PartitionId, u64, Address)>,
     /// As in [`Incoming`].
@@ -28,13 +31,13 @@ pub(super) struct Index {
 /// The heads of the files that have not been sorted by tenant.
 #[derive(Clone, Default)]
 pub struct Incoming {
-    heads: BTreeMap<Address, Arc<ArchiveHead>>,
+    heads: BTreeMap<Address, Arc<FileHead>>,
     /// The latest whose head cannot be read, and when it was written. It may be any tenant's.
     damaged: Option<(UnixMicros, Address)>,
 }
 
 pub(super) enum Head {
-    Sound(ArchiveHead),
+    Sound(FileHead),
     Damaged,
     Gone,
 }
@@ -90,7 +93,7 @@ impl Index {
     }
 
     /// Takes in what a file has of the tenant.
-    fn add<const N: usize>(&mut self, file: &Address, head: &ArchiveHead, tenant: TenantId) {
+    fn add<const N: usize>(&mut self, file: &Address, head: &FileHead, tenant: TenantId) {
         let name = Name::<N>::parse(file.name()).expect("its head was read");
         for (section, range) in name.locate(&head.sections).filter(|it| it.0.tenant == tenant) {
             let log = self.logs.entry(section.partition).or_default();
@@ -98,11 +101,12 @@ impl Index {
         }
         self.resolved
             .extend(head.resolved.iter().filter(|it| it.0 == tenant).map(|it| it.1.clone()));
+        self.clean_cuts.extend(head.clean_cuts.iter().filter(|it| it.tenant == tenant));
     }
 }
 
 impl Head {
-    pub fn sound(self) -> Option<ArchiveHead> {
+    pub fn sound(self) -> Option<FileHead> {
         if let Head::Sound(head) = self { Some(head) } else { None }
     }
 }
@@ -196,6 +200,7 @@ impl Backups {
         }
         incoming.heads.iter().for_each(|(file, head)| index.add::<2>(file, head, tenant));
         index.logs.values_mut().for_each(ArchivedLog::arrange);
+        index.clean_cuts.sort_by_key(|it| it.time);
         Ok(index)
     }
 }

@@ -15,7 +15,8 @@
 //!            archive what it has applied, so none has to wake, and the same entries may be there several times.
 //! ARCHIVE-3. A file's name holds its checksum, so none is ever overwritten with anything else.
 //! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
-//!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1).
+//!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1, `timing`).
+//!            While its leaders' clocks differ, it chooses among `clean_cuts`.
 //! ARCHIVE-5. Each branch of a cluster has an archive of its own, which continues only that branch's backups.
 //! ARCHIVE-6. A partition's last commits are followed by a *mark* in a later file. So the archive itself shows
 //!            whether it has lost them, or has long lacked a cut for them. `latest` is then refused (`reach`).
@@ -23,6 +24,7 @@
 //!            tenant's reach against its logs, and mends what is short.
 
 mod bodies;
+mod clean_cuts;
 mod departure;
 mod directory;
 mod file;
@@ -34,6 +36,7 @@ mod reader;
 mod replay;
 mod resolved;
 mod sorting;
+mod timing;
 mod upload;
 mod witness;
 

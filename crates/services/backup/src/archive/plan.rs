@@ -120,13 +120,6 @@ impl Index {
         let end = commits.fold(ended_at.into(), Timestamp::max);
         self.resolved.iter_mut().for_each(|cut| cut.timestamp = cut.timestamp.min(end));
     }
-
-    /// That of the moment itself, unless a clock that was ahead had taken the tenant's timestamps further.
-    fn timestamp_at(&self, time: UnixMicros) -> Timestamp {
-        let logs = self.logs.values().map(|log| log.sections.iter().map(|it| &it.0));
-        let applied = logs.flat_map(|log| log.take_while(|it| it.applied_by <= time));
-        applied.map(|it| it.timestamp).fold(time.into(), Timestamp::max)
-    }
 }
 
 /// Rounded to a whole second, up or down.
@@ -279,8 +272,12 @@ impl Backups {
                 && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
         };
         let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
-        if moment == Moment::LastWhole {
-            Verifier::new(self).weed(&mut index, |_| true).await?;
+        match moment {
+            Moment::At(time) => {
+                self.drop_needless_cuts(&mut index, time, base.start.timestamp).await
+            }
+            Moment::LastWhole => _ = Verifier::new(self).weed(&mut index, |_| true).await?,
+            Moment::Latest => {}
         }
         let mut outcome = attempt(&mut index);
         // Nobody has been asked for the last entries of the partitions that were just left.
@@ -347,11 +344,12 @@ fn replay_to(
         Some(Replay { archive: base.archive.clone(), cut, partitions })
     };
     if let Moment::At(time) = moment {
-        let timestamp = index.timestamp_at(time).max(start.timestamp);
-        let mut later =
-            index.cuts(layout.home()).into_iter().filter(|it| it.timestamp >= timestamp);
-        if let Some(replay) = later.find_map(|it| replay(Cut { timestamp, ..it })) {
-            return Ok(Some(replay));
+        for timestamp in index.timestamps_at(time, start.timestamp) {
+            let mut later =
+                index.cuts(layout.home()).into_iter().filter(|it| it.timestamp >= timestamp);
+            if let Some(replay) = later.find_map(|it| replay(Cut { timestamp, ..it })) {
+                return Ok(Some(replay));
+            }
         }
     }
     let last = index.last_cut(layout, start).map(|it| it.0);

@@ -172,6 +172,15 @@ impl<'a> Commits<'a> {
         Commits { log, sections, staged, publishing, publisher }
     }
 
+    pub async fn any_after(mut self, least: Timestamp) -> Result<bool> {
+        while let Some(record) = self.log.next().await? {
+            if matches!(record.effect, LogEffect::Commit { timestamp, .. } if timestamp > least) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub async fn next(&mut self) -> Result<Option<LogRecord>> {
         loop {
             while let Some((run, log)) = self.publishing.front_mut() {

@@ -56,6 +56,10 @@ pub(crate) enum Request {
     End,
     /// `()`, once the archive has the log up to this index.
     AwaitUpload(u64),
+    /// `ClockSurvey`, of a home. From format 10 on, like the next.
+    Survey,
+    /// `(UnixMicros, Timestamp)`: its wall clock and its logical one.
+    Clocks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +87,10 @@ impl Backups {
                 self.coordinator.attend(leader);
                 format::encode(&leader.close(at).await.map_err(Error::from))
             }
+            Request::Survey => format::encode(&self.survey(leader, false).await),
+            Request::Clocks => {
+                format::encode(&Result::Ok((self.cluster.env().wall_clock(), leader.clock())))
+            }
             Request::End => format::encode(&self.log_end(leader).await),
             Request::AwaitUpload(index) => {
                 format::encode(&self.await_upload(leader.partition(), index).await)
@@ -102,7 +110,11 @@ impl Backups {
     async fn present_at_home(&self, home: &Arc<Leader>) -> Result<Cut> {
         let ends: Vec<LogEnd> = self.ask_each(&home.layout().partitions(), Request::End).await?;
         let latest = ends.iter().map(|it| it.timestamp).max().unwrap_or_default();
-        let cut = self.resolve_at_home(home, home.next_timestamp(latest)).await?;
+        let least = home.next_timestamp(latest);
+        if self.needs_surveys(home) {
+            _ = self.survey(home, true).await;
+        }
+        let cut = self.resolve_at_home(home, least).await?;
         let await_upload = |(partition, index): (PartitionId, u64)| async move {
             let (at, task) = ((partition, Vec::new()), Task::Archive(Request::AwaitUpload(index)));
             self.assign::<()>(&at, &task).await
@@ -128,7 +140,8 @@ impl Backups {
         }
         let layout = home.layout();
         let all = &layout.scheme.partitions;
-        let timestamp = home.next_timestamp(least);
+        let clean = self.surveys(home, |it| it.latest_cut()).filter(|&it| it >= least);
+        let timestamp = clean.unwrap_or_else(|| home.next_timestamp(least));
         self.ask_each::<()>(all, Request::Close(timestamp)).await?;
         let ends: Vec<LogEnd> = self.ask_each(all, Request::End).await?;
         if ends.iter().any(|it| it.layout != layout.version) {

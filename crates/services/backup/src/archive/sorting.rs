@@ -42,6 +42,10 @@ fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
             &mut drafts.entry((tenant, PartitionId(tenant.0), false)).or_default().head.resolved;
         kept.push((tenant, cut));
     }
+    for cut in head.clean_cuts {
+        let home = (cut.tenant, PartitionId(cut.tenant.0), false);
+        drafts.entry(home).or_default().head.clean_cuts.push(cut);
+    }
     Some(())
 }
 
@@ -50,7 +54,8 @@ fn numbers_of(partition: PartitionId, draft: &Draft) -> [u64; 3] {
     let cuts =
         draft.head.resolved.iter().flat_map(|it| &it.1.through).filter(|it| it.0 == partition);
     let sections = draft.head.sections.iter().flat_map(|it| [it.after, it.last.index]);
-    let indexes = sections.chain(cuts.map(|it| it.1));
+    let clean_cuts = draft.head.clean_cuts.iter().map(|it| it.home_index);
+    let indexes = sections.chain(cuts.map(|it| it.1)).chain(clean_cuts);
     [partition.0, indexes.clone().min().unwrap_or(0), indexes.max().unwrap_or(0)]
 }
 

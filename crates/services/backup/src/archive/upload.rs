@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rookery_cluster::{HeldLog, Position};
 use rookery_layout::{PartitionId, TenantId};
@@ -24,6 +24,7 @@ use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
+use super::clean_cuts::{Surveys, UnsentCuts};
 use super::file::{Draft, LoggedLayout, Section, pack};
 use super::reach::LOSS_MAX;
 use super::resolved::Cut;
@@ -62,6 +63,7 @@ pub(crate) struct Archiver {
     /// A file that has been sorted, and could not be removed.
     pub(super) unremoved: Mutex<Option<Address>>,
     pub(super) unsorted_at_start: Unsorted,
+    pub(super) unsent_cuts: UnsentCuts,
     behind_since: Mutex<Option<Moment>>,
     backlog_slots: Semaphore,
 }
@@ -75,6 +77,7 @@ pub(super) struct Track {
     /// At a home: the tenant's latest resolved timestamp.
     pub resolved: Arc<tokio::sync::Mutex<Option<Cut>>>,
     pub testimony: Testimony,
+    pub surveys: Surveys,
     /// The latest stretch that another node has archived, if it does not join `archived` yet.
     heard: Range<u64>,
     /// An entry that is not archived, and since when it has been applied.
@@ -111,6 +114,7 @@ impl Archiver {
             uploaded,
             unremoved: Mutex::default(),
             unsorted_at_start: Unsorted::default(),
+            unsent_cuts: UnsentCuts::default(),
             behind_since,
             backlog_slots: Semaphore::new(BACKLOGS_AT_ONCE),
         }
@@ -259,6 +263,7 @@ impl Backups {
     pub(crate) async fn keep_archiving(self: Arc<Self>) {
         let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
         let (mut began, mut unread) = (env.now(), None::<Vec<PartitionId>>);
+        let surveyor = Arc::new(tokio::sync::Mutex::new(()));
         loop {
             if !archiver.policy.is_on() {
                 (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
@@ -269,6 +274,9 @@ impl Backups {
             began = env.now();
             if !self.is_archiving() {
                 continue;
+            }
+            if let Ok(turn) = surveyor.clone().try_lock_owned() {
+                env.spawn(self.clone().keep_surveying().map(|()| drop(turn)));
             }
             archiver.behind_since.lock().get_or_insert(began);
             let Some(present) = archiver.policy.folder().await else { continue };
@@ -296,13 +304,15 @@ impl Backups {
         self.settle_inherited(&logs).await;
         let (members, mut due, mut unmarked) =
             (members_of(&logs), self.choose_due(logs), self.marks_due());
-        while !due.is_empty() || !resolved.is_empty() || !unmarked.is_empty() {
+        let mut clean = self.archiver.unsent_cuts.all();
+        while !(due.is_empty() && resolved.is_empty() && unmarked.is_empty() && clean.is_empty()) {
             let (log, applied_by) = (self.cluster.log(), self.now().await);
             let read = move || draft_round(&mut due, &*log, applied_by).map(|it| (it, due));
             let (mut draft, backlogs);
             ((draft, backlogs), due) = self.cluster.env().offload(read).await?;
             backlogs.into_iter().for_each(|it| self.start_backlog(folder, it, applied_by));
             draft.head.resolved = std::mem::take(&mut resolved);
+            draft.head.clean_cuts = std::mem::take(&mut clean);
             for (tenant, partition, last) in unmarked.drain(..) {
                 let (mark, body) = Section::mark(tenant, partition, last, applied_by);
                 draft.push(mark, &body);
@@ -444,6 +454,7 @@ impl Backups {
 
     fn note_uploaded(&self, draft: &Draft, members: &BTreeMap<PartitionId, Vec<NodeId>>) {
         let (mut tracks, policy) = (self.archiver.tracks.lock(), &self.archiver.policy);
+        self.archiver.unsent_cuts.note_sent(&draft.head.clean_cuts);
         for (_, cut) in &draft.head.resolved {
             for (partition, _) in &cut.through {
                 let Some(track) = tracks.get_mut(partition) else { continue };

@@ -19,6 +19,7 @@
 //! pause for about one commit. If the gates were slow to empty, the next attempt may keep them closed
 //! for longer, so that a snapshot is taken however slow commits are.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -215,7 +216,7 @@ impl Branches {
             let expected = (self.terms.coordinator.env.now() - began) * ROUNDS;
             *self.terms.site.snapshot_time.lock() = round.map(|_| expected.min(GRACE_MAX))?;
         }
-        if !(self.terms.is_timed && self.capture().await?) {
+        if !(self.terms.is_timed && self.capture(Round::Complete).await?.is_some()) {
             self.note_views_behind_gates().await?;
         }
         self.keep_noted_views().await
@@ -255,18 +256,28 @@ impl Branches {
         Ok(self.ask_everywhere(op).await?.iter().all(Answer::is_true))
     }
 
-    /// Says whether every partition has noted its view at one timestamp.
-    async fn capture(&mut self) -> kv::Result<bool> {
+    /// See [`Coordinator::cut_cleanly`].
+    pub async fn cut_cleanly(&mut self) -> kv::Result<Option<(Timestamp, Range<Moment>)>> {
+        let Some((at, during)) = self.capture(Round::Abandon).await? else { return Ok(None) };
+        // TIME-3: no later leader may begin before it.
+        self.ask_everywhere(Op::AdvanceClock(at)).await?;
+        self.ask_everywhere(Op::Reconfirm).await.map(|_| Some((at, during)))
+    }
+
+    /// If every partition has agreed to all rounds up to the `last`: their timestamp, and when the first was run.
+    async fn capture(&mut self, last: Round) -> kv::Result<Option<(Timestamp, Range<Moment>)>> {
         let mut at = Timestamp::ZERO;
         for lead in (0..CAPTURE_ATTEMPTS).map(|attempt| LEAD_MIN * (1 << attempt)) {
             at = at.max(self.here()?.timestamp_after(lead));
+            let start = self.terms.coordinator.env.now();
             let begun = self.ask_everywhere(Op::Capture(Round::Begin { at, lead })).await?;
+            let during = start..self.terms.coordinator.env.now();
             if begun.iter().all(Answer::is_true)
                 && self.all_agree(Op::Capture(Round::Seal)).await?
-                && self.all_agree(Op::Capture(Round::Complete)).await?
+                && self.all_agree(Op::Capture(last)).await?
             {
                 tracing::debug!("a snapshot is taken at a timestamp");
-                return Ok(true);
+                return Ok(Some((at, during)));
             }
             self.ask_everywhere(Op::Capture(Round::Abandon)).await?;
             for answer in begun {
@@ -275,7 +286,7 @@ impl Branches {
                 }
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     async fn note_views_behind_gates(&mut self) -> kv::Result<()> {

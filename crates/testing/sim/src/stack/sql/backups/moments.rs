@@ -277,7 +277,7 @@ fn a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began()
             for _ in 0..3 {
                 bank.stack.move_leaders(&bank.fleet).await;
             }
-            bank.wait(skew_micros.signum() as u64).await;
+            bank.wait(skew_micros.signum().unsigned_abs()).await;
             is_open.store(false, Relaxed);
         };
         join(insert, upset).await;
@@ -288,7 +288,9 @@ fn a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began()
             assert_eq!(holes, [["0"]], "{sessions} sessions, at {moment}");
         }
     };
-    for (sessions, skew_micros) in [(7, 0), (1, 100_000)] {
+    for (sessions, skew_micros) in
+        [(7, 0), (1, 100_000), (7, 30_000), (7, 5_000_000), (7, -5_000_000)]
+    {
         play(0, |bank| story(bank, sessions, skew_micros), |_, _| {});
     }
 }

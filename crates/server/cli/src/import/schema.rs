@@ -1,11 +1,13 @@
 //! The source's schema, as `pg_dump` writes it, and when each part of it is created.
 
+use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use postgres::Client;
+use postgres::error::SqlState;
 use rookery_auth::{hash, hex};
 
 use super::connection::is_transient;
@@ -46,6 +48,10 @@ impl Object {
     fn filling(&self) -> Option<Object> {
         let name = self.sql.strip_prefix("CREATE MATERIALIZED VIEW ")?.lines().next()?;
         Some(Object::refresh(name.strip_suffix(" AS").unwrap_or(name)))
+    }
+
+    fn fills(&self) -> bool {
+        self.sql.starts_with("REFRESH ") && !self.sql.ends_with(" WITH NO DATA")
     }
 
     fn refresh(name: &str) -> Object {
@@ -91,6 +97,25 @@ impl Object {
         }
         Some(object)
     }
+}
+
+/// In a transaction. `pg_dump` does not know that one view reads another through a function.
+fn fill(mut views: VecDeque<&Object>, target: &mut Client) -> Result<()> {
+    let mut put_off = 0;
+    while let Some(view) = views.pop_front() {
+        match target.batch_execute(&format!("SAVEPOINT filling; {}; RELEASE filling", view.sql)) {
+            Err(error)
+                if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)
+                    && put_off < views.len() =>
+            {
+                target.batch_execute("ROLLBACK TO filling; RELEASE filling")?;
+                views.push_back(view);
+                put_off += 1;
+            }
+            outcome => put_off = outcome.map(|()| 0).with_context(|| view.title.clone())?,
+        }
+    }
+    Ok(())
 }
 
 fn hide_quoted_breaks(dump: &str) -> Result<String> {
@@ -144,8 +169,8 @@ impl Schema {
         for sql in objects.iter_mut().flat_map(|it| it.validation.iter_mut().chain([&mut it.sql])) {
             *sql = sql.replace(QUOTED_BREAK, "\n");
         }
-        let fingerprint =
-            hex(&hash(String::from_iter(objects.iter().map(|it| &*it.sql)).as_bytes()));
+        let whole = String::from_iter(objects.iter().map(|it| &*it.sql));
+        let fingerprint = hex(&hash(whole.as_bytes()));
         for (name, is_needed) in source.unpopulated_views()? {
             let refresh = Object::refresh(&name);
             match is_needed {
@@ -156,7 +181,7 @@ impl Schema {
         if let Some(first) = objects.iter().position(|it| it.sql.starts_with("REFRESH ")) {
             let (title, sql) = (
                 "the settings for materialized views, which the URL's options can override".into(),
-                source.usual_settings()?,
+                source.usual_settings(&whole)?,
             );
             objects.insert(first, Object { title, sql, stage: Stage::Last, validation: None });
         }
@@ -186,8 +211,12 @@ impl Schema {
     }
 
     pub fn create(&self, stage: Stage, target: &mut Client) -> Result<()> {
-        for object in self.objects.iter().filter(|it| it.stage == stage) {
-            target.batch_execute(&object.sql).with_context(|| object.title.clone())?;
+        let objects = Vec::from_iter(self.objects.iter().filter(|it| it.stage == stage));
+        for run in objects.chunk_by(|one, other| one.fills() && other.fills()) {
+            match run {
+                [only] => target.batch_execute(&only.sql).with_context(|| only.title.clone())?,
+                views => fill(views.iter().copied().collect(), target)?,
+            }
         }
         Ok(())
     }

@@ -164,6 +164,44 @@ fn functions_and_views_are_run_with_the_search_path_and_the_zone_of_the_source()
 }
 
 #[test]
+fn views_are_filled_under_the_sources_own_settings_and_after_those_that_their_functions_read() {
+    let (cluster, postgres, old, import) = start(
+        "CREATE MATERIALIZED VIEW z AS SELECT to_tsvector('The running dogs'), current_setting('app.vat', true);
+         CREATE FUNCTION f() RETURNS text LANGUAGE sql AS 'SELECT z::text FROM public.z';
+         CREATE MATERIALIZED VIEW a AS SELECT f()",
+    );
+    sql(
+        &postgres.url("postgres", "old"),
+        "ALTER DATABASE old SET default_text_search_config = 'simple'; ALTER DATABASE old SET app.vat = 19",
+    );
+    sql(&old, "REFRESH MATERIALIZED VIEW z; REFRESH MATERIALIZED VIEW a");
+    assert_eq!(sql(&cluster.run(&format!("{import} --finish")), "TABLE a"), sql(&old, "TABLE a"));
+}
+
+/// The second is New York's.
+#[test]
+fn a_zone_that_is_only_a_file_of_the_source_fills_views_as_it_does_there() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE TABLE t AS SELECT timestamptz '2026-01-01 02:00Z' + n * interval '1 month' AS at FROM generate_series(0, 11) n;
+         CREATE MATERIALIZED VIEW shown AS SELECT at::text FROM t",
+    );
+    for zone in ["localtime", "posixrules"] {
+        sql(
+            &old,
+            &format!(
+                "SET TRANSACTION READ WRITE; ALTER DATABASE old RESET ALL; ALTER DATABASE old SET TimeZone = '{zone}'"
+            ),
+        );
+        let import = import.replacen(" --from", &format!("{zone} --from"), 1);
+        let new = cluster.run(&format!("{import} --finish"));
+        assert_eq!(
+            sql(&new, "TABLE shown ORDER BY 1"),
+            sql(&old, "SELECT at::text FROM t ORDER BY 1")
+        );
+    }
+}
+
+#[test]
 fn no_quoted_text_is_taken_for_a_line_of_the_dump() {
     let text = "x\nALTER TABLE ONLY t REPLICA IDENTITY FULL;\n--\n-- Name: f\n--\n\nSET default_tablespace = 1;\n";
     let (cluster, _postgres, old, import) = start(&format!(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::{Access, IndexId, Sees, Transaction};
+use rookery_kv::{Access, IndexId, Pair, Sees, Transaction};
 use rookery_value::Result;
 use serde::{Deserialize, Serialize};
 
@@ -11,10 +11,10 @@ use crate::catalog::{Catalog, DatabaseRole, Entry, Oid, RolePassword, Roles};
 use crate::kv_error;
 
 /// By the name of each role. From format 9 on.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Logins(BTreeMap<String, LoginTerms>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct LoginTerms {
     can_log_in: bool,
     password: Option<RolePassword>,
@@ -23,13 +23,21 @@ struct LoginTerms {
 
 impl Logins {
     pub async fn read(kv: &mut dyn Transaction) -> Result<Logins> {
-        let (_, rows) = kv.read_catalog().await.map_err(kv_error)?;
+        Logins::of(&kv.read_catalog().await.map_err(kv_error)?.1)
+    }
+
+    pub fn of(rows: &[Pair]) -> Result<Logins> {
         let terms = |DatabaseRole { name, can_log_in, password, valid_until, .. }| {
             (name, LoginTerms { can_log_in, password, valid_until })
         };
-        let catalog = Catalog::decode(&rows)?;
+        let catalog = Catalog::decode(rows)?;
         let own = catalog.roles().by_oid.range(Oid::FIRST_USER..);
         Ok(Logins(own.map(|it| terms(it.1.clone())).collect()))
+    }
+
+    pub fn shared_with(mut self, other: &Logins) -> Logins {
+        self.0.retain(|name, terms| other.0.get(name) == Some(terms));
+        self
     }
 
     /// Gives each role of a database that nobody is using the terms of its namesake here, or else no password.

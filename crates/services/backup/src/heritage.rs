@@ -13,7 +13,7 @@ use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
 use crate::service::Task;
-use crate::{Backups, Error, Placed, Result};
+use crate::{Backups, Entry, Error, Moment, Placed, Result, Series};
 
 /// From format 9 on.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +27,52 @@ impl Backups {
     pub async fn hand_down(&self, former: &Placed, heir: &Placed, account: Account) -> Result<()> {
         let heritage = self.assign(former, &Task::Bequeath).await?;
         self.assign(heir, &Task::Inherit(account, heritage)).await
+    }
+
+    /// The same for a former state whose disks are lost or old, so that only its archive knows what it came to.
+    /// If the heir may be what those old disks had, either may have ended a login since they parted.
+    pub async fn hand_down_archived(
+        &self,
+        former: &Series,
+        (heir, account): (&Placed, Account),
+        may_be_of_disks: bool,
+    ) -> Result<()> {
+        self.read_marker(&former.root).await?;
+        let mut backups =
+            self.list(&former.folder(), Some(&former.writer), |it| former.has(it)).await?;
+        // WITNESS-1: the archive continues no backup of old disks.
+        let is_continued = |it: &Entry| it.manifest.as_ref().is_ok_and(|it| it.log_start.is_some());
+        let is_of_disks = may_be_of_disks && !backups.first().is_some_and(is_continued);
+        backups.retain(|it| !is_of_disks || is_continued(it));
+        let mut heritage = match self.archived_heritage(&backups).await {
+            Err(Error::Refused(reason)) => {
+                tracing::warn!(
+                    reason,
+                    "a rewound database's roles lose their passwords, since the last ones are unknown"
+                );
+                Heritage { logins: Logins::default(), last_id: 0 }
+            }
+            heritage => heritage?,
+        };
+        if is_of_disks {
+            let own: Heritage = self.assign(heir, &Task::Bequeath).await?;
+            heritage.logins = heritage.logins.shared_with(&own.logins);
+        }
+        self.assign(heir, &Task::Inherit(account, heritage)).await
+    }
+
+    async fn archived_heritage(&self, backups: &[Entry]) -> Result<Heritage> {
+        let (backup, replay) = match self.plan(backups, Moment::Latest, None).await {
+            Err(Error::Refused(_)) => self.plan(backups, Moment::LastWhole, None).await?,
+            plan => plan?,
+        };
+        let (source, manifest) = self.find(&backup, None, None).await?;
+        let (catalog, last_id) = match replay.or_else(|| manifest.own_replay(&backup)) {
+            Some(replay) => self.replay_catalog(&source, manifest, &replay).await?,
+            None => (self.catalog(&source, &manifest).await?, manifest.last_id),
+        };
+        let logins = Logins::of(&catalog).map_err(|it| Error::Refused(it.message.to_string()))?;
+        Ok(Heritage { logins, last_id })
     }
 
     pub(crate) async fn bequeath(&self, home: &Arc<Leader>) -> Result<Heritage> {

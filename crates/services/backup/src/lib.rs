@@ -49,7 +49,9 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
-pub use archive::{ArchivePolicy, Incoming, Moment, Origin, Plan, Reach, Reachable, Replay};
+pub use archive::{
+    ArchivePolicy, Forebear, Incoming, Moment, Origin, Plan, Reach, Reachable, Replay, Rest,
+};
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
 pub use hold::Hold;

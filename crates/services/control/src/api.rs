@@ -180,6 +180,8 @@ pub struct FleetRestore {
     pub count: usize,
     /// The next few, in order of name. There are none once all have been ordered.
     pub databases: Vec<OrderedRestore>,
+    /// In the first answer: about when that cluster last used the place, if that shows. It has no later commits.
+    pub used_until_unix_seconds: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -69,7 +69,7 @@ impl Withdrawer<'_> {
         self.tell_the_living(record, Revocations::default()).await
     }
 
-    /// REWIND-6, once `former` is fenced. A state whose disks are lost or old knows nothing of the present.
+    /// REWIND-6, once `former` is fenced.
     pub async fn hand_down(
         &self,
         backups: &Backups,
@@ -78,8 +78,7 @@ impl Withdrawer<'_> {
     ) -> Result<()> {
         let cluster = &self.agent.cluster;
         if cluster.format() < Format::NINE
-            || former.lacks_archived_commits()
-            || !self.is_living(former.home()).await
+            || !self.knows_present(former).await
             || !self.is_living(heir.home()).await
         {
             return Ok(());
@@ -87,6 +86,11 @@ impl Withdrawer<'_> {
         heir.visitors().iter().for_each(|node| cluster.network().introduce(node));
         let [from, to] = [former, heir].map(|it| it.home().placed());
         Ok(backups.hand_down(&from, &to, heir.account()).await?)
+    }
+
+    /// Unless its disks are lost or old.
+    pub async fn knows_present(&self, record: &TenantRecord) -> bool {
+        !record.lacks_archived_commits() && self.is_living(record.home()).await
     }
 
     /// Unless all of its disks have been forgotten or replaced.

@@ -13,13 +13,15 @@ use crate::output::{Output, progress_bar, table};
 pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
     let bar = progress_bar(format!("restoring from {from}"));
     let (mut order, mut all) = (RestoreFleet { from, after: None }, Vec::<OrderedRestore>::new());
+    let mut used_until = None;
     loop {
         let answer =
             client.post_where(&format!("partial={partial}"), &["fleet", "restore"], &order);
-        let FleetRestore { count, databases } = match answer {
+        let FleetRestore { count, databases, used_until_unix_seconds } = match answer {
             Err(error) if error.to_string() == STILL_READING => continue,
             answer => answer?,
         };
+        used_until = used_until.or(used_until_unix_seconds);
         let Some(last) = databases.last() else { break };
         order.after = Some(last.name.clone());
         bar.set_length(2 * count as u64);
@@ -52,8 +54,13 @@ pub fn run(client: &Client, from: String, partial: bool) -> Result<Output> {
     if is_unchecked {
         eprintln!("later commits and databases may be missing: {END_UNCHECKED}");
     }
-    Ok(Output::new(
-        &all,
-        format!("{} database(s) are back, with the users and passwords that they had", all.len()),
-    ))
+    let mut text =
+        format!("{} database(s) are back, with the users and passwords that they had", all.len());
+    if let Some(seconds) = used_until {
+        let time = jiff::Timestamp::from_second(seconds)?;
+        text += &format!(
+            "\nthat place was in use until about {time}; if the cluster ran for longer, its later commits are elsewhere"
+        );
+    }
+    Ok(Output::new(&all, text))
 }

@@ -47,7 +47,7 @@ pub(super) struct ArchivedLog {
     /// In order of their first entries. They may overlap.
     pub sections: Vec<(Section, Body)>,
     /// Each unbroken run of entries, from the index before its first to that of its last.
-    spans: Vec<Range<u64>>,
+    pub spans: Vec<Range<u64>>,
     handovers: BTreeMap<LayoutVersion, LoggedLayout>,
 }
 
@@ -66,6 +66,7 @@ impl ArchivedLog {
     }
 
     pub fn arrange(&mut self) {
+        self.spans.clear();
         self.sections.sort_by_key(|(it, _)| (it.after, it.last));
         for (section, _) in &self.sections {
             match self.spans.last_mut().filter(|span| section.after <= span.end) {
@@ -90,6 +91,21 @@ impl Index {
 
     pub fn all_sections(&self) -> impl Iterator<Item = &Section> {
         self.logs.values().flat_map(|log| &log.sections).map(|it| &it.0)
+    }
+
+    /// Takes in the archive that this one goes on from.
+    pub fn join(&mut self, earlier: Index) {
+        for (partition, log) in earlier.logs {
+            self.logs.entry(partition).or_default().sections.extend(log.sections);
+        }
+        self.resolved.extend(earlier.resolved);
+        self.clean_cuts.extend(earlier.clean_cuts);
+        self.arrange();
+    }
+
+    fn arrange(&mut self) {
+        self.logs.values_mut().for_each(ArchivedLog::arrange);
+        self.clean_cuts.sort_by_key(|it| it.time);
     }
 
     /// Takes in what a file has of the tenant.
@@ -199,8 +215,7 @@ impl Backups {
             }
         }
         incoming.heads.iter().for_each(|(file, head)| index.add::<2>(file, head, tenant));
-        index.logs.values_mut().for_each(ArchivedLog::arrange);
-        index.clean_cuts.sort_by_key(|it| it.time);
+        index.arrange();
         Ok(index)
     }
 }

@@ -1,55 +1,131 @@
-//! The moments between the end of one archive and the first backup that the next continues, as after a new branch.
+//! The moments between the last commit of one archive and the first backup that the next continues, if there is a next.
 
-use rookery_layout::TenantId;
-use rookery_transaction::{LogEffect, Timestamp};
+use std::ops::Range;
 
-use super::plan::{Base, Plan, index_of};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
+use rookery_transaction::Timestamp;
+
+use super::index::Index;
+use super::plan::{Base, Moment, Plan, index_of, replay_to};
 use super::reader::Commits;
 use super::resolved::Cut;
 use crate::series::Name;
-use crate::{Backups, Replay};
+use crate::{Address, Backups, Replay, Result};
+
+const NEVER: Timestamp = Timestamp(u64::MAX);
 
 impl Backups {
-    /// `replay` takes `base` to the end of its archive. `None` unless that state or `next` is sure to be the moment's.
-    pub(super) async fn plan_in_interval(
+    /// `index` is that of `base`, and has no cut as late as `time`. `None` unless a state is sure to be that moment's.
+    pub(super) async fn plan_beyond_end(
         &self,
-        (base, replay): (&Base<'_>, Option<Replay>),
-        next: &Base<'_>,
-        moment: Timestamp,
-    ) -> Option<Plan> {
+        base: &Base<'_>,
+        index: Index,
+        next: Option<&Base<'_>>,
+        time: UnixMicros,
+    ) -> Result<Option<Plan>> {
+        let Ok(replay) = replay_to(&index, base, Moment::Latest, None) else { return Ok(None) };
         let start = || Cut { timestamp: base.start.timestamp, through: base.start.after.clone() };
         let end = replay.as_ref().map_or_else(start, |it| it.cut.clone());
-        let has_gone_on = next.start.timestamp > end.timestamp;
+        let (tenant, last) =
+            (TenantId(base.manifest.layout.home().0), (base.entry.address.clone(), replay));
+        if self.idle_until(&base.archive, tenant, (&index, &end)).await? >= Some(time) {
+            return Ok(Some(last));
+        }
+        let Some(next) = next else { return Ok(None) };
+        let (has_gone_on, moment) = (next.start.timestamp > end.timestamp, Timestamp::from(time));
         if has_gone_on && next.start.timestamp <= moment {
-            return Some((next.entry.address.clone(), None));
+            return Ok(Some((next.entry.address.clone(), None)));
         }
         let writer = |it: &Base| Name::parse(&it.entry.name).map(|it| (it.cluster, it.tenant));
         // Only disks that have all of the archive can show that it lacks nothing.
-        let was_idle = writer(base) == writer(next)
-            && end.through.iter().all(|it| index_of(&next.start.after, it.0) >= Some(it.1))
-            && (!has_gone_on || self.prove_idle(&end, next, moment).await.is_some());
-        was_idle.then(|| (base.entry.address.clone(), replay))
+        if writer(base) != writer(next)
+            || end.through.iter().any(|it| index_of(&next.start.after, it.0) < Some(it.1))
+        {
+            return Ok(None);
+        } else if !has_gone_on {
+            return Ok(Some(last));
+        }
+        let mut later = self.read_index(&next.archive, tenant, |_, _| true).await?;
+        if !self.goes_on_from(&base.archive, tenant, &later).await? {
+            return Ok(None);
+        }
+        later.join(index);
+        let Some(stretches) = later.stretches(&end, next) else { return Ok(None) };
+        if !self.has_commit(&later, &stretches, end.timestamp..moment).await? {
+            return Ok(Some(last));
+        }
+        // Earlier builds replay only one archive.
+        if self.cluster.format() < Format::TEN {
+            return Ok(None);
+        }
+        let mut replay = replay_to(&later, base, Moment::At(time), None).ok().flatten();
+        // It may have been idle from its last cut until the backup.
+        if replay.is_none()
+            && let Ok(Some(latest)) = replay_to(&later, base, Moment::Latest, None)
+            && latest.cut.timestamp <= moment
+            && !self.has_commit(&later, &stretches, latest.cut.timestamp..moment).await?
+        {
+            replay = Some(latest);
+        }
+        Ok(replay.map(|it| (last.0, Some(Replay { archive: next.archive.clone(), ..it }))))
     }
 
-    /// By the logs that led to `next`, if its archive has them from the `end` of the other on.
-    async fn prove_idle(&self, end: &Cut, next: &Base<'_>, until: Timestamp) -> Option<()> {
-        let tenant = TenantId(next.manifest.layout.home().0);
-        let is_earlier = |it, entries: std::ops::Range<u64>| {
-            Some(entries.start) < index_of(&next.start.after, it)
-        };
-        let index = self.read_index(&next.archive, tenant, is_earlier).await.ok()?;
-        for &(partition, last) in &next.start.after {
-            let (log, through) = (index.logs.get(&partition)?, index_of(&end.through, partition)?);
-            let entries = log.sections[0].0.after.min(through)..last;
-            let entries = Some(entries).filter(|it| log.covers(it))?;
-            let mut commits = Commits::new(self, &log.sections, entries, until);
-            while let Some(record) = commits.next().await.ok()? {
-                if matches!(record.effect, LogEffect::Commit { timestamp, .. } if timestamp > end.timestamp)
-                {
-                    return None;
-                }
+    /// After the start of `times`, up to and including its end.
+    async fn has_commit(
+        &self,
+        index: &Index,
+        stretches: &[(PartitionId, Range<u64>)],
+        times: Range<Timestamp>,
+    ) -> Result<bool> {
+        for (partition, entries) in stretches {
+            let commits =
+                Commits::new(self, index.sections(*partition), entries.clone(), times.end);
+            if commits.any_after(times.start).await? {
+                return Ok(true);
             }
         }
-        Some(())
+        Ok(false)
+    }
+
+    /// Disks that were old have logged other commits at the entries that both archives have.
+    async fn goes_on_from(
+        &self,
+        archive: &Address,
+        tenant: TenantId,
+        later: &Index,
+    ) -> Result<bool> {
+        let may_be_shared = |partition, entries: Range<u64>| {
+            later.logs.get(&partition).is_some_and(|it| it.spans[0].start < entries.end)
+        };
+        let earlier = self.read_index(archive, tenant, may_be_shared).await?;
+        for (partition, log) in &earlier.logs {
+            let Some(other) = later.logs.get(partition) else { continue };
+            let (last, first) = (&log.spans[log.spans.len() - 1], &other.spans[0]);
+            let shared = last.start.max(first.start)..last.end.min(first.end);
+            let [one, other] =
+                [log, other].map(|it| Commits::new(self, &it.sections, shared.clone(), NEVER));
+            if !shared.is_empty() && !one.equal(other).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Index {
+    /// The entries that have the commits between `end` and `next`, if it has them all.
+    fn stretches(&self, end: &Cut, next: &Base) -> Option<Vec<(PartitionId, Range<u64>)>> {
+        let stretch = |&(partition, last): &(PartitionId, u64)| {
+            let through = index_of(&end.through, partition)?;
+            let later = self.sections(partition).iter().find(|it| it.0.timestamp > end.timestamp);
+            let entries = later.map_or(through, |it| it.0.after.min(through))..last;
+            let is_there = entries.is_empty() || self.logs.get(&partition)?.covers(&entries);
+            is_there.then_some((partition, entries))
+        };
+        let all: Vec<_> = next.start.after.iter().map(stretch).collect::<Option<_>>()?;
+        (all.len() == end.through.len())
+            .then(|| all.into_iter().filter(|it| !it.1.is_empty()).collect())
     }
 }

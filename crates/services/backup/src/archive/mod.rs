@@ -23,6 +23,7 @@
 //! ARCHIVE-7. What a node has yet to archive is only in its memory and its log. So the directory keeps holding each
 //!            tenant's reach against its logs, and mends what is short.
 
+mod attestation;
 mod bodies;
 mod clean_cuts;
 mod departure;
@@ -36,6 +37,7 @@ mod reader;
 mod replay;
 mod resolved;
 mod sorting;
+mod succession;
 mod timing;
 mod upload;
 mod witness;
@@ -43,10 +45,12 @@ mod witness;
 use async_trait::async_trait;
 use rookery_layout::{PartitionId, TenantId};
 
+pub use attestation::Rest;
 pub use index::Incoming;
 pub use plan::{Moment, Plan, Reachable, Replay};
 pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
+pub use succession::Forebear;
 pub(crate) use upload::Archiver;
 
 use crate::{Address, Placed, Retention, Writer};

@@ -128,8 +128,8 @@ pub(super) fn written(time: UnixMicros, is_rounded_up: bool) -> jiff::Timestamp 
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
 }
 
-fn archive_of(backup: &Entry) -> Option<Address> {
-    Some(Name::parse(&backup.name)?.archive(&backup.address.parent()?.parent()?))
+pub(super) fn archive_of(backup: &Address) -> Option<Address> {
+    Some(Name::parse(backup.name())?.archive(&backup.parent()?.parent()?))
 }
 
 /// A backup that an archive continues.
@@ -163,7 +163,7 @@ impl Base<'_> {
 
     fn of(entry: &Entry) -> Option<Base<'_>> {
         let manifest = entry.manifest.as_ref().ok().filter(|_| !entry.is_renamed)?;
-        let (archive, start) = (archive_of(entry)?, manifest.log_start.as_ref()?);
+        let (archive, start) = (archive_of(&entry.address)?, manifest.log_start.as_ref()?);
         Some(Base {
             entry,
             manifest,
@@ -237,7 +237,7 @@ impl Backups {
     }
 
     async fn has_commits_after(&self, backup: &Entry, manifest: &Manifest) -> Result<bool> {
-        let Some(archive) = archive_of(backup) else { return Ok(false) };
+        let Some(archive) = archive_of(&backup.address) else { return Ok(false) };
         let index =
             self.read_index(&archive, TenantId(manifest.layout.home().0), |_, _| true).await?;
         Ok(index.all_sections().any(|it| it.timestamp > manifest.taken_at.into()))
@@ -292,9 +292,8 @@ impl Backups {
             outcome = attempt(&mut index);
         }
         if let (Err((_, None)), Moment::At(time)) = (&outcome, moment)
-            && let Some(next) = later.last().filter(|it| it.archive != base.archive)
-            && let Ok(replay) = replay_to(&index, base, Moment::Latest, None)
-            && let Some(plan) = self.plan_in_interval((base, replay), next, time.into()).await
+            && let next = later.last().filter(|it| it.archive != base.archive)
+            && let Some(plan) = Box::pin(self.plan_beyond_end(base, index, next, time)).await?
         {
             return Ok(plan);
         }
@@ -330,9 +329,9 @@ fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], 
 }
 
 /// The last moment that can be reached from a backup, and why no later one can, if the archive shows that.
-type Limit = (Timestamp, Option<Shortfall>);
+pub(super) type Limit = (Timestamp, Option<Shortfall>);
 
-fn replay_to(
+pub(super) fn replay_to(
     index: &Index,
     base: &Base,
     moment: Moment,

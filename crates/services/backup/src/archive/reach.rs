@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{Layout, PartitionId};
-use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
+use rookery_runtime::{NodeId, UnixMicros};
 use rookery_transaction::Timestamp;
 
 use super::index::{Incoming, Index};
@@ -147,8 +147,8 @@ impl Index {
 }
 
 impl Backups {
-    /// The last entry of each partition on the nodes that answer. It wakes nobody. Before format 8 none can be asked.
-    pub async fn log_ends(&self) -> BTreeMap<PartitionId, u64> {
+    /// The last entry of each partition on the nodes that answer, and which those are. It wakes nobody. Before format 8 none can be asked.
+    pub async fn log_ends(&self) -> BTreeMap<PartitionId, (u64, Vec<NodeId>)> {
         let (env, mut nodes) = (self.cluster.env(), self.cluster.network().linked());
         nodes.retain(|_| self.cluster.format() >= Format::EIGHT);
         let ask = |node| {
@@ -158,10 +158,13 @@ impl Backups {
             )
         };
         let answers = join_all(Vec::from_iter(nodes.iter().map(|it| ask(it.id)))).await;
-        let mut ends = BTreeMap::new();
-        for (partition, end) in answers.into_iter().flatten().flatten().flatten() {
-            let last = ends.entry(partition).or_default();
-            *last = end.max(*last);
+        let mut ends = BTreeMap::<_, (u64, Vec<_>)>::new();
+        for (node, answer) in nodes.iter().zip(answers) {
+            for (partition, end) in answer.into_iter().flatten().flatten() {
+                let (last, tellers) = ends.entry(partition).or_default();
+                *last = end.max(*last);
+                tellers.push(node.id);
+            }
         }
         ends
     }

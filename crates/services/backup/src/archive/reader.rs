@@ -173,12 +173,27 @@ impl<'a> Commits<'a> {
     }
 
     pub async fn any_after(mut self, least: Timestamp) -> Result<bool> {
-        while let Some(record) = self.log.next().await? {
-            if matches!(record.effect, LogEffect::Commit { timestamp, .. } if timestamp > least) {
-                return Ok(true);
+        Ok(self.next_after(least).await?.is_some())
+    }
+
+    pub async fn equal(mut self, mut other: Self) -> Result<bool> {
+        loop {
+            let own = self.next_after(Timestamp::ZERO).await?;
+            let is_same = own == other.next_after(Timestamp::ZERO).await?;
+            if !is_same || own.is_none() {
+                return Ok(is_same);
             }
         }
-        Ok(false)
+    }
+
+    /// The next commit with a later timestamp, without its runs.
+    async fn next_after(&mut self, least: Timestamp) -> Result<Option<LogRecord>> {
+        while let Some(record) = self.log.next().await? {
+            if matches!(record.effect, LogEffect::Commit { timestamp, .. } if timestamp > least) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn next(&mut self) -> Result<Option<LogRecord>> {

@@ -19,7 +19,7 @@ use rookery_transaction::{
 };
 
 use super::index::Index;
-use super::plan::{Epoch, Replay};
+use super::plan::{Epoch, Replay, archive_of};
 use super::reader::{Commits, damaged};
 use crate::restore::COMMIT_BYTES;
 use crate::resume::OWN_LOG;
@@ -67,11 +67,37 @@ impl Backups {
         replay: &Replay,
         archive: &Address,
     ) -> Result<Outline> {
+        self.outline_across(manifest, replay, None, archive).await
+    }
+
+    /// A replay may begin in the archive of its backup, and end in the next branch's.
+    async fn outline_of(
+        &self,
+        source: &Source,
+        manifest: Manifest,
+        replay: &Replay,
+    ) -> Result<Outline> {
+        let archive = &replay.archive;
+        let earlier =
+            archive_of(&source.address).filter(|it| it != archive && archive.name() != OWN_LOG);
+        self.outline_across(manifest, replay, earlier, archive).await
+    }
+
+    async fn outline_across(
+        &self,
+        manifest: Manifest,
+        replay: &Replay,
+        earlier: Option<Address>,
+        archive: &Address,
+    ) -> Result<Outline> {
         let tenant = TenantId(manifest.layout.home().0);
         let start =
             manifest.log_start.as_ref().ok_or_else(|| damaged("its backup has lost a file"))?;
-        let index =
-            self.read_index(archive, tenant, |it, entries| start.needs(it, &entries)).await?;
+        let is_wanted = |it, entries| start.needs(it, &entries);
+        let mut index = self.read_index(archive, tenant, is_wanted).await?;
+        if let Some(earlier) = earlier {
+            index.join(self.read_index(&earlier, tenant, is_wanted).await?);
+        }
         let (mut start, mut cut) = (start.clone(), replay.cut.clone());
         // A backup's own cut may lie beyond a handover, but its snapshots do not. So its log ends there.
         if replay.archive.name() == OWN_LOG {
@@ -98,7 +124,7 @@ impl Backups {
         replay: &Replay,
         partitions: &[Placed],
     ) -> Result<()> {
-        let Outline { layout, .. } = self.outline(manifest, replay, &replay.archive).await?;
+        let Outline { layout, .. } = self.outline_of(source, manifest, replay).await?;
         let task = |part| Task::Replay(source.clone(), replay.clone(), part);
         self.load_all(layout, (0..replay.partitions).map(task).collect(), partitions).await
     }
@@ -111,7 +137,7 @@ impl Backups {
         replay: &Replay,
         part: usize,
     ) -> Result<()> {
-        let outline = &self.outline(self.reopen(source).await?, replay, &replay.archive).await?;
+        let outline = &self.outline_of(source, self.reopen(source).await?, replay).await?;
         let mut loader = Loader {
             backups: self,
             leader,
@@ -135,12 +161,51 @@ impl Backups {
         let catalog = loader.load_catalog().await?;
         if part == 0 {
             loader.advance_sequences(&catalog).await?;
-            let terms = outline.index.sections(loader.own).iter().map(|it| it.0.last.term).max();
-            let last_id = id_after_terms(outline.manifest.last_id, terms.unwrap_or(0));
-            leader.skip_ids_through(last_id).await?;
+            leader.skip_ids_through(outline.last_id()).await?;
         }
         Ok(())
     }
+
+    /// The catalog that a replay would give, and an id beyond all that the tenant had drawn.
+    pub(crate) async fn replay_catalog(
+        &self,
+        source: &Source,
+        manifest: Manifest,
+        replay: &Replay,
+    ) -> Result<(Vec<Pair>, u64)> {
+        let mut catalog = BTreeMap::from_iter(self.catalog(source, &manifest).await?);
+        let outline = self.outline_of(source, manifest, replay).await?;
+        for epoch in &outline.epochs {
+            let (home, entries) = epoch.entries[0].clone();
+            let mut commits =
+                Commits::new(self, outline.index.sections(home), entries, replay.cut.timestamp);
+            while let Some(record) = commits.next().await? {
+                let is_to_catalog = |it: &Write| it.index.without_overflow() == IndexId::CATALOG;
+                record
+                    .writes()?
+                    .into_iter()
+                    .filter(is_to_catalog)
+                    .for_each(|it| amend(&mut catalog, it));
+            }
+        }
+        Ok((Vec::from_iter(catalog), outline.last_id()))
+    }
+}
+
+impl Outline {
+    fn last_id(&self) -> u64 {
+        let terms = self.index.sections(self.layout.home()).iter().map(|it| it.0.last.term).max();
+        id_after_terms(self.manifest.last_id, terms.unwrap_or(0))
+    }
+}
+
+fn amend(catalog: &mut BTreeMap<Vec<u8>, Vec<u8>>, Write { key, change, .. }: Write) {
+    let new = match (change, catalog.remove(key)) {
+        (Change::Put(row), _) => Some(row.to_vec()),
+        (Change::Patch(patch), old) => old.map(|old| cells::merge(&old, patch)),
+        (Change::Delete, _) => None,
+    };
+    catalog.extend(new.map(|row| (key.to_vec(), row)));
 }
 
 impl<'a> Loader<'a> {
@@ -250,7 +315,7 @@ impl<'a> Loader<'a> {
                 for write in record.writes()? {
                     match write.index.without_overflow() {
                         index if partition != copies_from && epoch.layout.is_copied(index) => {}
-                        IndexId::CATALOG => self.amend_catalog(write),
+                        IndexId::CATALOG => amend(&mut self.catalog, write),
                         _ => self.take(write, deleted.get(&partition)).await?,
                     }
                 }
@@ -264,15 +329,6 @@ impl<'a> Loader<'a> {
             self.end_stage().await?;
         }
         Ok(())
-    }
-
-    fn amend_catalog(&mut self, Write { key, change, .. }: Write) {
-        let new = match (change, self.catalog.remove(key)) {
-            (Change::Put(row), _) => Some(row.to_vec()),
-            (Change::Patch(patch), old) => old.map(|old| cells::merge(&old, patch)),
-            (Change::Delete, _) => None,
-        };
-        self.catalog.extend(new.map(|row| (key.to_vec(), row)));
     }
 
     async fn load_catalog(&mut self) -> Result<Vec<Pair>> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join_all};
 use jiff::Timestamp;
-use rookery_backup::{Address, Moment, lineage_id};
+use rookery_backup::{Address, Forebear, Moment, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format};
@@ -58,7 +58,11 @@ impl Control {
                  or with --partial what there is here"
             )));
         }
+        let mut attested_at = None;
         if order.after.is_none() {
+            attested_at = self.backups.last_attested(&archive).await?;
+            Box::pin(self.succeed(Forebear { archive: archive.clone(), attested_at }, moment))
+                .await?;
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
             self.restore_customers(&cells[cells.len() - 1]).await?;
@@ -77,7 +81,31 @@ impl Control {
         if moment == Moment::Latest && !self.backups.shows_its_end(&archive).await? {
             databases.iter_mut().for_each(|it| _ = it.failure.get_or_insert(END_UNCHECKED.into()));
         }
-        Ok(FleetRestore { count, databases })
+        let used_until_unix_seconds = attested_at.map(|it| it.0 / 1_000_000);
+        Ok(FleetRestore { count, databases, used_until_unix_seconds })
+    }
+
+    /// Fails if another cluster has gone on from there.
+    async fn succeed(&self, forebear: Forebear, moment: Moment) -> Result<()> {
+        let own = self.archive().await?.map(|it| it.policy);
+        if moment == Moment::Latest
+            && let Some((sign, place)) =
+                self.backups.successor(&forebear, own.as_ref().map(|it| it.cluster)).await?
+        {
+            return Err(Error::Refused(format!(
+                "this place may lack commits, since a cluster that was restored from it has gone on at {place}; \
+                 restore from there, or if that was only a drill, remove {sign}"
+            )));
+        }
+        if self.format_in_force().await? >= Format::TEN {
+            let request = Request::Archive(ArchiveRequest::NoteForebear(forebear.clone()));
+            self.agent.ask_directory::<()>(self.agent.root(), &request, CHANGE_PATIENCE).await?;
+        }
+        if let Some(own) = own {
+            // The place may be one that can only be read.
+            _ = self.backups.note_succession(&forebear, own.cluster, &own.root).await;
+        }
+        Ok(())
     }
 
     /// With the directories of its cells, the latest last. This cluster's own archive is not meant.

@@ -8,6 +8,7 @@
 //!          missing is in no log any more, and it is backed up anew.
 //! CHECK-3. A check goes on from where the last came. A few in each sweep begin at the backup again, and so
 //!          find the files that have been lost since.
+//! CHECK-4. The archive is told which tenants are at rest, so that their idle moments outlast the cluster.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use rookery_backup::{Incoming, Need, Origin, Reach};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::Moment;
+use rookery_runtime::format::Format;
 
 use super::reconciler::Task;
 use super::{Archive, DirectoryLeader};
@@ -34,6 +36,9 @@ const THOROUGH_PER_SWEEP_MAX: usize = 1;
 const THOROUGH_PAUSE: Duration = Duration::from_secs(60);
 /// A shortfall that lasts is looked at ever less often, down to once in so many sweeps.
 const BACKOFF_MAX: u32 = 5;
+/// CHECK-4. By then a commit that was only prepared has been decided, which is what is archived.
+const REST_MIN: Duration = Duration::from_secs(8);
+const ATTESTATION_PAUSE: Duration = Duration::from_secs(8);
 const SHORT: &str = "its latest commits cannot be restored";
 
 type Ends = Vec<(PartitionId, u64)>;
@@ -43,6 +48,8 @@ type Ends = Vec<(PartitionId, u64)>;
 struct Standing {
     /// Where its logs ended at the last sweep.
     ends: Option<Ends>,
+    /// Since when most replicas of each have said so at every sweep.
+    steady_since: Option<Moment>,
     /// The ends that the archive was last found to reach, and the state that it had come to.
     whole: Option<(Ends, Box<Origin>)>,
     checked_at: Moment,
@@ -58,6 +65,21 @@ struct Check {
     record: Arc<TenantRecord>,
     standing: Arc<Mutex<Standing>>,
     ends: Ends,
+}
+
+impl Standing {
+    /// Returns those of the sweep before.
+    fn note_ends(&mut self, ends: Ends, are_sure: bool, now: Moment) -> Option<Ends> {
+        let since = self.steady_since.filter(|_| self.ends.as_ref() == Some(&ends));
+        self.steady_since = are_sure.then(|| since.unwrap_or(now));
+        self.ends.replace(ends)
+    }
+
+    /// CHECK-4.
+    fn ends_at_rest(&self, now: Moment) -> Option<Ends> {
+        self.steady_since.filter(|&it| now - it >= REST_MIN)?;
+        self.ends.clone().filter(|ends| self.whole.as_ref().is_some_and(|it| it.0 == *ends))
+    }
 }
 
 impl Check {
@@ -78,7 +100,7 @@ impl DirectoryLeader {
     /// Runs until the term ends.
     pub(super) async fn keep_checking_archives(&self) {
         let (controller, mirror) = (self.on_own_authority(), &self.agent().mirror);
-        let (mut folder, mut standings, mut incoming) = Default::default();
+        let (mut folder, mut standings, mut incoming, mut attested_at) = Default::default();
         loop {
             self.cluster().env().sleep(SWEEP_PAUSE).await;
             let is_on = mirror.read().fleet_settings.archives_logs();
@@ -88,8 +110,13 @@ impl DirectoryLeader {
                 (standings, incoming) = Default::default();
             }
             if let Some(archive) = archive
-                && let Err(error) =
-                    Box::pin(controller.sweep(&archive, &mut standings, &mut incoming)).await
+                && let Err(error) = Box::pin(controller.sweep(
+                    &archive,
+                    &mut standings,
+                    &mut incoming,
+                    &mut attested_at,
+                ))
+                .await
             {
                 tracing::info!(%error, "the archive will be checked later");
                 // The archivers could not reach the place either, and are to have a round first.
@@ -103,8 +130,10 @@ impl DirectoryLeader {
         archive: &Archive,
         standings: &mut BTreeMap<TenantId, Arc<Mutex<Standing>>>,
         incoming: &mut Incoming,
+        attested_at: &mut Option<Moment>,
     ) -> Result<()> {
         let (backups, env) = (&self.directory.backups, self.cluster().env());
+        let (time, mut rests) = (self.agent().cell_time().await, Vec::new());
         let (log_ends, mut checks) = (backups.log_ends().await, Vec::new());
         let (mut known, now) = (std::mem::take(standings), env.now());
         let is_unproven = known.is_empty();
@@ -112,8 +141,14 @@ impl DirectoryLeader {
         for record in self.agent().mirror.served().into_iter().filter(|it| it.can_be_backed_up()) {
             let (id, standing) = (record.id, known.remove(&record.id).unwrap_or_else(new));
             standings.insert(id, standing.clone());
-            let ends = record.serving().filter_map(|it| Some((it.id, *log_ends.get(&it.id)?)));
-            let earlier = standing.lock().ends.replace(ends.collect());
+            let ends = record.serving().filter_map(|it| Some((it.id, log_ends.get(&it.id)?.0)));
+            let are_sure = record.serving().all(|it| {
+                let has_told =
+                    |node: &_| log_ends.get(&it.id).is_some_and(|it| it.1.contains(node));
+                it.holders().filter(|it| !has_told(it)).count() * 2 < it.replicas.len()
+            });
+            let earlier = standing.lock().note_ends(ends.collect(), are_sure, now);
+            rests.push((id, standing.lock().ends_at_rest(now).map(|ends| (time, ends))));
             let is_busy =
                 [Task::BackupJob(id), Task::ArchiveCheck(id)].iter().any(|it| self.is_running(it));
             let ends = earlier.filter(|_| !is_busy && !record.has_chore_to_do());
@@ -138,6 +173,14 @@ impl DirectoryLeader {
         let files_read: usize = join_all(checks).await.into_iter().sum::<Result<_>>()?;
         if standings.values().all(|it| !it.lock().is_unproven) {
             backups.note_caught_up(&archive.folder(), self.cell()).await?;
+        }
+        if self.cluster().format() >= Format::TEN
+            && attested_at.is_none_or(|it| now - it >= ATTESTATION_PAUSE)
+        {
+            *attested_at = Some(now);
+            self.leader.confirm().await?;
+            // A place may forbid overwriting, and the checks go on all the same.
+            _ = backups.attest(&archive.folder(), self.cell(), rests).await;
         }
         env.sleep(PAUSE_PER_FILE * files_read as u32).await;
         Ok(())

@@ -68,6 +68,8 @@ pub enum ArchiveRequest {
     RestoreOnce(Box<Change>),
     /// `bool`: whether a tenant with this URL has been dropped or purged here. From format 8 on.
     HasEnded(LoginKey),
+    /// `()`, once it is recorded that the cluster is restored from there. From format 10 on.
+    NoteForebear(backup::Forebear),
 }
 
 pub struct Calendar {
@@ -169,6 +171,7 @@ impl DirectoryLeader {
             }
             ArchiveRequest::RestoreOnce(change) => reply(self.restore_once(*change).await),
             ArchiveRequest::HasEnded(login) => reply(self.has_ended(login).await),
+            ArchiveRequest::NoteForebear(it) => reply(self.note_forebear(&it).await),
             ArchiveRequest::Unpruned => {
                 reply(Ok([self.stalled().await, unpruned(&self.agent().mirror)].concat()))
             }
@@ -336,7 +339,7 @@ impl DirectoryLeader {
             return self.conclude_chore(seen, failure).await;
         }
         if let Some(&BackupJob::RestoreAt { replaces: Some(id), .. }) = seen.backup_job.as_deref() {
-            self.check_replaceable(&seen.name, id).await?;
+            Box::pin(self.prepare_to_replace(&record, id)).await?;
             let Some((rows, record)) = self.still(seen).await? else { return Ok(()) };
             return self.replace(rows, record, id).await;
         }

@@ -270,6 +270,7 @@ impl Request {
                 | ArchiveRequest::Stop { .. }
                 | ArchiveRequest::RestoreOnce(_)
                 | ArchiveRequest::HasEnded(_)
+                | ArchiveRequest::NoteForebear(_)
                 | ArchiveRequest::MendGap { .. },
             )
             | Request::Suspension(_)
@@ -289,6 +290,7 @@ impl Request {
                     ArchiveRequest::BeginBranch(_)
                         | ArchiveRequest::AdoptBackups(_)
                         | ArchiveRequest::RestoreOnce(_)
+                        | ArchiveRequest::NoteForebear(_)
                 )
                 | Request::SetQuota(_)
                 | Request::Suspend { .. }

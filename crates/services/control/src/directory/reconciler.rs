@@ -131,6 +131,7 @@ impl DirectoryLeader {
                     controller.keep_checking_archives(),
                     controller.keep_scrubbing(),
                     controller.keep_noting_departures(),
+                    controller.keep_noting_successions(),
                     controller.purge_when_due(),
                     controller.erase_when_cleared(),
                     controller.remove_archives_when_due(),

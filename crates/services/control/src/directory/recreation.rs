@@ -1,10 +1,13 @@
 //! What a directory records of a restore of a whole cluster, so that a repeat undoes nothing that was done since.
 
-use rookery_kv::IndexId;
+use std::time::Duration;
+
+use rookery_backup::Forebear;
+use rookery_kv::{IndexId, KeyRange};
 use rookery_runtime::format::{self, Format};
 
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
-use super::{ArchiveRequest, DirectoryLeader, Request};
+use super::{Archive, ArchiveRequest, DirectoryLeader, Request};
 use crate::Result;
 use crate::credentials::Inheritance;
 use crate::node::node_sync::PATIENCE;
@@ -14,8 +17,49 @@ use crate::record::{Change, LoginKey, TenantRecord};
 const RESTORED_SUBJECTS: IndexId = IndexId(SUBJECTS.0 + 78);
 /// The [`LoginKey`] of each purged tenant that had taken another's URL, and had been served.
 const PURGED_LOGINS: IndexId = IndexId(SUBJECTS.0 + 79);
+/// At the root: each [`Forebear`], by its address. From format 10 on.
+const FOREBEARS: IndexId = IndexId(SUBJECTS.0 + 85);
+
+const SUCCESSION_POLL: Duration = Duration::from_secs(1);
+/// A place may never take a write again, so it is tried ever less often.
+const SUCCESSION_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 impl DirectoryLeader {
+    pub(super) async fn note_forebear(&self, forebear: &Forebear) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        rows.set(FOREBEARS, forebear.archive.to_string().as_bytes(), Some(forebear)).await?;
+        rows.commit().await
+    }
+
+    /// Runs until the term ends.
+    pub(super) async fn keep_noting_successions(&self) {
+        let (env, mut noted, mut pause) = (self.cluster().env(), None, SUCCESSION_POLL);
+        loop {
+            env.sleep(pause).await;
+            let archive = Archive::of(&self.agent().mirror.read());
+            let Some(archive) = archive.filter(|it| noted != Some(it.folder())) else { continue };
+            (noted, pause) = match Box::pin(self.note_successions(&archive)).await {
+                Ok(()) => (Some(archive.folder()), SUCCESSION_POLL),
+                Err(error) => {
+                    tracing::info!(%error, "the place that this cluster was restored from does not show that yet");
+                    (None, SUCCESSION_PAUSE_MAX.min(2 * pause))
+                }
+            };
+        }
+    }
+
+    async fn note_successions(&self, Archive { policy, .. }: &Archive) -> Result<()> {
+        let (mut rows, mut outcome) = (Rows::snapshot(&self.leader)?, Ok(()));
+        let all: Vec<Forebear> = rows.scan(FOREBEARS, KeyRange::ALL, SHARED, None).await?;
+        drop(rows);
+        for forebear in &all {
+            let noted =
+                self.directory.backups.note_succession(forebear, policy.cluster, &policy.root);
+            outcome = outcome.and(noted.await);
+        }
+        Ok(outcome?)
+    }
+
     pub(super) async fn restore_once(&self, change: Change) -> Result<()> {
         let (mut rows, key) = (Rows::locking(&self.leader).await?, change.subject().key());
         if rows.get::<()>(RESTORED_SUBJECTS, &key, EXCLUSIVE).await?.is_some() {

@@ -9,11 +9,13 @@
 //!           While one of its partitions cannot be reached, the rewind waits.
 //! REWIND-5. A purge of the database also erases what its rewind has restored.
 //! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
+//!           If the former's disks are lost or old, it takes them from the archive, beforehand.
 
 use rookery_layout::TenantId;
+use rookery_runtime::format::Format;
 
-use super::DirectoryLeader;
 use super::rows::Rows;
+use super::{Archive, DirectoryLeader};
 use crate::credentials::{Inheritance, Verifier};
 use crate::record::{BackupJob, Change, Subject, TenantRecord};
 use crate::revocations::Withdrawer;
@@ -46,12 +48,27 @@ impl DirectoryLeader {
     }
 
     /// REWIND-4. It holds no lock, so a rewind that waits here can be called off.
-    pub(super) async fn check_replaceable(&self, own_name: &str, id: TenantId) -> Result<()> {
-        let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
-        match self.agent().mirror.tenant(name).filter(|it| it.id == id) {
-            Some(former) => self.withdrawer().check_fenceable(&former).await,
-            None => Ok(()),
+    pub(super) async fn prepare_to_replace(
+        &self,
+        restored: &TenantRecord,
+        id: TenantId,
+    ) -> Result<()> {
+        let (name, mirror) =
+            (restored.name.strip_suffix(SUFFIX).expect("REWIND-1"), &self.agent().mirror);
+        let Some(former) = mirror.tenant(name).filter(|it| it.id == id) else { return Ok(()) };
+        self.withdrawer().check_fenceable(&former).await?;
+        if self.cluster().format() < Format::NINE || self.withdrawer().knows_present(&former).await
+        {
+            return Ok(());
         }
+        let series = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?.series(&former);
+        let may_be_of_disks = former.lacks_archived_commits()
+            && matches!(
+                restored.backup_job.as_deref(),
+                Some(BackupJob::RestoreAt { replay: None, .. })
+            );
+        let heir = (&restored.home().placed(), restored.account());
+        Ok(self.directory.backups.hand_down_archived(&series, heir, may_be_of_disks).await?) // REWIND-6
     }
 
     /// REWIND-5, before the tenant with this id, which has or had that name, is purged.

@@ -374,6 +374,8 @@ fn play_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     mut chance: impl FnMut(&Arc<Bank>, usize),
 ) -> T {
     let (world, stack) = (World::new(seed), SqlStack::new(1, machines));
+    let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
+    let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
     let (transfers, is_at_risk, crashes_left, days_passed) = Default::default();

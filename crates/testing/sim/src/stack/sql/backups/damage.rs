@@ -1,6 +1,6 @@
 //! Places that are damaged, full or left behind: the cluster notices, and no restore passes over that in silence.
 
-use rookery_control::api::END_UNCHECKED;
+use rookery_control::api::{END_UNCHECKED, RestoreFleet};
 
 use super::moments::{Remains, lose, succeed};
 use super::reach::{MENDING_SECONDS, recovered};
@@ -165,10 +165,90 @@ fn a_place_that_was_left_is_refused_until_it_has_caught_up_again() {
     }
 }
 
+#[test]
+fn a_place_is_refused_once_a_successor_backs_up_elsewhere_unless_that_was_a_drill() {
+    let original = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.wait(15).await;
+        let early = lose(&bank);
+        bank.pay().await;
+        bank.wait(15).await;
+        (early, lose(&bank))
+    };
+    let successor = async |bank: Arc<Bank>, remains, has_place_first: bool| {
+        succeed(&bank, remains).await;
+        if has_place_first {
+            bank.change_place("/second").await;
+            bank.wait(5).await;
+        }
+        bank.restore_fleet(false).await.unwrap();
+        if !has_place_first {
+            bank.crash(bank.fleet.machines().collect());
+            bank.change_place("/second").await;
+        }
+        bank.wait(10).await;
+        bank.restore_fleet(false).await.unwrap();
+        lose(&bank)
+    };
+    let (early, late) = play(0, original, |_, _| {});
+    for has_place_first in [false, true] {
+        let signed = play(2, |bank| successor(bank, early.clone(), has_place_first), |_, _| {});
+        assert!(recovered(signed.clone(), false).unwrap_err().contains("has gone on at /second"));
+        assert_eq!(recovered(signed.clone(), true), Ok(1));
+        let mut drilled = late.clone();
+        drilled.0.extend(signed.0.into_iter().filter(|it| it.0.ends_with(".successor")));
+        assert_eq!(recovered(drilled, false), Ok(2));
+    }
+}
+
+#[test]
+fn a_restore_says_until_when_its_place_was_in_use() {
+    let original = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(100).await;
+        (lose(&bank), bank.time() / 1_000_000)
+    };
+    let (remains, copied_at) = play(0, original, |_, _| {});
+    let successor = async |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        let order = || RestoreFleet { from: "/vault".into(), after: None };
+        bank.call("restore", |it| async move { it.restore_fleet(order()).await }).await
+    };
+    let used_until = play(1, successor, |_, _| {}).used_until_unix_seconds.unwrap();
+    assert!(used_until.abs_diff(copied_at) <= 15);
+}
+
+fn is_mark(file: &str) -> bool {
+    file.ends_with(".log") && file.rsplit('-').nth(2) == file.rsplit('-').nth(3)
+}
+
+/// Its files are sorted once the mark is due, and before the directory would add one.
+#[test]
+fn the_loss_of_all_files_with_entries_shows_by_the_uploaders_mark() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(300).await;
+        for _ in 0..20 {
+            bank.pay().await;
+            bank.wait(5).await;
+        }
+        bank.pay().await;
+        let before = bank.archived_files();
+        bank.until("sort", || bank.files().iter().all(|it| !it.contains("/incoming/"))).await;
+        let mut remains = lose(&bank);
+        remains.0.retain(|it| !it.0.ends_with(".log") || is_mark(&it.0) || before.contains(&it.0));
+        remains
+    };
+    assert!(recovered(play(0, story, |_, _| {}), false).unwrap_err().contains("gap"));
+}
+
 /// Builds before format 8 wrote neither marks nor signs of cells.
 #[test]
 fn an_archive_without_marks_says_that_its_end_is_unchecked_until_its_cluster_has_added_them() {
-    let is_mark = |it: &str| it.ends_with(".log") && it.rsplit('-').nth(2) == it.rsplit('-').nth(3);
     let story = async move |bank: Arc<Bank>| {
         bank.open_lightly(1).await;
         bank.archive().await;

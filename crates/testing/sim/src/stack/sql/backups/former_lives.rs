@@ -34,7 +34,6 @@ fn an_idle_moment_before_a_branch_is_no_gap() {
         if goes_on_at_once {
             bank.pay().await;
         }
-        bank.wait(10).await;
         let after = bank.quiet_moment().await;
         *bank.stack.listing.files.closed_place.lock() = None;
         bank.back_up_anew().await;
@@ -44,6 +43,75 @@ fn an_idle_moment_before_a_branch_is_no_gap() {
     };
     for (partitions, goes_on_at_once) in [(1, false), (1, true), (3, false), (3, true)] {
         play(0, |bank| story(bank, partitions, goes_on_at_once), |_, _| {});
+    }
+}
+
+#[test]
+fn each_moment_between_a_new_branch_and_its_first_backup_is_restored() {
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.wait(5).await;
+        *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+        let mut moments = Vec::new();
+        for entries in 2..6 {
+            if entries == 3 {
+                bank.begin_branch().await;
+            }
+            bank.pay().await;
+            moments.push((bank.quiet_moment().await, entries));
+        }
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.back_up_anew().await;
+        bank.wait(10).await;
+        for (moment, entries) in moments {
+            let copy = bank.restore_at(&moment).await.unwrap();
+            bank.audit(copy, 0, entries).await;
+            assert_eq!(bank.entries(copy).await, entries);
+        }
+    };
+    for partitions in [1, 3] {
+        play(0, |bank| story(bank, partitions), |_, _| {});
+    }
+}
+
+#[test]
+fn a_lost_cluster_has_its_idle_moments_but_not_those_at_which_its_place_was_away() {
+    let first_life = async |bank: Arc<Bank>, partitions| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        bank.pay().await;
+        let idle = bank.idle_moment().await;
+        bank.wait(15).await;
+        *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+        bank.pay().await;
+        let unarchived = bank.idle_moment().await;
+        bank.wait(15).await;
+        let lost = lose(&bank);
+        // A copy may have taken the directory long after the logs.
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.wait(60).await;
+        let mut copied = lost.clone();
+        copied.0.extend(lose(&bank).0.into_iter().filter(|it| it.0.contains("/directory/")));
+        ([lost, copied], [idle, unarchived])
+    };
+    let second_life =
+        async |bank: Arc<Bank>, remains, [idle, unarchived]: [String; 2], is_copy: bool| {
+            succeed(&bank, remains).await;
+            bank.wait(300).await;
+            bank.restore_fleet(false).await.unwrap();
+            bank.archive().await;
+            assert!(is_copy || bank.entries_at(&idle).await == 1);
+            assert!(
+                bank.restore_at(&unarchived).await.unwrap_err().contains("does not reach that far")
+            );
+        };
+    for partitions in [1, 3] {
+        let (all, moments) = play(0, |bank| first_life(bank, partitions), |_, _| {});
+        for (remains, is_copy) in all.into_iter().zip([false, true]) {
+            play(1, |bank| second_life(bank, remains, moments.clone(), is_copy), |_, _| {});
+        }
     }
 }
 
@@ -64,6 +132,7 @@ fn the_moments_before_a_rewind_and_a_branch_outlast_a_drop_and_the_loss_of_the_c
         bank.back_up_anew().await;
         bank.pay().await;
         moments.push((bank.idle_moment().await, 2));
+        bank.wait(15).await;
         let remains = lose(&bank);
         bank.drop_bank().await;
         for (moment, entries) in &moments {
@@ -84,13 +153,12 @@ fn the_moments_before_a_rewind_and_a_branch_outlast_a_drop_and_the_loss_of_the_c
         let unarchived = bank.quiet_moment().await;
         bank.pay().await;
         bank.archive().await;
-        for (moment, entries) in &moments[..2] {
+        for (moment, entries) in &moments {
             assert_eq!(bank.entries_at(moment).await, *entries);
         }
-        // Nothing tells a lost cluster that was idle from one that could not reach its place.
-        for moment in [&moments[2].0, &unarchived] {
-            assert!(bank.restore_at(moment).await.unwrap_err().contains("does not reach that far"));
-        }
+        assert!(
+            bank.restore_at(&unarchived).await.unwrap_err().contains("does not reach that far")
+        );
     };
     play(1, second_life, |_, _| {});
 }

@@ -508,9 +508,30 @@ fn a_rewind_keeps_the_url_and_the_former_state_and_another_undoes_it() {
         let renewed = bank
             .call("renew", |it| async move { it.add_password(&Operator, &name(0)).await })
             .await;
+        let (login, mut sessions) = (bank.stack.listing.credentials(0), Vec::new());
+        for machine in bank.fleet.machines() {
+            for (before, after) in [
+                ("SELECT", "TABLE entry"),
+                ("TABLE entry", "INSERT INTO entry (teller) VALUES (0)"),
+                ("BEGIN; TABLE entry", "TABLE entry"),
+                ("BEGIN; INSERT INTO entry (teller) VALUES (0)", "COMMIT"),
+            ] {
+                let session =
+                    bank.stack.listing.log_in(&bank.fleet, &login, machine).await.unwrap();
+                session.batch_execute(before).await.unwrap();
+                sessions.push((session, after));
+            }
+        }
         bank.rewind(&moments[0]).await;
+        for (session, next) in sessions {
+            assert!(session.batch_execute(next).await.is_err(), "{next}");
+            assert!(
+                session.batch_execute("ROLLBACK").await.is_err() && session.is_closed(),
+                "{next}"
+            );
+        }
         assert_eq!(bank.entries(0).await, 1);
-        // Sessions of the former state end at their next statement.
+        // Its sessions have ended like those.
         bank.stack.listing.pool.lock().clear();
         bank.run("INSERT INTO entry (teller) SELECT generate_series(1, 10)").await;
         let since = bank.quiet_moment().await;

@@ -262,6 +262,41 @@ fn a_rewind_brings_back_no_login_of_a_role_that_has_been_ended() {
 }
 
 #[test]
+fn a_rewind_from_old_disks_brings_back_no_password_that_the_archive_knows_to_be_changed() {
+    let story = async |bank: Arc<Bank>, to: Option<&'static str>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.run("CREATE USER kept PASSWORD 'old'; CREATE USER changed PASSWORD 'old'").await;
+        let moment = bank.quiet_moment().await;
+        bank.wait(200).await;
+        let disks = Vec::from_iter(bank.fleet.machines().map(|it| bank.fleet.back_up(it)));
+        bank.run("ALTER ROLE changed PASSWORD 'new'").await;
+        bank.wait(5).await;
+        bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
+        bank.fleet.machines().for_each(|it| bank.fleet.start(it));
+        bank.wait(5).await;
+        bank.fleet.machines().for_each(|it| bank.fleet.accept(bank.fleet.id(it)));
+        bank.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
+        bank.fleet.insist("be stopped", async || bank.show(0).await.failure).await;
+        bank.rewind(to.unwrap_or(&moment)).await;
+        let mut opens = Vec::new();
+        for (role, password) in [("kept", "old"), ("changed", "old"), ("changed", "new")] {
+            let mut login = bank.stack.listing.credentials(0);
+            let login = login.user(role).password(password);
+            opens.push(bank.stack.listing.log_in(&bank.fleet, login, 0).await.is_ok());
+        }
+        opens
+    };
+    for to in [None, Some("latest"), Some("present")] {
+        assert_eq!(
+            play(0, |bank| story(bank, to), |_, _| {}),
+            [true, false, to != Some("present")],
+            "{to:?}"
+        );
+    }
+}
+
+#[test]
 fn after_a_rewind_just_the_transactions_that_it_has_kept_are_called_committed() {
     async fn commit(bank: &Bank) -> String {
         let write = "WITH w AS (UPDATE account SET note = note || 'x' WHERE id < 30) SELECT pg_current_xact_id()";

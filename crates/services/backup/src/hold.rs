@@ -32,8 +32,12 @@ impl Hold {
         Hold(order << ATTEMPT_BITS | chance >> (u64::BITS - ATTEMPT_BITS))
     }
 
+    pub fn order(self) -> u64 {
+        self.0 >> ATTEMPT_BITS
+    }
+
     pub fn is_of_same_order(self, other: Hold) -> bool {
-        (self.0 ^ other.0) >> ATTEMPT_BITS == 0
+        self.order() == other.order()
     }
 
     fn parse(name: &str) -> Option<Hold> {

@@ -71,6 +71,8 @@ pub(crate) enum Inheritance {
     Lineage,
     /// It was suspended in that cluster.
     Suspension,
+    /// In place of an id it notes the [`rookery_backup::Hold::order`] of the rewind that made it. From format 10 on.
+    Rewind,
 }
 
 impl Verifier {
@@ -89,7 +91,9 @@ impl Verifier {
 
     pub fn is_note(&self) -> bool {
         use Inheritance::*;
-        [Login, History, Lineage, Suspension].into_iter().any(|it| self.inherited(it).is_some())
+        [Login, History, Lineage, Suspension, Rewind]
+            .into_iter()
+            .any(|it| self.inherited(it).is_some())
     }
 
     pub fn salt(&self) -> &[u8] {

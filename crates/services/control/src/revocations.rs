@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rookery_backup::Backups;
 use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
@@ -86,6 +86,12 @@ impl Withdrawer<'_> {
         heir.visitors().iter().for_each(|node| cluster.network().introduce(node));
         let [from, to] = [former, heir].map(|it| it.home().placed());
         Ok(backups.hand_down(&from, &to, heir.account()).await?)
+    }
+
+    pub async fn are_all_living(&self, record: &TenantRecord) -> bool {
+        !join_all(Vec::from_iter(record.serving().map(|it| self.is_living(it))))
+            .await
+            .contains(&false)
     }
 
     /// Unless its disks are lost or old.

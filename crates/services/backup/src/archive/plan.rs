@@ -1,6 +1,7 @@
 //! Choosing the backup and the cut that give a tenant as it was at a moment (ARCHIVE-4).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use rookery_layout::{Layout, LayoutVersion, PartitionId, TenantId};
@@ -15,6 +16,10 @@ use super::upload::ROUND;
 use crate::series::Name;
 use crate::verify::Verifier;
 use crate::{Address, Backups, Entry, Error, Manifest, Placed, Result};
+
+/// A failover is over by then. Otherwise the replicas that are left have archived all that they know.
+const PRESENT_PATIENCE: Duration = Duration::from_secs(10);
+const PRESENT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
@@ -44,6 +49,8 @@ pub struct Reachable {
     pub archive: Address,
     /// When it was dropped or rewound, if it was. It has no later moments.
     pub ended_at: Option<UnixMicros>,
+    /// The latest moment needs its word. Otherwise what is archived will do, once it has long been silent.
+    pub must_answer: bool,
 }
 
 /// What a tenant logged under one layout.
@@ -243,6 +250,23 @@ impl Backups {
         Ok(index.all_sections().any(|it| it.timestamp > manifest.taken_at.into()))
     }
 
+    /// It fails if `moment` cannot do without the answer.
+    async fn present_of(&self, tenant: &Reachable, moment: Moment) -> Result<Result<Cut>> {
+        let env = self.cluster.env();
+        let deadline = env.now() + PRESENT_PATIENCE;
+        loop {
+            match self.archive_present(&tenant.home).await {
+                Err(error @ Error::Refused(_)) => return Ok(Err(error)), // WITNESS-2
+                Err(error) if moment == Moment::Latest => match env.now() < deadline {
+                    true => env.sleep(PRESENT_PAUSE).await,
+                    false if tenant.must_answer || error == behind() => return Err(error),
+                    false => return Ok(Err(error)),
+                },
+                answer => return Ok(answer),
+            }
+        }
+    }
+
     async fn plan_from(
         &self,
         bases: &[Base<'_>],
@@ -253,12 +277,9 @@ impl Backups {
         let home = base.manifest.layout.home();
         let ended_at = tenant.as_ref().and_then(|it| it.ended_at);
         let present = match tenant.filter(|it| it.archive == base.archive) {
-            Some(it) if self.is_archiving() => Some(self.archive_present(&it.home).await),
+            Some(it) if self.is_archiving() => Some(self.present_of(&it, moment).await?),
             _ => None,
         };
-        if moment == Moment::Latest && present == Some(Err(behind())) {
-            return Err(behind());
-        }
         let attempt = |index: &mut Index| {
             present.iter().flatten().for_each(|cut| index.add_present(cut, ended_at));
             replay_to(index, base, moment, present.iter().flatten().next())

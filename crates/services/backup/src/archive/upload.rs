@@ -435,7 +435,7 @@ impl Backups {
     }
 
     /// A directory that has lost its mount must not fill this node's own disk, or pass for an empty archive.
-    pub(super) async fn check_mount(&self, archive: &Address) -> Result<()> {
+    pub async fn check_mount(&self, archive: &Address) -> Result<()> {
         match (archive.parent(), archive.parts()) {
             (Some(root), (None, _)) => self.read_marker(&root).await.map(drop),
             _ => Ok(()),

@@ -239,7 +239,9 @@ impl Control {
         let (place, hold) =
             (self.locate(&from).await?, self.draw_hold(&name, &customer, request_key));
         let (backup, replay) = match moment {
-            Some(moment) => Box::pin(self.plan_restore(&place, record.as_ref(), moment)).await?,
+            Some(moment) => {
+                Box::pin(self.plan_restore(&place, record.as_ref(), moment, false)).await?
+            }
             None => (place.clone(), None),
         };
         let (held, manifest) = self.hold_backup(&backup, series.as_ref(), &name, hold).await?;

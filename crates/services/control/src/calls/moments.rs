@@ -37,12 +37,13 @@ fn is_lost_clusters(record: &TenantRecord, backup: &str) -> bool {
 
 impl Control {
     /// The backup to restore, and what to lay over it. `record` is of the database that `place` belongs to,
-    /// if this cluster has that.
+    /// if this cluster has that. `must_answer` is as in [`Reachable`].
     pub(super) async fn plan_restore(
         &self,
         place: &Address,
         record: Option<&TenantRecord>,
         moment: Moment,
+        must_answer: bool,
     ) -> Result<Plan> {
         if self.format_in_force().await? < Format::SIX {
             return Err(Error::Refused(
@@ -63,7 +64,7 @@ impl Control {
         };
         let reach = |record: &TenantRecord, ended_at| {
             let archive = archive.as_ref().filter(|_| !record.lacks_archived_commits())?.folder();
-            Some(Reachable { home: record.home().placed(), archive, ended_at })
+            Some(Reachable { home: record.home().placed(), archive, ended_at, must_answer })
         };
         let is_archived = self.mirror.read().fleet_settings.archives_logs();
         if backups.is_empty() && is_archived && record.is_some_and(|it| it.failure().is_none()) {
@@ -160,9 +161,41 @@ impl Control {
         order: RewindDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<Database> {
+        let outcome = Box::pin(self.order_rewind(scope, name, order, request_key)).await;
+        // An earlier attempt may have ended during this one.
+        if outcome.is_err()
+            && let Ok(record) = self.current_in(scope, name).await
+            && let Some(done) = self.rewound_by(&record, request_key)
+        {
+            return Ok(done);
+        }
+        outcome
+    }
+
+    /// REWIND-7. The answer to the order with this key, if that has made the database what it is.
+    fn rewound_by(&self, record: &TenantRecord, request_key: Option<&[u8]>) -> Option<Database> {
+        let (name, customer) =
+            (rewinding_name(&record.name), record.customer.as_deref().map(String::from));
+        let order = self.draw_hold(&name, &customer, Some(request_key?)).order();
+        record
+            .inherited(Inheritance::Rewind)
+            .any(|it| it.0 == order)
+            .then(|| Database { name, ..summary(record) })
+    }
+
+    async fn order_rewind(
+        &self,
+        scope: &Scope,
+        name: &str,
+        order: RewindDatabase,
+        request_key: Option<&[u8]>,
+    ) -> Result<Database> {
         let moment = (order.to != "present").then(|| parse_moment(&order.to)).transpose()?;
         self.learn_branch().await?;
         let record = self.current_in(scope, name).await?;
+        if let Some(done) = self.rewound_by(&record, request_key) {
+            return Ok(done);
+        }
         if record.is_restoring() {
             return Err(Error::restoring(name));
         }
@@ -173,7 +206,9 @@ impl Control {
         let series = archive.series(&record);
         let (backup, replay) = match moment {
             Some(moment) => {
-                Box::pin(self.plan_restore(&series.folder(), Some(&record), moment)).await?
+                let is_living = self.withdrawer().are_all_living(&record).await;
+                Box::pin(self.plan_restore(&series.folder(), Some(&record), moment, is_living))
+                    .await?
             }
             // Its log cannot continue its archive, so its rows go on as another tenant's.
             None if record.lacks_archived_commits() => {

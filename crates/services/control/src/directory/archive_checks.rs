@@ -133,6 +133,11 @@ impl DirectoryLeader {
         attested_at: &mut Option<Moment>,
     ) -> Result<()> {
         let (backups, env) = (&self.directory.backups, self.cluster().env());
+        // The archivers' round counts only from when the place answers again.
+        if standings.values().all(|it| it.lock().ends.is_none()) {
+            backups.has_directory(&archive.folder(), self.cell()).await?;
+            backups.check_mount(&archive.folder()).await?;
+        }
         let (time, mut rests) = (self.agent().cell_time().await, Vec::new());
         let (log_ends, mut checks) = (backups.log_ends().await, Vec::new());
         let (mut known, now) = (std::mem::take(standings), env.now());

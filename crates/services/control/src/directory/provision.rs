@@ -77,6 +77,9 @@ impl DirectoryLeader {
             let is_ours = existing.verifier == verifier;
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
+        if let Some(restore) = &restore {
+            super::rewind::check_replaces(&mut rows, name, &restore.backup_job).await?;
+        }
         let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
         let fits = arrival.as_ref().map_or(Ok(()), Arrival::admit);
         let has_room = crowded

@@ -10,6 +10,7 @@
 //! REWIND-5. A purge of the database also erases what its rewind has restored.
 //! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
 //!           If the former's disks are lost or old, it takes them from the archive, beforehand.
+//! REWIND-7. An order that is repeated, even after that commit, rewinds only once.
 
 use rookery_layout::TenantId;
 use rookery_runtime::format::Format;
@@ -40,6 +41,17 @@ fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
     let lineages =
         former.former_verifiers.iter().filter(|it| it.inherited(Inheritance::Lineage).is_some());
     notes.chain([login]).chain(lineages.chain(former.former_passwords()).cloned()).collect()
+}
+
+/// REWIND-7, as a tenant with this name and job is created.
+pub(super) async fn check_replaces(rows: &mut Rows, own_name: &str, job: &BackupJob) -> Result<()> {
+    let BackupJob::RestoreAt { replaces: Some(id), .. } = *job else { return Ok(()) };
+    let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
+    if rows.tenant(name).await?.is_some_and(|it| it.id == id) {
+        return Ok(());
+    }
+    rows.confirm().await?;
+    Err(Error::Refused(format!("database {name:?} has just been rewound, dropped or moved")))
 }
 
 impl DirectoryLeader {
@@ -115,12 +127,15 @@ impl DirectoryLeader {
         }
         self.withdrawer().fence(&former, present).await?; // REWIND-4
         self.withdrawer().hand_down(&self.directory.backups, &former, &restored).await?;
+        let order = restored.hold().filter(|_| self.cluster().format() >= Format::TEN);
+        let order =
+            order.map(|it| former.verifier.noting(Inheritance::Rewind, TenantId(it.order())));
         let rewound = TenantRecord {
             name: former.name.clone(),
             quota: former.quota,
             customer: former.customer.clone(),
             verifier: former.verifier.clone(),
-            former_verifiers: inheritance(&former),
+            former_verifiers: inheritance(&former).into_iter().chain(order).collect(),
             // Its own moments can be restored only from its first backup on.
             backup_job: Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: false })),
             ..restored

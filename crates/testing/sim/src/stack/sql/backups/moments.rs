@@ -438,6 +438,23 @@ fn commits_go_on_while_the_archive_is_away_and_followers_archive_them_without_wa
     assert_eq!(play(1, |bank| recover(bank, remains), |_, _| {}), 5);
 }
 
+/// The outage begins before the archive's first check, and ends at each second of two sweeps.
+#[test]
+fn no_tenant_is_woken_however_the_end_of_an_outage_falls_between_checks() {
+    let story = async |bank: Arc<Bank>, seconds| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.stack.listing.files.failure_odds.store(1, Relaxed);
+        bank.transfer().await;
+        bank.wait(seconds).await;
+        bank.fleet.crash(bank.home_leader().unwrap().0);
+        bank.stack.listing.files.failure_odds.store(0, Relaxed);
+        bank.wait(8).await;
+        assert!(bank.home_leader().is_none(), "after {seconds} s");
+    };
+    (30..37).for_each(|seconds| play(0, |bank| story(bank, seconds), |_, _| {}));
+}
+
 /// What is left of a cluster: its files, and the URL that its customer has.
 pub(super) type Remains = (Vec<(String, bytes::Bytes)>, tokio_postgres::Config);
 

@@ -106,6 +106,47 @@ fn a_former_state_comes_back_with_the_passwords_and_the_suspension_that_its_url_
 }
 
 #[test]
+fn an_order_to_rewind_that_is_repeated_late_is_answered_as_at_first_and_undoes_nothing() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let empty = bank.quiet_moment().await;
+        let rewind = |it: Arc<Control>| {
+            let order = RewindDatabase { to: empty.clone() };
+            async move { it.rewind_database(&Operator, &name(0), order, Some(b"key")).await }
+        };
+        let first = bank.call("rewind", rewind).await;
+        bank.wait(30).await;
+        assert!(bank.commits_at(0, &bank.stack.listing.credentials(0)).await);
+        let second = bank.call("rewind", rewind).await;
+        assert_eq!((second.name, second.id), (first.name, first.id));
+        bank.wait(30).await;
+        assert_eq!(bank.entries(0).await, 1);
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn the_latest_moment_has_every_commit_though_a_leader_fails_while_it_is_planned() {
+    let story = async |bank: Arc<Bank>, delay_ms: u64| {
+        bank.open_lightly(2).await;
+        bank.archive().await;
+        bank.wait(20).await;
+        bank.pay().await;
+        let victim = bank.home_leader().unwrap().0;
+        let crash = async {
+            bank.fleet.outside.sleep(Duration::from_millis(delay_ms)).await;
+            bank.crash(vec![victim]);
+        };
+        let copy = join(bank.restore_at("latest"), crash).await.0.unwrap();
+        assert_eq!(bank.entries(copy).await, 1, "after {delay_ms} ms");
+    };
+    for delay_ms in (0..48).step_by(4) {
+        play_on(6, 0, |bank| story(bank, delay_ms), |_, _| {});
+    }
+}
+
+#[test]
 fn a_purge_in_the_middle_of_a_rewind_leaves_no_copy() {
     let story = async |bank: Arc<Bank>| {
         bank.open(1).await;

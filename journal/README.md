@@ -127,6 +127,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Backups: a tenant's own rows, from one snapshot, with the vault as the only record](backups.md)
 - [A backup stays while it is young](least-age-of-backups.md)
 - [Archiving what commits did, and not how rows moved](archiving-the-log.md)
+- [What a restore can know](what-a-restore-can-know.md)
 - [An import runs in the command](importing.md)
 
 ## Speed

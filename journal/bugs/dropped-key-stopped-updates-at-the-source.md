@@ -7,8 +7,13 @@
 **Cause.** PostgreSQL refuses them for a published table without a replica identity.
 
 **Fix.** The command looks five times a second, and as it starts, and gives such a table `REPLICA IDENTITY FULL`. While no command runs, nothing can.
-That identity for every table from the start would close that, but locks each of them twice and multiplies the log of every import, and an event
-trigger needs a superuser.
+That stays open. Two ways to close it were tried on PostgreSQL 15, and two more weighed:
+
+- That identity for every table from the start. An update of a counter beside a document of 64 kB then logs 64,422 bytes in place of 223, and the
+  slot keeps them. That could fill the disk of any source, to spare one whose schema changes, which an import forbids.
+- Publishing updates only while the command runs. `pgoutput` goes by the publication as it was at each change, so the others were never sent.
+- An event trigger needs a superuser.
+- `test_decoding` needs no publication, but is optional, and its text is no stable interface. It would replace the whole reader of changes.
 
 **Test.** `a_table_that_loses_its_key_takes_updates_again`.
 

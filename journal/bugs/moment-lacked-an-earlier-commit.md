@@ -10,10 +10,20 @@ second ahead, every moment had such holes.
 **Fix.** A leader that is handed over to begins at its predecessor's clock, and one after a failover waits for the time of day to catch up. A session
 takes the clock of each step to the next.
 
-That leaves commits of different sessions at different partitions while the clocks differ. Nothing passes between those, so no timestamp can order
-them. A restore would have to use only timestamps at which a snapshot's rounds were run (SNAPSHOT-2), about twice a second in every busy split
-database. That is not built.
+That left commits of different sessions at different partitions while the clocks differ. Nothing passes between those, so no timestamp can order
+them. The timestamp of a snapshot does (SNAPSHOT-2). Three ways were weighed, and the last was built, in format 10:
+
+- Stamp commits with the cell's time. That changes the commit path, and is wrong from a clock's jump until the next comparison.
+- Take a snapshot twice a second in every busy split database, and restore only those. Every healthy cluster would pay, and lose its exact moments.
+- **Compare the leaders' clocks that often, and take such a *clean cut* only if they differ.** A difference that one round trip cannot show is about
+  as small as a commit takes anyway. A moment is restored as the clean cut just before it, by the cell's time, so it is still right to a second.
+
+**Still open.** A clean cut needs every partition, so none is taken while one has no leader. Where leaders cannot reach each other for seconds,
+nothing can know the order of their commits, and either the order or the precision must go. A cut of just the partitions that answer would mend the
+case in which the others are really down, but cannot tell that from the first. Refusing would take these moments from clusters whose clocks agree.
+See `tests/known-issues/archive/moment_reorders_sessions_while_a_partition_is_down.py`.
 
 **Test.** `a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began`.
 
 **Cost.** A split database's failover takes up to 100 ms more, if its last commit was that recent. Its steps carry 16 more bytes, in format 9.
+While it commits, each partition has up to eight more calls a second. While its clocks differ, up to four snapshots a second are taken, and its moments are right to half a second.

@@ -76,6 +76,16 @@ def directory_place(c, *schedule, name="backups"):
     return place
 
 
+def snapshot(c, place):
+    """A copy of the place as it is at one instant."""
+    for index in range(3):
+        c.signal(index, signal.SIGSTOP)
+    copy = shutil.copytree(place, c.scratch / "copy")
+    for index in range(3):
+        c.signal(index, signal.SIGCONT)
+    return copy
+
+
 TABLE = "CREATE TABLE t (id serial PRIMARY KEY, v text)"
 HUNDRED = "INSERT INTO t (v) SELECT 'x' FROM generate_series(1, 100)"
 COUNT = "SELECT count(*) FROM t"

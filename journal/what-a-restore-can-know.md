@@ -1,0 +1,28 @@
+# What a restore can know
+
+`fleet restore` has only the files of one place. It gave an old state in silence from a place that a successor had never used, and refused the idle moments
+of a lost cluster. Both came from an archive that said nothing once commits ended.
+
+## Attestations
+Every nine seconds each cell now writes the time, and where the logs of its resting databases end. A database rests once most replicas of each partition
+have named the same end for eight seconds, and the archive reaches that.
+
+A time alone would have been smaller. But a copy can take that file later than the logs, and would then vouch for commits that it lacks. With the ends, a restore checks for itself.
+
+## Successors
+A restored cluster that backs up elsewhere leaves a sign in the archive that it came from. That had been rejected, since a drill's sign would stop the real restore.
+Now the sign names the last attestation that its writer saw. A later one shows that the original lived on, and voids the sign. No clocks of two clusters are compared.
+An original that attests nothing cannot void it, so the refusal names the file to remove.
+
+## Three cases that have no fix
+A restore is a function of the bytes at its place. In each row, two histories leave the same bytes. The first must be restored, so the second is too.
+
+| must be restored | has the same bytes |
+| --- | --- |
+| the place of a cluster that was lost at noon, or a copy of that | a copy that was taken at noon, of a cluster that went on |
+| the same | a place that has taken no write since noon, be it from its cluster or from a successor |
+| an archive from before format 8, whose cluster was lost just before it wrote a file | the same archive, after it has lost that last file |
+
+The third holds for a cell's list too: a fleet that had dropped those databases leaves their backups and logs, and no list that names them.
+Only something outside the place can tell such histories apart, and after the loss of a cluster that is the operator. So the command says until when
+the place was in use, or that an old archive cannot show it.

@@ -99,23 +99,41 @@ impl Object {
     }
 }
 
-/// In a transaction. `pg_dump` does not know that one view reads another through a function.
-fn fill(mut views: VecDeque<&Object>, target: &mut Client) -> Result<()> {
-    let mut put_off = 0;
-    while let Some(view) = views.pop_front() {
-        match target.batch_execute(&format!("SAVEPOINT filling; {}; RELEASE filling", view.sql)) {
-            Err(error)
-                if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)
-                    && put_off < views.len() =>
-            {
-                target.batch_execute("ROLLBACK TO filling; RELEASE filling")?;
-                views.push_back(view);
-                put_off += 1;
-            }
-            outcome => put_off = outcome.map(|()| 0).with_context(|| view.title.clone())?,
+/// In a transaction, which goes on after an error.
+fn attempt(sql: &str, target: &mut Client) -> Result<Option<postgres::Error>> {
+    target.batch_execute("SAVEPOINT attempt")?;
+    let error = target.batch_execute(sql).err();
+    let undo = if error.is_some() { "ROLLBACK TO attempt;" } else { "" };
+    match (target.batch_execute(&format!("{undo} RELEASE attempt")), error) {
+        (Err(later), error) => Err(error.unwrap_or(later).into()),
+        (Ok(()), error) => Ok(error),
+    }
+}
+
+/// Returns those that fail. `pg_dump` does not know that one view reads another through a function, so a view
+/// that meets an unfilled one is put off.
+fn attempt_all<'a>(
+    objects: &'a [Object],
+    target: &mut Client,
+) -> Result<Vec<(&'a Object, anyhow::Error)>> {
+    let (mut left, mut put_off, mut failures) = (VecDeque::from_iter(objects), 0, Vec::new());
+    while let Some(object) = left.pop_front() {
+        let error = attempt(&object.sql, target)?;
+        let is_early = error.as_ref().and_then(|it| it.code())
+            == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+        let others = left.iter().take_while(|it| it.fills()).count();
+        if object.fills() && is_early && put_off < others {
+            left.insert(others, object);
+            put_off += 1;
+            continue;
+        }
+        put_off = 0;
+        match error.map(anyhow::Error::from) {
+            Some(error) if is_transient(&error) => return Err(error),
+            error => failures.extend(error.map(|it| (object, it))),
         }
     }
-    Ok(())
+    Ok(failures)
 }
 
 fn hide_quoted_breaks(dump: &str) -> Result<String> {
@@ -190,32 +208,25 @@ impl Schema {
 
     /// Tries all of it, and keeps none.
     pub fn faults(&self, target: &mut Client) -> Result<Vec<String>> {
-        let (_spinner, mut faults) = (spinner("trying the schema".into()), Vec::new());
-        let mut trial = target.transaction()?;
-        for object in &self.objects {
-            let mut step = trial.transaction()?;
-            match step.batch_execute(&object.sql).map_err(anyhow::Error::from) {
-                Ok(()) => step.commit()?,
-                Err(error) if is_transient(&error) => return Err(error),
-                Err(error) => {
-                    let said = error.downcast_ref().and_then(postgres::Error::as_db_error);
-                    faults.push(format!(
-                        "{}: {}",
-                        object.title,
-                        said.map_or("", |it| it.message())
-                    ));
-                }
-            }
-        }
-        Ok(trial.rollback().map(|()| faults)?)
+        let _spinner = spinner("trying the schema".into());
+        target.batch_execute("BEGIN")?;
+        let failures = attempt_all(&self.objects, target)?;
+        target.batch_execute("ROLLBACK")?;
+        let describe = |(object, error): &(&Object, anyhow::Error)| {
+            let said = error.downcast_ref().and_then(postgres::Error::as_db_error);
+            format!("{}: {}", object.title, said.map_or("", |it| it.message()))
+        };
+        Ok(failures.iter().map(describe).collect())
     }
 
+    /// In a transaction.
     pub fn create(&self, stage: Stage, target: &mut Client) -> Result<()> {
-        let objects = Vec::from_iter(self.objects.iter().filter(|it| it.stage == stage));
-        for run in objects.chunk_by(|one, other| one.fills() && other.fills()) {
-            match run {
-                [only] => target.batch_execute(&only.sql).with_context(|| only.title.clone())?,
-                views => fill(views.iter().copied().collect(), target)?,
+        let runs = self.objects.chunk_by(|one, other| one.fills() && other.fills());
+        for run in runs.filter(|it| it[0].stage == stage) {
+            if let [only] = run {
+                target.batch_execute(&only.sql).with_context(|| only.title.clone())?;
+            } else if let Some((view, error)) = attempt_all(run, target)?.into_iter().next() {
+                return Err(error.context(view.title.clone()));
             }
         }
         Ok(())

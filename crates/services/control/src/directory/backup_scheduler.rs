@@ -72,6 +72,25 @@ pub enum ArchiveRequest {
     NoteForebear(backup::Forebear),
 }
 
+impl ArchiveRequest {
+    pub(super) fn is_order(&self) -> bool {
+        match self {
+            ArchiveRequest::BackUp { .. }
+            | ArchiveRequest::Recreate { .. }
+            | ArchiveRequest::AdoptBackups(_) => true,
+            ArchiveRequest::BeginBranch(_)
+            | ArchiveRequest::NeedsHold { .. }
+            | ArchiveRequest::CheckSites
+            | ArchiveRequest::Unpruned
+            | ArchiveRequest::Stop { .. }
+            | ArchiveRequest::RestoreOnce(_)
+            | ArchiveRequest::HasEnded(_)
+            | ArchiveRequest::NoteForebear(_)
+            | ArchiveRequest::MendGap { .. } => false,
+        }
+    }
+}
+
 pub struct Calendar {
     /// When each tenant is next due, under the policy that was last seen.
     due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Moment>)>,

@@ -201,6 +201,7 @@ impl Request {
     /// carry what makes a late copy harmless.
     pub fn is_order(&self) -> bool {
         match self {
+            Request::Archive(request) => request.is_order(),
             Request::Create(_)
             | Request::Resize { .. }
             | Request::KeepSize { .. }
@@ -217,11 +218,6 @@ impl Request {
             | Request::RevokeToken(_)
             | Request::Leave { .. }
             | Request::Amend(_)
-            | Request::Archive(
-                ArchiveRequest::BackUp { .. }
-                | ArchiveRequest::Recreate { .. }
-                | ArchiveRequest::AdoptBackups(_),
-            )
             | Request::SetQuota(_)
             | Request::Suspend { .. }
             | Request::SetRetirePolicy { .. }
@@ -262,17 +258,6 @@ impl Request {
             | Request::IsOffered { .. }
             | Request::Root(_)
             | Request::Loads
-            | Request::Archive(
-                ArchiveRequest::BeginBranch(_)
-                | ArchiveRequest::NeedsHold { .. }
-                | ArchiveRequest::CheckSites
-                | ArchiveRequest::Unpruned
-                | ArchiveRequest::Stop { .. }
-                | ArchiveRequest::RestoreOnce(_)
-                | ArchiveRequest::HasEnded(_)
-                | ArchiveRequest::NoteForebear(_)
-                | ArchiveRequest::MendGap { .. },
-            )
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }

@@ -267,11 +267,6 @@ impl Control {
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         let at_risk = Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten()));
-        // What is no database is in brackets. Another cell's is not in the mirror.
-        let may_be_split = |name: &&String| {
-            !name.starts_with('(')
-                && self.mirror.record(name).is_none_or(|it| it.partitions.len() > 1)
-        };
         Ok(Forgotten {
             node: node.into(),
             not_told: (others.difference(&told).cloned())
@@ -279,9 +274,14 @@ impl Control {
                 .collect(),
             told: told.into_iter().collect(),
             risk: RISK.into(),
-            may_be_torn: at_risk.iter().filter(may_be_split).cloned().collect(),
+            may_be_torn: at_risk.iter().filter(|it| self.may_be_split(it)).cloned().collect(),
             at_risk,
         })
+    }
+
+    /// What is no database is in brackets. Another cell's is not in the mirror.
+    fn may_be_split(&self, name: &str) -> bool {
+        !name.starts_with('(') && self.mirror.record(name).is_none_or(|it| it.partitions.len() > 1)
     }
 
     async fn give_up_cell(&self, cell: CellId) -> Result<()> {

@@ -62,6 +62,16 @@ pub enum DropRequest {
     HasPurged,
 }
 
+impl DropRequest {
+    pub(super) fn is_order(&self) -> bool {
+        use DropRequest::*;
+        match self {
+            Drop { .. } | Undrop { .. } => true,
+            List(..) | ReleaseName(_) | ExplainCondemned | HasPurged => false,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DroppedTenant {
     pub record: TenantRecord,

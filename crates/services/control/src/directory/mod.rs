@@ -206,7 +206,6 @@ impl Request {
             | Request::Resize { .. }
             | Request::KeepSize { .. }
             | Request::Drop { .. }
-            | Request::Drops(DropRequest::Drop { .. } | DropRequest::Undrop { .. })
             | Request::Move { .. }
             | Request::Drain { .. }
             | Request::Split { .. }
@@ -226,16 +225,11 @@ impl Request {
             | Request::Succeed(_)
             | Request::Root(RootRequest::Return { .. })
             | Request::Salvaged { .. } => true,
+            Request::Drops(request) => request.is_order(),
             Request::Changes { .. }
             | Request::AwaitNews { .. }
             | Request::Orphans(_)
             | Request::Dropped(_)
-            | Request::Drops(
-                DropRequest::List(..)
-                | DropRequest::ReleaseName(_)
-                | DropRequest::ExplainCondemned
-                | DropRequest::HasPurged,
-            )
             | Request::Fates(_)
             | Request::MoveBack { .. }
             | Request::Members

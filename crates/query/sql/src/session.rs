@@ -59,6 +59,13 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// The one value that `SET name TO a, b` means, if the setting can have it.
     fn setting_value(&self, name: &str, values: &[String]) -> Result<String>;
 
+    /// Earlier releases took, and stored, values out of range for the settings that change nothing. Those are passed over.
+    fn is_out_of_range(&self, name: &str, value: &str) -> bool {
+        self.setting_value(name, &[value.to_owned()])
+            .is_err_and(|it| it.state == rookery_value::SqlState::INVALID_PARAMETER_VALUE)
+            && name != "timezone"
+    }
+
     /// For undoing what `set_config` does from here on, within this statement.
     fn save_settings(&self) -> Box<dyn Any + Send>;
 

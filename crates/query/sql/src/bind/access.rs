@@ -93,12 +93,12 @@ impl Binder<'_> {
         self.require_of((self.authority.role, relation), column, SELECT);
     }
 
-    /// For a built-in function. The formula of an index is bound by whoever might read that, who calls nothing.
-    pub(super) fn require_executable(&mut self, function: &rookery_function::Call) {
+    /// For a function of an extension. The formula of an index is bound by whoever might read that, who calls nothing.
+    pub(super) fn require_executable(&mut self, function: impl FnOnce() -> Option<Oid>) {
         if self.authority.is_enforced
             && self.authority.current_user != Roles::OWNER
             && self.scope().clause != Clause::Index
-            && let Some(oid) = crate::system::oid_of_extension_function(function.signature())
+            && let Some(oid) = function()
         {
             self.rely_on([oid]);
             self.require_of((self.authority.current_user, oid), None, EXECUTE);

@@ -239,7 +239,7 @@ impl Binder<'_> {
 
     /// Casts the arguments for the function.
     fn fitted(&mut self, mut function: Call, arguments: Vec<Expr>) -> Result<(Call, Vec<Expr>)> {
-        self.require_executable(&function);
+        self.require_executable(|| crate::system::oid_of_extension_function(function.signature()));
         let arguments = self.convert_for(&mut function, arguments)?;
         Ok((self.under_collation(function, &arguments)?, arguments))
     }

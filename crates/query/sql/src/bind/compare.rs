@@ -10,6 +10,7 @@ use super::dumped::without_arrays;
 use super::scope::Clause;
 use super::{Binder, Located, fault};
 use crate::expr::{Expr, Kind, Op};
+use crate::system::oid_of_operator_function;
 use crate::tree;
 
 /// Ordering rows takes a number of comparisons that grows with the square of their width.
@@ -61,7 +62,10 @@ impl Binder<'_> {
         }
     }
 
-    fn note_applied(&mut self, extension: Option<&'static str>) {
+    fn note_applied(&mut self, extension: Option<&'static str>, symbol: &str, operands: &[Type]) {
+        if extension.is_some() {
+            self.require_executable(|| oid_of_operator_function(symbol, operands));
+        }
         if self.extension_operators.is_some() {
             self.applied_extensions.push(extension);
         }
@@ -113,6 +117,7 @@ impl Binder<'_> {
         if let ("#=", [row, fields]) = (symbol, &operands[..])
             && row.ty.is_row()
         {
+            self.require_executable(|| oid_of_operator_function(symbol, &[row.ty, Type::Hstore]));
             return self.with_hstore_fields(row.clone(), fields.clone()).at(location);
         }
         let ignores_case = types[0] == Type::Citext && matches!(symbol, "~~" | "!~~" | "~" | "!~");
@@ -152,10 +157,17 @@ impl Binder<'_> {
             let texts = self.convert_all(operands, &[Type::Text; 2])?;
             return self.operator(symbol, texts, location);
         }
+        // In PostgreSQL, `citext` has its own operators for patterns.
+        let taken = match types[..] {
+            _ if !symbol.ends_with("~*") => &call.arguments[..],
+            [Type::Citext, Type::Citext | Type::Unknown] => &[Type::Citext; 2],
+            [Type::Citext, _] => &[Type::Citext, Type::Text],
+            _ => &call.arguments[..],
+        };
         let extension = rookery_function::extension::of_operator(&call)
             .map(|extension| extension.name)
-            .or(ExtensionOperator::owner(if ignores_case { &types } else { &call.arguments }));
-        self.note_applied(extension);
+            .or(ExtensionOperator::owner(taken));
+        self.note_applied(extension, symbol, taken);
         self.collated_operation(call, operands)
     }
 
@@ -336,7 +348,7 @@ impl Binder<'_> {
                 list.into_iter().map(|item| self.operator("=", vec![tested.clone(), item], -1));
             return Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?));
         };
-        self.note_applied(ExtensionOperator::owner(&equal.arguments));
+        self.note_applied(ExtensionOperator::owner(&equal.arguments), "=", &equal.arguments);
         let mut operands = vec![self.coerce(tested, equal.arguments[0], CastContext::Implicit)?];
         for item in list {
             let item = self.coerce(item, common, CastContext::Implicit)?;

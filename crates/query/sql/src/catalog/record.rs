@@ -44,6 +44,8 @@ enum Extension {
     VerifiedZones(Oid),
     // Since format 10.
     CheckedKeys,
+    /// That of a sequence.
+    Unlogged(bool),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -54,6 +56,9 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
     };
     if let (Entry::Routine(routine), [Extension::BoundBody(body)]) = (&mut entry, &extensions[..]) {
         Arc::make_mut(routine).bound_body = Some(body.clone());
+    }
+    if let (Entry::Sequence(sequence), [Extension::Unlogged(it)]) = (&mut entry, &extensions[..]) {
+        Arc::make_mut(sequence).is_unlogged = Some(*it);
     }
     if let Entry::Table(table) = &mut entry {
         let table = Arc::make_mut(table);
@@ -84,7 +89,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
-                Extension::BoundBody(_) => {}
+                Extension::BoundBody(_) | Extension::Unlogged(_) => {}
                 Extension::Clauses(clauses) => table.clauses = clauses,
             }
         }
@@ -97,6 +102,10 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
         Entry::Table(table) => table,
         Entry::Routine(routine) if let Some(body) = &routine.bound_body => {
             let extension = Extension::BoundBody(body.clone());
+            return format::encode_in(extension.format(), &(entry, vec![extension]));
+        }
+        Entry::Sequence(sequence) if let Some(is_unlogged) = sequence.is_unlogged => {
+            let extension = Extension::Unlogged(is_unlogged);
             return format::encode_in(extension.format(), &(entry, vec![extension]));
         }
         Entry::Composite(_) | Entry::Routine(_) | Entry::Extension(_) => {
@@ -121,6 +130,7 @@ impl Extension {
     fn format(&self) -> Format {
         use Extension::*;
         match self {
+            Unlogged(_) => Format::TEN,
             StaleIndex(_) | AbandonedIndex(_) | ColumnTuning(..) => Format::FIVE,
             Trigger(_) | InvertedIndex { .. } | RowSecurity => Format::SIX,
             ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) | Exclusion(..) => {

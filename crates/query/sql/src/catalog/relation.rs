@@ -27,6 +27,9 @@ pub struct Sequence {
     /// The table and column that it is dropped with.
     pub owner: Option<(Oid, ColumnId)>,
     pub comment: Option<String>,
+    /// What was said of it, from format 10. It is kept only to be shown again. `None` follows its table.
+    #[serde(skip)]
+    pub is_unlogged: Option<bool>,
 }
 
 /// To use a view, bind `sql` against [`super::Catalog::as_seen_by`] it, with its `search_path`.

@@ -122,12 +122,6 @@ pub struct InstalledExtension {
 }
 
 impl Routine {
-    /// Tells whether its body might look a name up when it runs.
-    pub(crate) fn may_name(&self) -> impl Fn(&str) -> bool {
-        let body = self.body.to_lowercase();
-        move |name| body.contains(&name.to_lowercase()) || body.contains("execute")
-    }
-
     /// Stored SQL calls a function in a schema of this name and its oid, which no renaming or search
     /// path changes. For a function of an extension it is the extension's oid.
     pub const PINNED_SCHEMA: &str = "pg_proc_";

@@ -1,7 +1,6 @@
 //! GRANT and REVOKE of privileges, and ALTER DEFAULT PRIVILEGES.
 
 use rookery_kv::ColumnId;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum, ObjectType};
 use rookery_value::{Error, Notice, Result, SqlState};
 
@@ -41,15 +40,15 @@ impl Editor<'_, '_> {
                 _ => objects.push(self.find_securable(grant.objtype(), name)?),
             }
         }
-        if objects.iter().any(|&it| self.catalog.extension_function(it).is_some())
-            && self.names().format < Format::NINE
-        {
-            // Until then every role may call them, so only a revocation would be lost.
-            if !grant.is_grant {
-                self.names().require_format(Format::NINE, "revoking a function of an extension")?;
-            }
-            objects.retain(|&it| self.catalog.extension_function(it).is_none());
+        let awaited = |&object: &Oid| {
+            let first = self.catalog.extension_function(object)?.0.first_format();
+            (self.names().format < first).then_some(first)
+        };
+        // Until then every role may call them, so only a revocation would be lost.
+        if let Some(format) = objects.iter().find_map(awaited).filter(|_| !grant.is_grant) {
+            self.names().require_format(format, "revoking a function of an extension")?;
         }
+        objects.retain(|it| awaited(it).is_none());
         let grantees = self.grantees(grant)?;
         // All may use the system's schemas.
         for object in objects.into_iter().filter(|&it| !crate::system::is_system_schema(it)) {

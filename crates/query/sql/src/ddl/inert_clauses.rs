@@ -32,7 +32,10 @@ impl Editor<'_, '_> {
                 );
                 return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
             }
-            Relation::Sequence(_) if is_of_log => return Ok(true),
+            Relation::Sequence(_) if is_of_log => {
+                self.set_sequence_unlogged(oid, Some(kind == Kind::AtSetUnLogged));
+                return Ok(true);
+            }
             Relation::Table(table) if is_of_order || table.materialized.is_none() => {
                 table.clauses.clone()
             }
@@ -57,10 +60,24 @@ impl Editor<'_, '_> {
                 clauses.clustered_on = Some(index.oid);
             }
             (Kind::AtDropCluster, _) => clauses.clustered_on = None,
-            _ => clauses.is_unlogged = kind == Kind::AtSetUnLogged,
+            _ if clauses.is_unlogged == (kind == Kind::AtSetUnLogged) => {}
+            _ => {
+                clauses.is_unlogged = !clauses.is_unlogged;
+                let owned =
+                    self.catalog.sequences().filter(|it| it.owner.is_some_and(|it| it.0 == oid));
+                for sequence in Vec::from_iter(owned.map(|it| it.oid)) {
+                    self.set_sequence_unlogged(sequence, None);
+                }
+            }
         }
         self.change_clauses(oid, |it| *it = clauses);
         Ok(true)
+    }
+
+    pub(super) fn set_sequence_unlogged(&mut self, sequence: Oid, is_unlogged: Option<bool>) {
+        if self.context.session.format() >= Format::TEN {
+            self.change_sequence(sequence, |it| it.is_unlogged = is_unlogged);
+        }
     }
 
     /// Before format 9 there is no place for them, and they are forgotten.

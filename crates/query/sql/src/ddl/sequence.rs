@@ -18,6 +18,7 @@ impl Editor<'_, '_> {
         let Some(schema) = self.place(name, create.if_not_exists)? else { return Ok(()) };
         let options = tree::distinct_options(&create.options)?;
         let oid = self.new_sequence(schema, name.relname.clone(), Type::Int8, &options)?;
+        self.set_sequence_unlogged(oid, Some(name.relpersistence == "u"));
         match options.iter().find(|option| option.defname == "restart") {
             Some(restart) => self.adjust_sequence(oid, &[restart]).await,
             None => Ok(()),
@@ -104,8 +105,18 @@ impl Editor<'_, '_> {
         let oid = self.catalog.new_oid()?;
         let counter = SequenceId(self.context.kv.unique_id().sql()?);
         let rule = SequenceRule { start: 1, increment: 1, min: 1, max: limits(ty).1, cycle: false };
-        let mut sequence =
-            Sequence { oid, schema, name, ty, counter, rule, cache: 1, owner: None, comment: None };
+        let mut sequence = Sequence {
+            oid,
+            schema,
+            name,
+            ty,
+            counter,
+            rule,
+            cache: 1,
+            owner: None,
+            comment: None,
+            is_unlogged: None,
+        };
         self.apply_options(&mut sequence, options, true)?;
         self.catalog.put(Entry::Sequence(Arc::new(sequence)));
         Ok(oid)

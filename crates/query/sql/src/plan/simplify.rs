@@ -101,6 +101,10 @@ impl Planner<'_> {
 
     fn conditions(&self, conditions: &[Expr], inputs: &[&Relation]) -> Vec<Expr> {
         let mut terms = Vec::from_iter(conditions.iter().flat_map(|it| self.terms(it)));
+        // The others might fail on a row, which PostgreSQL never shows them.
+        if terms.iter().any(is_never) {
+            return vec![never()];
+        }
         if terms.len() <= COMPARED_MAX {
             let all = terms.clone();
             terms
@@ -116,6 +120,7 @@ impl Planner<'_> {
             (Some(true), _) => Vec::new(),
             (Some(false), _) => vec![never()],
             _ if condition.is_volatile() => vec![condition.clone()],
+            _ if is_null(condition, &SlotSet::new()) => vec![never()],
             (_, Some((Op::And, terms))) => terms.iter().flat_map(|it| self.terms(it)).collect(),
             (_, Some((Op::Not, [test])))
                 if let opposite = test.opposite()
@@ -285,6 +290,7 @@ fn fails(condition: &Expr, nulls: &SlotSet) -> bool {
 
 fn is_null(expr: &Expr, nulls: &SlotSet) -> bool {
     let strict_in = match expr.as_apply() {
+        None if matches!(expr.kind, Kind::Constant(Value::Null)) => return true,
         None => return expr.as_slot().is_some_and(|slot| nulls.contains(&slot)),
         Some((Op::Compare(_) | Op::Cast { .. } | Op::Not, operands)) => operands,
         Some((Op::Call(call), operands)) if call.is_strict() => operands,

@@ -75,6 +75,15 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         self.variables[self.found].value = found.into();
     }
 
+    fn set_locally(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        match self.context.functions().set_setting(name, value, true) {
+            Err(_) if value.is_some_and(|it| self.context.session.is_out_of_range(name, it)) => {
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+
     pub async fn run(mut self) -> Result<Value> {
         let (call, mut former) = (self.call, Vec::new());
         if call.routine.is_security_definer {
@@ -89,7 +98,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 self.context.session.setting(name),
                 self.context.session.lasting_change(name),
             ));
-            self.context.functions().set_setting(name, Some(value), true)?;
+            self.set_locally(name, Some(value))?;
         }
         let flow = self.steps(&self.program.body).await;
         let result = flow.and_then(|flow| self.conclude(flow));
@@ -98,9 +107,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             if result.is_err() || self.context.session.lasting_change(name) == lasting {
                 match identity.as_ref().filter(|_| is_of_identity(name)) {
                     Some(identity) => self.context.session.restore_identity(identity)?,
-                    None => {
-                        _ = self.context.functions().set_setting(name, value.as_deref(), true)?
-                    }
+                    None => self.set_locally(name, value.as_deref())?,
                 }
                 self.context.follow_role_name();
             }

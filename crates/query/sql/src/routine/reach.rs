@@ -42,7 +42,22 @@ impl Mentions {
     }
 
     fn has(&self, oid: Oid, name: &str) -> bool {
-        self.oids.contains(&oid) || words(name).all(|it| self.words.contains(&it))
+        self.oids.contains(&oid) || self.has_name(name)
+    }
+
+    /// EXECUTE can put any name together.
+    fn has_name(&self, name: &str) -> bool {
+        self.words.contains("execute") || words(name).all(|it| self.words.contains(&it))
+    }
+}
+
+impl crate::catalog::Routine {
+    /// Tells whether its body might look a name up when it runs.
+    pub(crate) fn may_name(&self) -> impl Fn(&str) -> bool {
+        let mut mentions = Mentions::default();
+        mentions.add(&self.body);
+        // The type of arrays has its element's name after an underscore.
+        move |name| mentions.has_name(name) || mentions.has_name(&format!("_{name}"))
     }
 }
 

@@ -299,7 +299,11 @@ pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
     });
     let unnumbered =
         |(name, parameters, result)| Procedure { oid: Oid(0), name, parameters, result };
-    let mut all = Vec::from_iter(codecs.into_iter().chain(callable).map(unnumbered));
+    let of_operators = (super::extension_function::OPERATOR_FUNCTIONS.iter())
+        .filter(|it| rookery_function::signatures_named(it.name).next().is_none())
+        .map(|it| (it.name.to_owned(), it.parameters.clone(), it.result));
+    let mut all =
+        Vec::from_iter(codecs.into_iter().chain(callable).chain(of_operators).map(unnumbered));
     let oids = procedure_oids::assign(&Vec::from_iter(all.iter().map(Procedure::signature)));
     all.iter_mut().zip(oids).for_each(|(procedure, oid)| procedure.oid = oid);
     all.sort_by_key(|procedure| procedure.oid);
@@ -339,9 +343,7 @@ pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
 impl Procedure {
     /// Clients look for an extension's functions to learn whether it is installed.
     pub fn exists_in(&self, catalog: &Catalog) -> bool {
-        rookery_function::extension::of_function(&self.name).is_none_or(|own| {
-            own.shares(&self.name) || catalog.extensions().any(|it| it.name == own.name)
-        })
+        self.extension().is_none_or(|own| catalog.extensions().any(|it| it.name == own))
     }
 
     pub fn signature(&self) -> String {

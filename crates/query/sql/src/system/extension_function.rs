@@ -2,15 +2,79 @@
 //! same, which are kept under the oid that `pg_proc` gives it.
 
 use rookery_function::{Signature, extension};
+use rookery_runtime::format::Format;
+use rookery_value::Type;
 
 use super::builtin::{PROCEDURES, Procedure, declared, procedure};
-use crate::catalog::{Catalog, InstalledExtension, Oid, Security, UNRECORDED};
+use crate::catalog::{Catalog, DeclaredType, InstalledExtension, Oid, Security, UNRECORDED};
 
 /// Its form with a dictionary has other types in PostgreSQL, so no dump could name it. It has the privileges of the plain one.
 const UNACCENT: &str = "unaccent";
 
+/// The function that stands behind an operator in PostgreSQL. Most cannot be called here, and only hold privileges.
+pub struct OperatorFunction {
+    extension: &'static str,
+    symbol: &'static str,
+    pub name: &'static str,
+    pub parameters: Vec<DeclaredType>,
+    pub result: DeclaredType,
+    /// As `pg_proc` has it.
+    pub volatility: &'static str,
+}
+
+pub static OPERATOR_FUNCTIONS: rookery_budget::Lazy<Vec<OperatorFunction>> =
+    rookery_budget::Lazy::new(|| {
+        let parse = |line: &'static str| {
+            let [extension, symbol, name, left, right, result, volatility] =
+                Vec::from_iter(line.split_whitespace()).try_into().expect(line);
+            let [left, right, result] =
+                [left, right, result].map(|it| declared(Type::from_name(it)));
+            OperatorFunction {
+                extension,
+                symbol,
+                name,
+                parameters: vec![left, right],
+                result,
+                volatility,
+            }
+        };
+        include_str!("operator_functions.txt").lines().map(parse).collect()
+    });
+
+/// `None` unless the operator is an extension's.
+pub fn oid_of_operator_function(symbol: &str, operands: &[Type]) -> Option<Oid> {
+    let takes = |(own, &ty): (&DeclaredType, &Type)| {
+        [DeclaredType::ANY, DeclaredType::Type(ty)].contains(own)
+    };
+    let function = OPERATOR_FUNCTIONS
+        .iter()
+        .find(|it| it.symbol == symbol && it.parameters.iter().zip(operands).all(takes))?;
+    PROCEDURES
+        .iter()
+        .find(|it| it.name == function.name && it.parameters == function.parameters)
+        .map(|it| it.oid)
+}
+
 impl Procedure {
-    fn extension(&self) -> Option<&'static str> {
+    pub(super) fn behind_operator(&self) -> Option<&'static OperatorFunction> {
+        OPERATOR_FUNCTIONS
+            .iter()
+            .find(|it| it.name == self.name && it.parameters == self.parameters)
+    }
+
+    /// The first in which it can have privileges, if it is an extension's.
+    pub(crate) fn first_format(&self) -> Format {
+        if rookery_function::signatures_named(&self.name).next().is_some() {
+            Format::NINE
+        } else {
+            Format::TEN
+        }
+    }
+
+    pub(super) fn extension(&self) -> Option<&'static str> {
+        if let Some(function) = self.behind_operator() {
+            return Some(function.extension);
+        }
         if self.name == UNACCENT && self.parameters.len() > 1 {
             return None;
         }

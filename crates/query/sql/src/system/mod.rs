@@ -52,7 +52,7 @@ use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub use class::{Class, Names, is_system_schema, split_name};
 pub(crate) use derived::Derived;
-pub use extension_function::oid_of_extension_function;
+pub use extension_function::{oid_of_extension_function, oid_of_operator_function};
 pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};

@@ -239,6 +239,10 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         table.is_some_and(|table| !table.indexes.is_empty()),
         if context.names().is_temporary(class.schema()) {
             "t"
+        } else if let Class::Own(Relation::Sequence(it)) = class
+            && let Some(is_unlogged) = it.is_unlogged
+        {
+            if is_unlogged { "u" } else { "p" }
         } else if logged_with.is_some_and(|it| it.clauses.is_unlogged) {
             "u"
         } else {

@@ -182,7 +182,7 @@ pub fn functions() -> Vec<Effect> {
 
 fn built_in_row(
     context: &Context<'_>,
-    Procedure { oid, name, parameters, result }: &Procedure,
+    procedure @ Procedure { oid, name, parameters, result }: &Procedure,
     sheet: &mut Sheet,
 ) {
     let types = Value::vector(Type::Oid, parameters.iter().map(|ty| ty.oid().into()).collect());
@@ -203,6 +203,7 @@ fn built_in_row(
         .ok()
     });
     let volatility = call.map(|it| VOLATILITIES[it.volatility() as usize]);
+    let volatility = volatility.or_else(|| Some(procedure.behind_operator()?.volatility));
     let traits = values![kind, false, false, null, is_set_returning(name), volatility, "u"];
     let signature = values![parameters.len() as i64, 0, result.oid(), types, null, null, null];
     sheet.push(
@@ -220,7 +221,8 @@ fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
     let has_modes = all().any(|it| it.mode != ParameterMode::In);
     let variadic = all().find(|it| it.mode == ParameterMode::Variadic).and_then(|it| it.ty.item());
     let settings = Vec::from_iter(
-        routine.settings.iter().map(|(name, value)| format!("{name}={value}").into()),
+        (routine.settings.iter().filter(|it| !context.session.is_out_of_range(&it.0, &it.1)))
+            .map(|(name, value)| format!("{name}={value}").into()),
     );
     let [cost, rows] = estimates(routine);
     sheet.push(values![

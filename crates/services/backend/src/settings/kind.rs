@@ -18,11 +18,15 @@ pub enum Kind {
     Always,
     /// Within these bounds.
     Integer(i32, i32),
-    Real,
+    /// The same, if there is a greatest.
+    Real(i32, Option<i32>),
     Milliseconds,
     /// A time that is shown as a bare number, of units of so many milliseconds.
     Ticks(u32),
-    Kilobytes,
+    /// At least so many.
+    Kilobytes(u64),
+    /// The same, of 8 kB each.
+    Blocks(u64),
     /// A flag, or one of these.
     FlagOr(&'static [&'static str]),
     OneOf(&'static [&'static str]),
@@ -64,13 +68,13 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             let number = value.trim().parse().ok().filter(|number| (least..=most).contains(number));
             number.map(|number: i32| number.to_string()).ok_or_else(invalid)
         }
-        Kind::Real => {
-            let number = value.trim().parse().ok().filter(|number: &f64| number.is_finite());
+        Kind::Real(least, most) => {
+            let range = f64::from(least)..=most.map_or(f64::MAX, f64::from);
+            let number = value.trim().parse().ok().filter(|number: &f64| range.contains(number));
             number.map(|number| number.to_string()).ok_or_else(invalid)
         }
-        Kind::Kilobytes => kilobytes(value)
-            .map(|size| in_largest_unit(size, &UNITS_IN_KILOBYTES))
-            .ok_or_else(invalid),
+        Kind::Kilobytes(least) => size(value, 1, least).ok_or_else(invalid),
+        Kind::Blocks(least) => size(value, 8, least).ok_or_else(invalid),
         Kind::FlagOr(all) => among(all).or(flag(value).map(String::from)).ok_or_else(invalid),
         Kind::Milliseconds => {
             let shown = |duration: Duration| {
@@ -139,22 +143,24 @@ fn zone(value: &str) -> Option<TimeZone> {
 
 /// Reads `250`, `1.5s` or `2 min`.
 pub fn duration(value: &str) -> Option<Duration> {
-    quantity(value, &UNITS_IN_MILLISECONDS, ("us", 0.001)).map(Duration::from_millis)
+    quantity(value, &UNITS_IN_MILLISECONDS, ("us", 0.001), 1).map(Duration::from_millis)
 }
 
-fn kilobytes(value: &str) -> Option<u64> {
-    quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0))
+/// A number without a unit counts blocks.
+fn size(value: &str, block_kilobytes: u64, blocks_min: u64) -> Option<String> {
+    let blocks = quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0), block_kilobytes)?;
+    (blocks >= blocks_min).then(|| in_largest_unit(blocks * block_kilobytes, &UNITS_IN_KILOBYTES))
 }
 
-/// In the last of the `units`. The `fraction` of that is read, and never shown.
-fn quantity(value: &str, units: &[(&str, u64)], fraction: (&str, f64)) -> Option<u64> {
+/// In steps of so many of the last of the `units`. The `fraction` of that is read, and never shown.
+fn quantity(value: &str, units: &[(&str, u64)], fraction: (&str, f64), step: u64) -> Option<u64> {
     let number = value.trim().trim_end_matches(char::is_alphabetic);
     let scale = match &value.trim()[number.len()..] {
-        "" => 1.0,
+        "" => step as f64,
         unit if unit == fraction.0 => fraction.1,
         unit => units.iter().find(|(name, _)| *name == unit)?.1 as f64,
     };
-    let amount = (number.trim().parse::<f64>().ok()? * scale).round();
+    let amount = (number.trim().parse::<f64>().ok()? * scale / step as f64).round();
     (0.0..=f64::from(i32::MAX)).contains(&amount).then_some(amount as u64)
 }
 

@@ -156,6 +156,30 @@ impl Writer<'_> {
         self.say(ending.into(), Strictness::Exact)
     }
 
+    /// PostgreSQL checks a foreign key under the policies that bind the tables' owner, and takes a parent that those hide for missing.
+    fn ask_without_policies(&mut self, sql: &str, protocol: Protocol) -> io::Result<Answer> {
+        let forced = self.reference.rows(
+            "select relname from pg_class where relforcerowsecurity and relnamespace = current_schema()::regnamespace",
+        )?;
+        let tables = || forced.iter().flatten().flatten();
+        for table in tables() {
+            self.reference
+                .ask(&format!("alter table {table} no force row level security"), protocol)?;
+        }
+        // With checks pending, that is refused, and the statement is left out.
+        if self.reference.block == Block::Failed {
+            return Ok(Answer::Failed { state: "55006".into(), message: String::new() });
+        }
+        let answer = self.reference.ask(sql, protocol)?;
+        // In a block that has failed, the rollback does it.
+        if self.reference.block != Block::Failed {
+            for table in tables() {
+                self.reference.rows(&format!("alter table {table} force row level security"))?;
+            }
+        }
+        Ok(answer)
+    }
+
     fn say(&mut self, sql: String, strictness: Strictness) -> io::Result<()> {
         let protocol = *self.author.pick(&[Protocol::Simple, Protocol::Extended]);
         let is_control =
@@ -164,7 +188,13 @@ impl Writer<'_> {
         if is_guarded {
             self.reference.rows("savepoint guard")?;
         }
-        let answer = self.reference.ask(&sql, protocol)?;
+        let mut answer = self.reference.ask(&sql, protocol)?;
+        if sql.starts_with("alter table") && answer.state() == Some("23503") {
+            if is_guarded {
+                self.reference.rows("rollback to guard")?;
+            }
+            answer = self.ask_without_policies(&sql, protocol)?;
+        }
         if !is_fair(&sql, &answer) {
             return if is_guarded {
                 self.reference.rows("rollback to guard").map(drop)

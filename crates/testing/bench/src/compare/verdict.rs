@@ -33,8 +33,9 @@ pub enum Verdict {
 impl Expected {
     pub fn judge(&self, given: &Answer) -> Verdict {
         let is_lenient = self.strictness == Strictness::AnyViolation;
-        let is_violation =
-            |state: &str| ["21", "22", "23"].contains(&&state[..2]) || state == "42501";
+        let is_violation = |state: &str| {
+            ["21", "22", "23"].contains(&&state[..2]) || ["42501", "42P22"].contains(&state)
+        };
         match (self.answer.state(), given.state()) {
             (Some(expected), Some(given)) if expected == given => return Verdict::Same,
             (Some(one), Some(other)) if is_lenient && is_violation(one) && is_violation(other) => {

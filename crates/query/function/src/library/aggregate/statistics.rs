@@ -92,7 +92,7 @@ impl Exact {
     /// The sum of their squares is `a` × `b`.
     fn include(&mut self, count: i64, sum: &Numeric, [a, b]: [&Numeric; 2]) -> Result<()> {
         self.count += count;
-        self.sum = self.sum.add(sum)?;
+        self.sum = self.sum.add(sum).or_else(|_| sum.mul_add(&1.into(), &self.sum))?;
         self.squares = a.mul_add(b, &self.squares)?;
         Ok(())
     }

@@ -4,8 +4,9 @@
 //! texts have equal keys, as under PostgreSQL's deterministic collations.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 
-use icu_casemap::CaseMapper;
+use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::{Collator, CollatorBorrowed};
 use icu_locale_core::Locale;
@@ -13,6 +14,7 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, Settings, Type, Value};
+use unicode_segmentation::UnicodeSegmentation;
 
 use super::invalid_parameter;
 use crate::Accumulator;
@@ -83,6 +85,59 @@ pub fn register_later(r: &mut Registry) {
     {
         r.function(signature, |_, _, _| Err(indeterminate_collation()));
     }
+}
+
+pub fn register_latest(r: &mut Registry) {
+    r.function(
+        "_pg_icu_initcap(text, text) -> text",
+        pure!(|text: &str, locale: &str| capitalize(bounded(text)?, &parse(locale)?)),
+    );
+    for symbol in ["<", "<=", ">", ">="] {
+        r.function(
+            format!("_pg_uncollated_{symbol}(asgiven, asgiven) -> bool"),
+            |call, sides, _| {
+                let sign = match uncollated_order(&sides[0], &sides[1])? {
+                    Ordering::Less => '<',
+                    Ordering::Equal => '=',
+                    Ordering::Greater => '>',
+                };
+                Ok(call.name().contains(sign).into())
+            },
+        );
+    }
+}
+
+/// Words are Unicode's, but that for ICU a colon ends one.
+fn capitalize(text: &str, locale: &Locale) -> String {
+    let words = text.split_inclusive(':').flat_map(str::split_word_bounds);
+    let capitalized = words.map(|word| {
+        rookery_budget::checkpoint();
+        TitlecaseMapper::new().titlecase_segment_to_string(word, &locale.id, Default::default())
+    });
+    capitalized.collect()
+}
+
+/// That of arrays or rows, which is known only if it is decided before two texts meet.
+fn uncollated_order(a: &Value, b: &Value) -> Result<Ordering> {
+    let pairs: Vec<_> = match (a, b) {
+        (Value::Array(a), Value::Array(b)) => {
+            a.items.iter().zip(b.items.iter()).map(|it| (a.element, it)).collect()
+        }
+        (Value::Record(a, _), Value::Record(b, _)) => {
+            a.iter().zip(b.iter()).map(|(a, b)| (a.0, (&a.1, &b.1))).collect()
+        }
+        _ => Vec::new(),
+    };
+    for (ty, (a, b)) in pairs {
+        rookery_budget::checkpoint();
+        if ty.is_string() && !a.is_null() && !b.is_null() {
+            return Err(indeterminate_collation());
+        }
+        if uncollated_order(a, b)?.is_ne() {
+            break;
+        }
+    }
+    Ok(a.cmp(b))
 }
 
 /// `min` or `max` without a collation, which has an answer only while it has nothing to compare.

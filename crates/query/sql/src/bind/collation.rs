@@ -2,7 +2,7 @@
 //! sort key in its place, so `a < b` becomes `_pg_sort_key(a, 'sv') < _pg_sort_key(b, 'sv')`.
 //! Equality is that of bytes under every collation, so grouping, joins and uniqueness need no key.
 
-use rookery_function::{Call, Comparison, resolve_named};
+use rookery_function::{Call, Comparison, has_own_order, resolve_named};
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, Node};
 use rookery_value::cast::CastContext;
@@ -74,20 +74,32 @@ impl<'a> Binder<'a> {
 
     pub(super) fn collated_order(&self, order: &[SortKey]) -> Result<Vec<SortKey>> {
         let collated = |key: &SortKey| {
-            Ok(SortKey { expr: self.sort_keys(vec![key.expr.clone()])?.remove(0), ..*key })
+            let exprs = vec![key.expr.clone()];
+            // A subquery may never run.
+            let expr = match self.lacks_collation(&exprs)
+                && self.scopes.iter().rev().skip(1).any(|it| !it.items.is_empty())
+            {
+                true => uncollated(exprs)?,
+                false => self.sort_keys(exprs)?.remove(0),
+            };
+            Ok(SortKey { expr, ..*key })
         };
         order.iter().map(collated).collect()
     }
 
     /// What stands for these when they are ordered against each other.
-    fn sort_keys(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    fn sort_keys(&self, mut exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
-            return self.rows_of_sort_keys(exprs);
+            return self.rows_of_keys(exprs, Self::sort_keys);
         }
         if exprs.iter().any(|it| has_own_order(it.ty)) {
             return exprs.into_iter().map(|it| internal_call("_pg_order_key", vec![it])).collect();
         }
-        match self.locale_of(&exprs)? {
+        let locale = self.locale_of(&exprs)?;
+        if exprs.iter().all(|it| self.may_hold_own_order(it)) {
+            exprs = exprs.into_iter().map(with_order_keys).collect::<Result<_>>()?;
+        }
+        match locale {
             Some(locale) => {
                 exprs.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()
             }
@@ -95,7 +107,34 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn rows_of_sort_keys(&self, rows: Vec<Expr>) -> Result<Vec<Expr>> {
+    /// The same, but that texts whose collations conflict stay as they are, and no others do.
+    fn keys_around_conflict(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+        match self.sort_keys(exprs.clone()) {
+            Ok(keys) => {
+                keys.into_iter().map(|it| internal_call("_pg_order_key", vec![it])).collect()
+            }
+            Err(error) if error.state != SqlState::INDETERMINATE_COLLATION => Err(error),
+            Err(_) if exprs[0].ty.is_row() => self.rows_of_keys(exprs, Self::keys_around_conflict),
+            Err(_) => Ok(exprs),
+        }
+    }
+
+    /// Whether it is a row, or an array of rows, that may have a field which [`has_own_order`].
+    pub(super) fn may_hold_own_order(&self, expr: &Expr) -> bool {
+        let ty = expr.ty.element().unwrap_or(expr.ty);
+        let holds = |fields: Vec<Expr>| {
+            fields.iter().any(|it| has_own_order(it.ty) || self.may_hold_own_order(it))
+        };
+        self.has_present_results
+            && ty.is_row()
+            && self.parts(expr).or_else(|| self.parts(&Expr::null(ty))).is_none_or(holds)
+    }
+
+    fn rows_of_keys(
+        &self,
+        rows: Vec<Expr>,
+        keys_of: fn(&Self, Vec<Expr>) -> Result<Vec<Expr>>,
+    ) -> Result<Vec<Expr>> {
         let is_written = |row: &Expr| matches!(row.as_apply(), Some((Op::Row { .. }, _)));
         // Any other row is computed once for each field.
         let parts = |row| self.parts(row).filter(|_| is_written(row) || !row.is_volatile());
@@ -106,7 +145,7 @@ impl<'a> Binder<'a> {
             .filter(|all| all.iter().all(|it| it.len() == all[0].len()))
             .ok_or_else(unordered_rows)?;
         for at in 0..fields[0].len() {
-            let keys = self.sort_keys(fields.iter().map(|it| it[at].clone()).collect())?;
+            let keys = keys_of(self, fields.iter().map(|it| it[at].clone()).collect())?;
             fields.iter_mut().zip(keys).for_each(|(row, key)| row[at] = key);
         }
         let keyed = |(row, keys)| match is_written(&row) {
@@ -167,7 +206,16 @@ impl<'a> Binder<'a> {
         } else if orders && self.lacks_collation(&operands) {
             return uncollated(operands);
         } else if orders {
-            operands = self.sort_keys(operands)?;
+            operands = match self.sort_keys(operands.clone()) {
+                Err(error)
+                    if error.state == SqlState::INDETERMINATE_COLLATION
+                        && self.format >= Format::TEN =>
+                {
+                    let keys = self.keys_around_conflict(operands)?;
+                    return internal_call(&format!("_pg_uncollated_{}", call.name()), keys);
+                }
+                keys => keys?,
+            };
         }
         let ty = call.result;
         Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
@@ -178,8 +226,17 @@ impl<'a> Binder<'a> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
         }
-        let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let like = Expr::null_like(exprs);
+        let Some(locale) = self.locale_of(exprs)? else {
+            let needs_keys = |it: &Expr| has_own_order(it.ty) || self.may_hold_own_order(it);
+            if !self.has_present_results || !exprs.iter().all(needs_keys) {
+                return Ok(None);
+            }
+            for expr in exprs {
+                *expr = internal_call("_pg_order_tagged", vec![expr.clone()])?;
+            }
+            return Ok(Some(like));
+        };
         let function = match like.ty {
             Type::Bpchar | Type::Citext => "_pg_tagged",
             ty if ty.is_string() => "_pg_sort_key",
@@ -197,6 +254,14 @@ impl<'a> Binder<'a> {
 
     pub(super) fn untagged(&mut self, expr: Expr, like: Option<Expr>) -> Result<Expr> {
         let Some(like) = like else { return Ok(expr) };
+        if !like.ty.is_string() {
+            let pair = Expr::apply(
+                Op::Subscript,
+                vec![expr, Expr::constant(1.into(), Type::Int4)],
+                Type::Record,
+            );
+            return Ok(Expr::apply(Op::Field(1), vec![pair], like.ty).typed_like(&like));
+        }
         let text = self.function("_pg_untagged", vec![expr], &[])?;
         Ok(self.coerce(text, like.ty, CastContext::Explicit)?.collated(like.collation))
     }
@@ -222,15 +287,18 @@ pub(super) fn uncollated(operands: Vec<Expr>) -> Result<Expr> {
     internal_call("_pg_uncollated", operands)
 }
 
+pub(super) fn with_order_keys(rows: Expr) -> Result<Expr> {
+    internal_call("_pg_order_keys", vec![rows])
+}
+
+pub(super) fn is_call_of(prefix: &str, expr: &Expr) -> bool {
+    matches!(expr.as_apply(), Some((Op::Call(call), _)) if call.name().starts_with(prefix))
+}
+
 fn internal_call(function: &str, operands: Vec<Expr>) -> Result<Expr> {
     let call = resolve_named(function, &Vec::from_iter(operands.iter().map(|it| it.ty)), &[])?;
     let (ty, location) = (call.result, operands[0].location);
     Ok(Expr::apply(Op::Call(call), operands, ty).at(location))
-}
-
-/// Whether it is held as text, whose order is not the type's.
-pub(super) fn has_own_order(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Tsquery | Type::Tsvector | Type::Hstore)
 }
 
 pub(super) fn unordered_rows() -> Error {

@@ -6,6 +6,7 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, MICROS_PER_DAY, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
+use super::collation::{is_call_of, with_order_keys};
 use super::dumped::without_arrays;
 use super::scope::Clause;
 use super::{Binder, Located, fault};
@@ -278,8 +279,14 @@ impl Binder<'_> {
         };
         let (mut arms, mut equal) = (Vec::new(), Vec::new());
         for (position, pair) in pairs.iter().enumerate() {
-            let decisive =
+            let mut decisive =
                 compare(if position + 1 == pairs.len() { symbol } else { strictly }, pair)?;
+            // It fails if it is reached, and AND goes on after a NULL.
+            if position > 0 && is_call_of("_pg_uncollated", &decisive) {
+                let operands =
+                    vec![Expr::junction(Op::And, equal.clone()), decisive, Expr::null(Type::Bool)];
+                decisive = Expr::apply(Op::Case, operands, Type::Bool);
+            }
             arms.push(Expr::junction(Op::And, [&equal[..], &[decisive]].concat()));
             equal.push(compare("=", pair)?);
         }
@@ -431,6 +438,8 @@ impl Binder<'_> {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
         };
+        let array =
+            if is_call_of("_pg_order_keys", &item) { with_order_keys(array)? } else { array };
         Ok(Expr::apply(Op::Quantified { test: Box::new(test), all }, vec![left, array], Type::Bool))
     }
 }

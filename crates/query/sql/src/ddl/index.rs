@@ -333,6 +333,10 @@ impl Editor<'_, '_> {
         for oid in stale.into_iter().filter(|it| tables.contains(it)) {
             self.permitted.insert(oid);
             let table = self.table(oid);
+            if table.has_former_results(format) {
+                self.compute_again(oid)?;
+                continue;
+            }
             if table.clustered().is_some_and(|key| key.is_stale) {
                 self.rewrite(oid, None)?;
                 continue;

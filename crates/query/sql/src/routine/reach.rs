@@ -1,4 +1,4 @@
-//! Whether a function that is not VOLATILE may yet have effects.
+//! What a function may come to use, and so whether one that is not VOLATILE may yet have effects.
 //!
 //! It may call a VOLATILE one, or `nextval`, and its statement must be ready for that before it begins (NEST-2).
 //! A quoted body's names are looked up only as it runs, so this goes by its words, and errs towards yes.
@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use rookery_function::Volatility;
 
-use crate::catalog::{Catalog, Entry, Oid, View};
+use crate::catalog::{Catalog, Entry, Oid, Routine, View};
 use crate::expr::Effect;
 
 /// What the texts that have been reached so far contain.
 #[derive(Default)]
-struct Mentions {
+pub struct Mentions {
     words: BTreeSet<String>,
     oids: BTreeSet<Oid>,
 }
@@ -24,6 +24,46 @@ fn words(text: &str) -> impl Iterator<Item = String> {
 }
 
 impl Mentions {
+    /// For a stored expression.
+    pub fn reached_from(catalog: &Catalog, text: &str) -> Mentions {
+        let mut mentions = Mentions::default();
+        mentions.add_stored(text);
+        mentions.oids.retain(|&it| catalog.routine(it).is_some());
+        mentions.spread_until(catalog, |_| false);
+        mentions
+    }
+
+    /// Adds the texts of all that is mentioned, and says whether it has stopped at such a function.
+    fn spread_until(&mut self, catalog: &Catalog, is_sought: fn(&Routine) -> bool) -> bool {
+        let (mut reached, mut has_grown) = (BTreeSet::new(), !self.oids.is_empty());
+        while has_grown {
+            let count = reached.len();
+            for entry in catalog.entries() {
+                let mut is_new = |oid, name| self.has(oid, name) && reached.insert(oid);
+                match entry {
+                    Entry::Routine(routine) if is_new(routine.oid, &routine.name) => {
+                        if is_sought(routine) {
+                            return true;
+                        }
+                        self.add(&routine.body);
+                        let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
+                        statements.for_each(|it| self.add_query(it));
+                        let defaults = routine.parameters.iter().flat_map(|it| &it.default);
+                        defaults.for_each(|it| self.add_stored(it));
+                    }
+                    Entry::View(view) if is_new(view.oid, &view.name) => self.add_query(view),
+                    Entry::Table(it) if !it.policies.is_empty() && is_new(it.oid, &it.name) => {
+                        let conditions = it.policies.iter().flat_map(|policy| policy.conditions());
+                        conditions.for_each(|it| self.add_query(it));
+                    }
+                    _ => {}
+                }
+            }
+            has_grown = reached.len() > count;
+        }
+        false
+    }
+
     fn add(&mut self, text: &str) {
         rookery_budget::checkpoint();
         self.words.extend(words(text));
@@ -46,12 +86,12 @@ impl Mentions {
     }
 
     /// EXECUTE can put any name together.
-    fn has_name(&self, name: &str) -> bool {
+    pub fn has_name(&self, name: &str) -> bool {
         self.words.contains("execute") || words(name).all(|it| self.words.contains(&it))
     }
 }
 
-impl crate::catalog::Routine {
+impl Routine {
     /// Tells whether its body might look a name up when it runs.
     pub(crate) fn may_name(&self) -> impl Fn(&str) -> bool {
         let mut mentions = Mentions::default();
@@ -63,33 +103,8 @@ impl crate::catalog::Routine {
 
 pub fn may_reach_effects(catalog: &Catalog, called: &BTreeSet<Oid>) -> bool {
     let mut mentions = Mentions { oids: called.clone(), ..Mentions::default() };
-    let (mut reached, mut has_grown) = (BTreeSet::new(), !called.is_empty());
-    while has_grown {
-        let count = reached.len();
-        for entry in catalog.entries() {
-            let mut is_new = |oid, name| mentions.has(oid, name) && reached.insert(oid);
-            match entry {
-                Entry::Routine(routine) if is_new(routine.oid, &routine.name) => {
-                    if routine.volatility == Volatility::Volatile {
-                        return true;
-                    }
-                    mentions.add(&routine.body);
-                    let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
-                    statements.for_each(|it| mentions.add_query(it));
-                    let defaults = routine.parameters.iter().flat_map(|it| &it.default);
-                    defaults.for_each(|it| mentions.add_stored(it));
-                }
-                Entry::View(view) if is_new(view.oid, &view.name) => mentions.add_query(view),
-                Entry::Table(it) if !it.policies.is_empty() && is_new(it.oid, &it.name) => {
-                    let conditions = it.policies.iter().flat_map(|policy| policy.conditions());
-                    conditions.for_each(|it| mentions.add_query(it));
-                }
-                _ => {}
-            }
-        }
-        has_grown = reached.len() > count;
-    }
     let has_effects =
         |word: &String| word == "execute" || Effect::named(word).any(|it| !it.is_pure());
-    mentions.words.iter().any(has_effects)
+    mentions.spread_until(catalog, |it| it.volatility == Volatility::Volatile)
+        || mentions.words.iter().any(has_effects)
 }

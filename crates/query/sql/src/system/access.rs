@@ -118,7 +118,10 @@ pub fn acl_of(context: &Context<'_>, object: Oid) -> Value {
 fn pg_roles(context: &Context<'_>, sheet: &mut Sheet) {
     for (&oid, role) in &context.catalog().roles().by_oid {
         let settings = Vec::from_iter(
-            role.settings.iter().map(|(name, value)| format!("{name}={value}").into()),
+            role.settings
+                .iter()
+                .filter(|it| !context.session.is_out_of_range(&it.0, &it.1))
+                .map(|(name, value)| format!("{name}={value}").into()),
         );
         sheet.push(values![
             context.role_name(oid),

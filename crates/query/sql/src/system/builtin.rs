@@ -343,7 +343,7 @@ pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
 impl Procedure {
     /// Clients look for an extension's functions to learn whether it is installed.
     pub fn exists_in(&self, catalog: &Catalog) -> bool {
-        self.extension().is_none_or(|own| catalog.extensions().any(|it| it.name == own))
+        self.provider().is_none_or(|own| catalog.extensions().any(|it| it.name == own))
     }
 
     pub fn signature(&self) -> String {

@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, DeclaredType, InstalledExtension, Oid, Security, U
 
 /// Its form with a dictionary has other types in PostgreSQL, so no dump could name it. It has the privileges of the plain one.
 const UNACCENT: &str = "unaccent";
+const ANY_ELEMENT: DeclaredType = DeclaredType::Pseudo(2283);
 
 /// The function that stands behind an operator in PostgreSQL. Most cannot be called here, and only hold privileges.
 pub struct OperatorFunction {
@@ -27,8 +28,8 @@ pub static OPERATOR_FUNCTIONS: rookery_budget::Lazy<Vec<OperatorFunction>> =
         let parse = |line: &'static str| {
             let [extension, symbol, name, left, right, result, volatility] =
                 Vec::from_iter(line.split_whitespace()).try_into().expect(line);
-            let [left, right, result] =
-                [left, right, result].map(|it| declared(Type::from_name(it)));
+            let [left, right, result] = [left, right, result]
+                .map(|it| Type::from_name(it).map_or(ANY_ELEMENT, DeclaredType::Type));
             OperatorFunction {
                 extension,
                 symbol,
@@ -43,9 +44,8 @@ pub static OPERATOR_FUNCTIONS: rookery_budget::Lazy<Vec<OperatorFunction>> =
 
 /// `None` unless the operator is an extension's.
 pub fn oid_of_operator_function(symbol: &str, operands: &[Type]) -> Option<Oid> {
-    let takes = |(own, &ty): (&DeclaredType, &Type)| {
-        [DeclaredType::ANY, DeclaredType::Type(ty)].contains(own)
-    };
+    let takes =
+        |(own, &ty): (&DeclaredType, &Type)| [ANY_ELEMENT, DeclaredType::Type(ty)].contains(own);
     let function = OPERATOR_FUNCTIONS
         .iter()
         .find(|it| it.symbol == symbol && it.parameters.iter().zip(operands).all(takes))?;
@@ -71,12 +71,14 @@ impl Procedure {
         }
     }
 
-    pub(super) fn extension(&self) -> Option<&'static str> {
+    fn extension(&self) -> Option<&'static str> {
+        self.provider().filter(|_| self.name != UNACCENT || self.parameters.len() == 1)
+    }
+
+    /// The extension without which it does not exist.
+    pub(super) fn provider(&self) -> Option<&'static str> {
         if let Some(function) = self.behind_operator() {
             return Some(function.extension);
-        }
-        if self.name == UNACCENT && self.parameters.len() > 1 {
-            return None;
         }
         Some(extension::of_function(&self.name).filter(|it| !it.shares(&self.name))?.name)
     }

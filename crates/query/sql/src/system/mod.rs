@@ -35,6 +35,7 @@ pub mod monitoring;
 mod name;
 mod operator;
 mod operator_class;
+mod operator_tables;
 mod privilege;
 mod procedure_oids;
 mod relation;
@@ -82,6 +83,7 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         builtin::tables,
         access::tables,
         operator_class::tables,
+        operator_tables::tables,
         types::tables,
         relation::tables,
         routine::tables,

@@ -399,7 +399,9 @@ fn definition(context: &Context<'_>, routine: &Routine) -> Result<String> {
     ];
     text.extend(traits.iter().filter(|it| it.0).map(|it| it.1));
     text.extend(traits.iter().any(|it| it.0).then_some('\n'));
-    for (name, value) in &routine.settings {
+    for (name, value) in
+        routine.settings.iter().filter(|it| !context.session.is_out_of_range(&it.0, &it.1))
+    {
         let items = value.split(", ").map(|item| quoted(item.trim_matches('"')));
         let value =
             if name == "search_path" { Vec::from_iter(items).join(", ") } else { quoted(value) };

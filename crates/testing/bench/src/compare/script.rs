@@ -156,7 +156,7 @@ impl Writer<'_> {
         self.say(ending.into(), Strictness::Exact)
     }
 
-    /// PostgreSQL checks a foreign key under the policies that bind the tables' owner, and takes a parent that those hide for missing.
+    /// PostgreSQL checks a foreign key under the policies that bind the tables' owner, so it misses a hidden parent, and a hidden orphan.
     fn ask_without_policies(&mut self, sql: &str, protocol: Protocol) -> io::Result<Answer> {
         let forced = self.reference.rows(
             "select relname from pg_class where relforcerowsecurity and relnamespace = current_schema()::regnamespace",
@@ -188,13 +188,12 @@ impl Writer<'_> {
         if is_guarded {
             self.reference.rows("savepoint guard")?;
         }
-        let mut answer = self.reference.ask(&sql, protocol)?;
-        if sql.starts_with("alter table") && answer.state() == Some("23503") {
-            if is_guarded {
-                self.reference.rows("rollback to guard")?;
-            }
-            answer = self.ask_without_policies(&sql, protocol)?;
-        }
+        let checks_keys = sql.starts_with("alter table")
+            && (sql.contains(" foreign key ") || sql.contains(" type "));
+        let answer = match checks_keys && self.reference.block != Block::Failed {
+            true => self.ask_without_policies(&sql, protocol)?,
+            false => self.reference.ask(&sql, protocol)?,
+        };
         if !is_fair(&sql, &answer) {
             return if is_guarded {
                 self.reference.rows("rollback to guard").map(drop)

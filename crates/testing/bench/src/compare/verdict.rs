@@ -45,6 +45,7 @@ impl Expected {
             (Some("23505"), None) | (None, Some("23505")) if self.may_shuffle_keys(given) => {
                 return Verdict::Parted;
             }
+            (_, Some("42501")) if self.would_test_a_hidden_row(given) => return Verdict::Parted,
             _ => {}
         }
         let [expected, given] = [&self.answer, given].map(|answer| self.lines(answer));
@@ -60,6 +61,17 @@ impl Expected {
             "{}\n    PostgreSQL: {expected}\n    Rookery: {given}",
             self.sql
         ))
+    }
+
+    /// PostgreSQL shows the WHERE of a DO UPDATE a row that policies hide, which gives its values away. Rookery refuses first.
+    fn would_test_a_hidden_row(&self, given: &Answer) -> bool {
+        let Answer::Failed { message, .. } = given else { return false };
+        let table =
+            message.split_once("(USING expression) for table ").map(|it| it.1.trim_matches('"'));
+        let filter =
+            self.sql.split_once(" do update set ").and_then(|it| it.1.split_once(" where "));
+        let filter = filter.and_then(|it| it.1.split(" returning ").next());
+        table.zip(filter).is_some_and(|(table, filter)| filter.contains(&format!("{table}.")))
     }
 
     fn may_shuffle_keys(&self, given: &Answer) -> bool {

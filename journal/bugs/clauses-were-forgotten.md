@@ -10,4 +10,4 @@
 
 **Test.** `tests/sql/kept_clauses.slt`.
 
-**Cost.** A logged table can no longer be given a key to an unlogged one. `UNLOGGED` is still forgotten for a sequence that no column owns.
+**Cost.** A logged table can no longer be given a key to an unlogged one.

@@ -6,7 +6,7 @@
 
 **Cause.** They are built in, and only entries of the catalog had privileges.
 
-**Fix.** From format 9 each can have them under its oid in `pg_proc`, and a dump carries them. Until then the revocation gets 0A000. Operators, checks, indexes and generated columns still ask for none.
+**Fix.** From format 9 each can have them under its oid in `pg_proc`, and a dump carries them. Until then the revocation gets 0A000. [Operators followed](revoke-missed-an-extensions-operators.md).
 
 **Test.** `tests/sql/rookery/extension_privileges.slt`.
 

@@ -1,0 +1,20 @@
+# make compare differed on some seeds
+
+**Found by.** `make compare`, on three known seeds and on 12 of 200 new ones.
+
+**How it showed.**
+- 42P22 where PostgreSQL compares nothing: beside a condition that is always NULL (7300011), after a NULL in a row (8100105), in a sort that never runs (8100069), and for arrays and whole rows.
+- 42501 from a `DO UPDATE` whose `WHERE` left a hidden row alone (8100077).
+- A change of a foreign key that failed on only one side (7300048, 8100028).
+- 42P22 from one row of a write, where PostgreSQL first met 23505 at another (7100001).
+
+**Cause.** The first were raised while binding, or by terms that need not be computed. The second held the row against the policies before any `WHERE`.
+The third is PostgreSQL's own fault. Under `FORCE ROW LEVEL SECURITY` it checks a key against only the rows that the owner sees, so it refuses a sound key and accepts an orphan. Rookery stored no orphan.
+In the last, both answers are right.
+
+**Fix.** A conflict of collations fails when two texts meet. A `WHERE` that does not read the hidden row comes first.
+The comparison lifts the policies while PostgreSQL checks a key, and counts 42P22 among the errors that a row can give. It ends a run where PostgreSQL has shown a hidden row to that `WHERE`, which Rookery refuses on purpose.
+
+**Test.** `tests/sql/own_orders.slt`, and those seeds.
+
+**Cost.** None.

@@ -6,8 +6,9 @@
 
 **Cause.** A child whose parent existed when it was written was not checked again.
 
-**Fix.** If the statement also deletes from the parent's table, the check is queued for its end, in order with the cascades.
+**Fix.** If another part of the statement may cascade, the check is queued for its end, in order with the cascades.
+An independent test found that the first fix missed grandparents and updated keys, and gave a false 23503 for a row that was gone, by looking at its siblings.
 
 **Test.** `tests/sql/late_checks.slt`.
 
-**Cost.** For the rest of that transaction, each child of that table is checked twice.
+**Cost.** For the rest of that transaction, each child under a cascading key is checked twice.

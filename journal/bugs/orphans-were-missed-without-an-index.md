@@ -7,6 +7,7 @@
 **Cause.** The check rode on the verification of a table's last index.
 
 **Fix.** It is a job of its own (`ddl/orphans.rs`), and each table records that it has had it.
+A key from `timestamp` or `date` to `timestamptz` is left out. An independent test found sound ones called invalid, since their rows were written in another zone.
 
 **Test.** `a_foreign_key_that_format_7_broke_is_no_longer_called_valid`, on `tests/backups/unindexed-orphans`.
 

@@ -2,14 +2,14 @@
 
 **Found by.** An independent test of roles.
 
-**How it showed.** After a `REVOKE` or `DROP ROLE`, a transaction on an older snapshot still got rows and notices, if its statement then ran into a limit or a timeout. It could end the sessions of a role that it had lost. It also read a view that had been revoked and then dropped.
+**How it showed.** After a `REVOKE` or `DROP ROLE`, a transaction on an older snapshot still got rows and notices, if its statement then ran into a limit or a timeout. It could end the sessions of a role that it had lost.
 
-**Cause.** A statement was held against the present catalog only after it had run, and not after such errors. An object that was gone counted as no loss.
+**Cause.** A statement was held against the present catalog only after it had run, and not after such errors.
 
-**Fix.** It is also checked before it runs. The first use of another owner's object that has been dropped since the snapshot gets 40001.
+**Fix.** It is also checked before it runs.
 
-**What is left.** One that the transaction had used before is still read, so that a dump outlasts a `DROP TABLE`.
+**What is left.** Such a reader still reads what was revoked and then dropped, since the present catalog cannot tell that from a plain drop. We made the first use of any dropped object fail with 40001. An independent test showed that this broke a backup role's `pg_dump --jobs` and queries of `information_schema` where nothing was revoked, so it was undone. A count of revocations in the catalog would tell the two apart, and has not been tried.
 
 **Test.** `a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else`, `a_reader_on_an_older_snapshot_ends_no_session_of_a_role_that_it_has_lost`.
 
-**Cost.** That 40001 comes also where nothing was revoked before the drop. The database's owner never gets it.
+**Cost.** None.

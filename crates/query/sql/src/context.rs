@@ -47,7 +47,7 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct TransactionState {
-    pub(crate) committed: Option<Arc<Generation>>,
+    committed: Option<Arc<Generation>>,
     private: Option<Private>,
     /// The entries that are locked, in order. Locks for reading outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
@@ -55,8 +55,8 @@ pub struct TransactionState {
     /// Those that have yet to be locked.
     pub(crate) lookups: Lookups,
     pub(crate) duties: DeferredChecks,
-    /// Tables that a statement has deleted from beside its other writes. A parent that is found there may be gone when that ends.
-    pub(crate) doomed_parents: BTreeSet<Oid>,
+    /// One part of a statement may have taken away the parent that another part had found for its row.
+    pub(crate) rechecks_children: bool,
     pub(crate) searches: Searches,
     pub(crate) snapshots: Snapshots,
     /// Whether any statement has set out to write rows.
@@ -78,7 +78,6 @@ pub struct TransactionState {
     pub has_begun_write: bool,
     /// The latest catalog in which this role was found to have lost nothing.
     pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
-    pub(crate) dropped: crate::revocation::Dropped,
     /// It may have waited for an advisory lock of its session's.
     pub session_has_waited: bool,
     /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
@@ -313,12 +312,6 @@ impl Context<'_> {
     pub(crate) async fn rely_on_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
         if self.state.nesting.never_waits {
             return Ok(());
-        }
-        if self.session.identity().is_some() {
-            entries
-                .iter()
-                .chain(&reads.entries)
-                .try_for_each(|&it| self.state.dropped.admit(it))?;
         }
         if self.kv.needs_no_locks() {
             return self.refresh().await;

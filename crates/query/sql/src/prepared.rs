@@ -509,9 +509,9 @@ impl Context<'_> {
         self.refuse_if_read_only(command)?;
         self.state.has_written = true;
         self.state.has_begun_write = true;
-        if command == "MERGE" || prepared.bound.shape.targets.len() > 1 {
-            self.state.doomed_parents.extend(&prepared.bound.shape.deleted_from);
-        }
+        let shape = &prepared.bound.shape;
+        self.state.rechecks_children |=
+            shape.may_cascade && (command == "MERGE" || shape.targets.len() > 1);
         self.state.writing_statements += 1;
         self.state.nesting.statement = self.state.writing_statements;
         Ok(())

@@ -124,30 +124,6 @@ impl Comparison<'_> {
     }
 }
 
-/// Nothing says whether a privilege was revoked before its object was dropped. So a role may go on with
-/// such an object only if its transaction had used it before, for which PostgreSQL's DROP would have waited.
-#[derive(Default)]
-pub(crate) struct Dropped {
-    /// Those of other owners that the snapshot has, and the present catalog has not.
-    objects: BTreeSet<Oid>,
-    used: BTreeSet<Oid>,
-}
-
-impl Dropped {
-    pub fn admit(&mut self, object: Oid) -> Result<()> {
-        if self.objects.contains(&object) && !self.used.contains(&object) {
-            return Err(changed_privileges());
-        }
-        self.used.insert(object);
-        Ok(())
-    }
-}
-
-fn changed_privileges() -> Error {
-    let message = "could not serialize access due to a concurrent change of privileges";
-    Error::aborted(AbortCause::SchemaChange, message)
-}
-
 impl Context<'_> {
     /// The latest version of the catalog that its roles have been held against.
     pub fn privileges_upheld_at(&self) -> SchemaVersion {
@@ -172,14 +148,9 @@ impl Context<'_> {
             now.roles().by_oid.contains_key(role) && now.roles().may_become(own, *role)
         };
         if !(roles.iter().all(remains) && Comparison::upholds([then, now], &roles)) {
-            return Err(changed_privileges());
+            let message = "could not serialize access due to a concurrent change of privileges";
+            return Err(Error::aborted(AbortCause::SchemaChange, message));
         }
-        let committed = self.state.committed.iter().flat_map(|it| it.catalog.entries());
-        let securable = committed.filter(|it| it.securable().is_some()).map(Entry::oid);
-        let is_own =
-            |object| roles.iter().any(|&it| it == Roles::OWNER || it == then.owner(object));
-        let objects = securable.filter(|&it| now.entry(it).is_none() && !is_own(it)).collect();
-        self.state.dropped.objects = objects;
         self.state.upheld = Some((version, current));
         Ok(())
     }

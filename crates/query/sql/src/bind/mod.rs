@@ -320,8 +320,8 @@ impl<'a> Binder<'a> {
         self.catalog
     }
 
-    pub fn note_deletion(&mut self, table: Oid) {
-        self.shape.deleted_from.push(table);
+    pub fn note_cascade(&mut self) {
+        self.shape.may_cascade = true;
     }
 
     /// Notes that one more part of the statement writes `table`.

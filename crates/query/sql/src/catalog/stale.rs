@@ -174,12 +174,10 @@ impl Catalog {
         if !self.may_have_stale_index {
             return Vec::new();
         }
-        let writes = |action| !matches!(action, Action::Refuse | Action::Restrict);
-        let cascades = |key: &ForeignKey| writes(key.on_update) || writes(key.on_delete);
         let (mut reached, mut unseen) = (BTreeSet::new(), relations.to_vec());
         while let Some(oid) = unseen.pop() {
             if reached.insert(oid) {
-                let children = self.references_to(oid).filter(|(_, key)| cascades(key));
+                let children = self.references_to(oid).filter(|(_, key)| key.cascades());
                 unseen.extend(children.map(|(child, _)| child.oid));
             }
         }

@@ -286,6 +286,15 @@ pub struct ForeignKey {
     pub comment: Option<String>,
 }
 
+impl ForeignKey {
+    /// Whether a change of a parent may write its children.
+    pub fn cascades(&self) -> bool {
+        [self.on_update, self.on_delete]
+            .iter()
+            .any(|it| !matches!(it, Action::Refuse | Action::Restrict))
+    }
+}
+
 /// What happens to the children when their parent's key goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {

@@ -74,7 +74,9 @@ impl OrphanSearch {
             return Ok(None);
         }
         let writer = context.generation().writer(self.table, context.session.format())?;
-        let links = Vec::from_iter(writer.parents.iter().filter(|it| it.key.validated));
+        let links = Vec::from_iter(
+            writer.parents.iter().filter(|it| it.key.validated && !it.depends_on_time_zone()),
+        );
         let access =
             Access::read(links.iter().fold(ColumnSet::NONE, |all, it| all | it.child_columns));
         let (direction, sees, limit) =

@@ -37,8 +37,8 @@ pub struct Shape {
     pub writes: Vec<(CacheId, Arc<Write>)>,
     /// The table of each part that writes.
     pub targets: Vec<Oid>,
-    /// Those that it deletes from.
-    pub deleted_from: Vec<Oid>,
+    /// One of them does more than insert.
+    pub may_cascade: bool,
     /// It writes, and its subqueries neither lock rows nor have effects.
     pub has_plain_subqueries: bool,
     /// A subquery locks rows, which a function of the query around it may change first.

@@ -31,11 +31,14 @@ pub enum DeferredCheck {
     Exclusion { table: Oid, index: Oid, entry: Vec<u8> },
     /// The AFTER triggers for a statement are to fire, unless a cascade has written more since.
     EndOfOperation { table: Oid, event: TriggerEvent },
+    /// The same as `Orphan`, for a child whose parent was there.
+    Recheck { table: Oid, constraint: Oid, row_key: Vec<u8>, key: Vec<Value> },
 }
 
 impl DeferredCheck {
     fn table(&self) -> Oid {
         let (DeferredCheck::Orphan { table, .. }
+        | DeferredCheck::Recheck { table, .. }
         | DeferredCheck::ParentGone { table, .. }
         | DeferredCheck::Trigger { table, .. }
         | DeferredCheck::EndOfOperation { table, .. }
@@ -193,8 +196,14 @@ impl Context<'_> {
                 Some(link) if self.state.duties.defers(*constraint, link.key.timing) => {
                     self.defer(table, &deferred_check).await
                 }
-                Some(link) => link.settle_orphan(self, row_key, key).await,
+                Some(link) => link.settle_orphan(self, row_key, key, false).await,
                 None => Ok(()),
+            },
+            DeferredCheck::Recheck { constraint, row_key, key, .. } => match link(*constraint) {
+                Some(link) if !self.state.duties.defers(*constraint, link.key.timing) => {
+                    link.settle_orphan(self, row_key, key, true).await
+                }
+                _ => Ok(()),
             },
             DeferredCheck::ParentGone { constraint, old, new, .. } => match link(*constraint) {
                 Some(link) if self.state.duties.defers(*constraint, link.timing_for(new)) => {

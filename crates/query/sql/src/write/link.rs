@@ -123,15 +123,23 @@ impl Link {
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
         self.note_pending(context);
-        if self.parent_exists(context, &key, buffer).await?
-            && !context.state.doomed_parents.contains(&self.key.parent)
-        {
+        let has_parent = self.parent_exists(context, &key, buffer).await?;
+        if has_parent && !(context.state.rechecks_children && self.key.cascades()) {
             return Ok(());
         }
-        let (table, constraint, key) = (self.child.oid, self.key.oid, key.into_vec());
-        context
-            .owe(DeferredCheck::Orphan { table, constraint, row_key: row_key.to_vec(), key })
-            .await
+        let (table, constraint) = (self.child.oid, self.key.oid);
+        let (row_key, key) = (row_key.to_vec(), key.into_vec());
+        let check = match has_parent {
+            true => DeferredCheck::Recheck { table, constraint, row_key, key },
+            false => DeferredCheck::Orphan { table, constraint, row_key, key },
+        };
+        context.owe(check).await
+    }
+
+    /// Then only the zone in which a child was written says which parent it means.
+    pub fn depends_on_time_zone(&self) -> bool {
+        let is_zoned = |table: &Table, at: usize| table.columns[at].ty == Type::Timestamptz;
+        self.pairs.iter().any(|it| is_zoned(&self.child, it.0) != is_zoned(&self.parent, it.1))
     }
 
     pub async fn is_orphan(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
@@ -219,11 +227,13 @@ impl Link {
         }
     }
 
+    /// If it `had_parent`, that one's action will deal with all other children.
     pub(super) async fn settle_orphan(
         &self,
         context: &mut Context<'_>,
         row_key: &[u8],
         key: &[Value],
+        had_parent: bool,
     ) -> Result<()> {
         if self.parent_exists(context, key, &mut Vec::new()).await? {
             return Ok(());
@@ -233,7 +243,7 @@ impl Link {
         let stored =
             context.kv.get(self.child.rows, row_key, access, Sees::Everything).await.sql()?;
         let in_place = stored.map_or(Ok(false), |stored| self.refers(context, &stored, key))?;
-        if in_place || self.has_children(context, key).await? {
+        if in_place || !had_parent && self.has_children(context, key).await? {
             return Err(self.orphan_error(context, key));
         }
         Ok(())

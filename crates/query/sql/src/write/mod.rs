@@ -79,8 +79,8 @@ pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
     };
     let write = Write { kind, afterwards: binder.take_unread_writes() };
     binder.note_target(write.source().0.oid);
-    if let NodeEnum::DeleteStmt(_) | NodeEnum::MergeStmt(_) = statement {
-        binder.note_deletion(write.source().0.oid);
+    if !matches!(statement, NodeEnum::InsertStmt(it) if it.on_conflict_clause.is_none()) {
+        binder.note_cascade();
     }
     Ok(write)
 }

@@ -21,8 +21,7 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             ("ALTER ROLE clerk NOINHERIT", false),
             ("REVOKE SELECT ON pay FROM staff", false),
             ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY", false),
-            ("REVOKE SELECT ON pay FROM staff; DROP TABLE pay", false),
-            ("DROP TABLE news", true),
+            ("DROP TABLE pay", true),
             ("REVOKE SELECT ON pay FROM other", true),
             ("CREATE TABLE later (); GRANT ALL ON pay TO clerk", true),
         ] {

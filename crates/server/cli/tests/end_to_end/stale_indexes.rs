@@ -206,3 +206,13 @@ fn what_a_corrected_function_gave_holds_until_the_upgrade_and_is_then_computed_a
         sql(&url, &format!("EXPLAIN {}", find(cases[0], "Ann"))).contains("direct_initcap_idx")
     );
 }
+
+#[test]
+fn a_foreign_key_whose_rows_were_written_in_another_zone_stays_valid() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "visits", "local-key");
+    assert_eq!(sql(&url, "SELECT count(*) FROM visit"), "1");
+    // Nothing shows that the search has ended, unless it finds an orphan.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(sql(&url, "SELECT conname FROM pg_constraint WHERE NOT convalidated"), "");
+}

@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""A transaction on an older snapshot still reads a table whose privilege was revoked, if that has then been dropped.
+
+Cause: sql/src/revocation.rs compares only what both catalogs have. Control: the same without the drop.
+"""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import *
+from statements._compare import ask
+
+
+def answer_after(change):
+    sql(url, "GRANT SELECT ON pay, news TO clerk")
+    with connect(url, user="clerk", password="a-long-enough-word") as clerk:
+        clerk.execute("BEGIN; TABLE news")
+        sql(url, f"UPDATE news SET n = n + 1; REVOKE SELECT ON pay FROM clerk; {change}")
+        return ask(clerk, "TABLE pay")
+
+
+with Cluster("--nodes", 1) as c:
+    url = c.create("app", tps=100)
+    sql(url, "CREATE ROLE clerk LOGIN PASSWORD 'a-long-enough-word'; CREATE TABLE pay AS SELECT 100; CREATE TABLE news AS SELECT 1 AS n")
+    assert answer_after("") == "40001"
+    answer = answer_after("DROP TABLE pay")
+verdict(answer == [(100,)], f"the revoked reader is answered {answer}")

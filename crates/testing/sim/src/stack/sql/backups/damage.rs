@@ -327,16 +327,17 @@ fn a_place_that_refuses_removals_is_sorted_no_further_until_it_allows_them() {
         bank.archive().await;
         bank.stack.listing.files.forbids_removals.store(true, Relaxed);
         let mut counts = Vec::new();
-        for _ in 0..4 {
+        for _ in 0..5 {
             bank.pay().await;
             bank.wait(130).await;
             counts.push(bank.archived_files().len());
         }
-        assert_eq!(counts, [counts[0]; 4]);
+        // Each node finds out by sorting once, and a follower's turn may come in the second round.
+        assert_eq!(counts[1..], [counts[1]; 4]);
         bank.stack.listing.files.forbids_removals.store(false, Relaxed);
         bank.wait(130).await;
         assert!(bank.files().iter().all(|it| !it.contains("/incoming/")));
         lose(&bank)
     };
-    assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(4));
+    assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(5));
 }

@@ -554,8 +554,11 @@ fn a_lost_archive_is_written_again_and_costs_few_backups_while_a_large_transacti
         bank.archive().await;
         let mut loader = bank.session(0);
         loader.run_script(&format!("BEGIN; {}", bulk_load(1000))).await.unwrap();
-        bank.wait(5).await;
-        bank.stack.listing.files.by_address.lock().retain(|name, _| !name.contains("/archive."));
+        // A follower may upload the same entries some seconds later, which would leave no gap.
+        for _ in 0..3 {
+            bank.wait(5).await;
+            bank.stack.listing.files.by_address.lock().retain(|it, _| !it.contains("/archive."));
+        }
         for _ in 0..15 {
             bank.pay().await;
             loader.run_script("SELECT 1").await.unwrap();

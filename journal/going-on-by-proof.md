@@ -73,6 +73,10 @@ T writes in P and Q while one replica of Q is down, and is acknowledged. Later c
 and also every commit of Q alone that T had read, which makes it a fourth replica. To undo T is to undo acknowledged commits in P, which has lost no disk. So the database either stays down, as it does until `fleet forget`, or shows one half.
 Set-aside files of different moments are the same case. A restore from the archive gives a whole state. `tests/known-issues/replicas/forget_leaves_half_of_a_transaction.py` shows it.
 
+### A test bed on the machines of its original
+In the first run a cluster's disks are copied, the copies are started on the same machines as a test bed and commit, and then all is stopped and the original starts again. In the second the copies were meant to replace it, and the old directories
+are started by mistake. Only what the operator meant differs. The second must not serve without the copies' commits, so the first waits for `fleet forget` too.
+
 ### A clone of running machines
 In the first run a cluster takes a backup, and removes the one that `--keep` no longer allows. In the second its machines are cloned just before, with their memory and addresses, the original is idle, and the clone takes that backup.
 The clone is the first run, step for step, and the place for backups answers it alike. So it removes the same backup, or else `--keep` never removes any. A lease or a counter in that place is cloned with its holder, and numbers that

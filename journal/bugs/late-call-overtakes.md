@@ -26,3 +26,10 @@ for each change to a database. Not measured.
 **Attacked.** An independent review sent some 3,700 plain calls in sequence, on kept-alive connections and through a random node each, in one cell and in two with a round trip of 10 ms, and 2,300 resizes while the directory's nodes were killed
 in turn, also with clocks an hour ahead. None got a 503. Calls that race do: of eight callers that kept resizing one database, 3% on loopback and half at 10 ms, where three of four simultaneous suspensions were refused too. Sixteen commands at once all succeeded.
 It broke the fix with [a wrong clock and a change of leader](wrong-clock-lets-a-late-call-in.md). A later review only read [the change to steady clocks](new-leader-compared-wall-clocks.md).
+
+**Looked at again.** Each way that is left refuses the second history too, and so a call that programs are told to make:
+- Requiring `If-Match` breaks every plain `DELETE`.
+- Requiring it only for a name that was used before breaks every program that drops and creates in a loop.
+- A waiting time after a creation does that too, and a proxy can hold a call for longer.
+
+Such a call destroys nothing at once. With `?purge=true` it gets 428, and without it `db undrop` brings the database back for a day (`a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id`).

@@ -234,10 +234,8 @@ impl Control {
         let tell = async |cell| {
             let patience =
                 if silent.contains_key(&cell) { CELL_PATIENCE } else { CHANGE_PATIENCE * 2 };
-            (
-                cell,
-                self.agent.ask_cell::<Vec<(String, Vec<String>)>>(cell, &cell_rpc, patience).await,
-            )
+            let told = self.agent.ask_cell::<Vec<(String, Vec<String>)>>(cell, &cell_rpc, patience);
+            (cell, told.await)
         };
         let mut answers = join_all(self.agent.cells().into_iter().map(&tell)).await;
         for (cell, _) in

@@ -1,9 +1,6 @@
 # Faults of nodes and sessions that stay, or did not show
 
 ## What stays
-**One full disk of three stops writes.** Leaders were made to pass over one full disk if the others had plenty of room, and its replicas to shed what they could not take and fall behind. Writes then went on beside another
-program's file. But a review of the fix showed that one tenant could then fill the smallest of three disks and end its node, which is worse, so it was undone.
-
 **The end of a session aborts a reader of the catalog.** The reader has seen a table that is then dropped, so it can write only if the drop waits for it. That was tried by hand, with a `lock_timeout` below the 10 ms after
 which a reader gives way. The reader's `DROP VIEW` then succeeded. But its `DROP TYPE` of an enum that the temporary table used got 2BP01, which no retry loop handles, and a test suite's teardown does just that.
 So the 40001 stays. A real fix takes temporary objects out of the shared catalog.

@@ -38,7 +38,8 @@ mod zones;
 
 pub use goal::{Goal, Progress};
 pub use host::{
-    Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, SLICE_REPLICAS_MAX, Status, TICK,
+    Candidate, Claim, Disposal, Effect, Event, HeldLog, Host, Lag, SLICE_REPLICAS_MAX, Shortage,
+    Status, TICK,
 };
 pub use job::{Done, Job, Purpose};
 pub use members::{MemberChange, Members, Swap};

@@ -121,6 +121,11 @@ impl Room {
         self.spare_bytes > -(self.reserve_bytes as i64)
     }
 
+    /// Less than three quarters of the reserve are used.
+    pub fn suffices_for_small_partitions(self) -> bool {
+        !self.is_exhausted && self.spare_bytes > -(self.reserve_bytes as i64) / 4 * 3
+    }
+
     /// Half of the reserve is used. With much more, the store could not compact.
     pub fn is_short(self) -> bool {
         self.is_exhausted || self.spare_bytes < -(self.reserve_bytes as i64) / 2

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{
-    DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, StartupScan, TICK,
+    DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, Shortage, StartupScan, TICK,
 };
 use rookery_runtime::{Caller, Lane, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
@@ -103,6 +103,7 @@ async fn tick(cluster: Arc<Cluster>) {
     for ticks in 1_u64.. {
         let told = linked();
         reporter.tick(&cluster, &told, ticks);
+        cluster.hand_over_for_room();
         cluster.tell(Event::Tick { linked: told.clone() });
         cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
@@ -240,7 +241,11 @@ impl Service for Inbox {
         match format::decode::<Envelope>(&message) {
             // Its leaders did not count with a node that was away, and now catch it up.
             Ok(envelope) => self.0.tell(match self.0.room().filter(|room| room.is_short()) {
-                Some(room) => Event::ReceivedShortOfRoom { from, envelope: envelope.into(), room },
+                Some(room) => {
+                    let shortage =
+                        Box::new(Shortage { room, has_plenty: self.0.disks.have_plenty() });
+                    Event::ReceivedShortOfRoom { from, envelope: envelope.into(), shortage }
+                }
                 None => Event::Received { from, envelope },
             }),
             Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),

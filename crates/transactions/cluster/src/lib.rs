@@ -118,6 +118,7 @@ impl Cluster {
         let (events, event_queue) = mpsc::unbounded_channel();
         let (questions, question_queue) = mpsc::unbounded_channel();
         let disk = driver::Disk { log, store };
+        let disks = Arc::new(Disks::new(network.me()));
         let cluster = Arc::new(Cluster {
             env,
             network,
@@ -137,7 +138,7 @@ impl Cluster {
             waits: Arc::default(),
             delays: Arc::default(),
             disk: disk.clone(),
-            disks: Arc::default(),
+            disks,
             set_aside: Default::default(),
             format: Arc::new(Format::BASE.0.into()),
             present_leaders: Arc::default(),

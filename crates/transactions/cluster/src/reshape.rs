@@ -229,6 +229,17 @@ impl Cluster {
         Reply::Underway
     }
 
+    /// DISK-8. Each write that is refused asks again.
+    pub(crate) fn hand_over_for_room(self: &Arc<Self>) {
+        let leaders = self.disks.take_handovers().into_iter().filter_map(|it| self.leader(it));
+        for leader in leaders.filter(|it| !it.is_draining()) {
+            let (cluster, mut others) = (self.clone(), leader.voters());
+            others.retain(|&it| it != self.network.me());
+            self.env
+                .spawn(async move { _ = cluster.leave(&leader, others, MovePriority::Firm).await });
+        }
+    }
+
     /// Makes one attempt to pass the lead to one of `transferees`.
     async fn leave(
         &self,

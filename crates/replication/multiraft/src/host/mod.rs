@@ -26,6 +26,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::shortage::Shortage;
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::messaging::message::{Message, ReplicaMessage};
@@ -111,7 +112,7 @@ pub enum Event {
     ReceivedShortOfRoom {
         from: NodeId,
         envelope: Box<Envelope>,
-        room: rookery_storage::Room,
+        shortage: Box<Shortage>,
     },
     /// Ends this node's term as the partition's leader, and every transaction of that term.
     StepDown {
@@ -283,8 +284,7 @@ pub struct Host {
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
     retiring: bool,
-    /// What small replicas have been sent to catch up, since the disk became short.
-    caught_up_bytes: u64,
+    taken_while_short: shortage::Taken,
     /// What its last pulses said: whether it is fit and quick, and its bars.
     pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
@@ -355,7 +355,7 @@ impl Host {
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
             retiring: false,
-            caught_up_bytes: 0,
+            taken_while_short: Default::default(),
             pulsed: None,
             touched: Vec::new(),
             confirming: Vec::new(),
@@ -396,7 +396,7 @@ impl Host {
         match event {
             Event::Tick { linked } => self.tick(&linked),
             Event::Received { from, envelope } => {
-                self.caught_up_bytes = 0;
+                self.taken_while_short = Default::default();
                 self.receive(from, envelope);
             }
             Event::Done(Done(outcome)) => self.done(outcome),
@@ -415,8 +415,8 @@ impl Host {
             Event::HandOver { partition, transferees } => {
                 self.with(partition, |replica, out| replica.hand_over(&transferees, out));
             }
-            Event::ReceivedShortOfRoom { from, mut envelope, room } => {
-                self.shed_bulk(&mut envelope, room);
+            Event::ReceivedShortOfRoom { from, mut envelope, shortage } => {
+                self.shed(from, &mut envelope, &shortage);
                 self.receive(from, *envelope);
             }
             Event::StepDown { partition } => self.with(partition, Replica::step_down),

@@ -68,6 +68,26 @@ impl Envelope {
         });
         held_up
     }
+
+    /// Loses the messages with a tenant's rows that `sheds` chooses, by their partition and the most that they may store.
+    pub(crate) fn shed_writes(&mut self, mut sheds: impl FnMut(PartitionId, u64) -> bool) {
+        self.messages.retain(|message| match message {
+            Message::Replica(partition, _) if partition.is_directory() => true,
+            Message::Replica(partition, ReplicaMessage::Chunk(chunk)) => {
+                chunk.start.is_empty() || !sheds(*partition, chunk.size_bytes() as u64)
+            }
+            Message::Replica(partition, ReplicaMessage::Raft(RaftMessage { entries, .. })) => {
+                let commands = entries.iter().filter(|it| it.1 == EntryType::EntryNormal.value());
+                let sizes = commands.map(|(.., data)| match crate::Command::publishes(data) {
+                    true => u64::MAX,
+                    false => data.len() as u64,
+                });
+                let bytes = sizes.fold(0, u64::saturating_add);
+                bytes == 0 || !sheds(*partition, bytes)
+            }
+            _ => true,
+        });
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

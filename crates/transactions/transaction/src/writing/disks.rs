@@ -14,12 +14,16 @@
 //!         take only a small part of it at a time.
 //! DISK-7. Partitions with different leaders may share a disk, and each leader would grant all of its room.
 //!         So the anchor of a transaction that adds much to several also judges the sum of its parts.
+//! DISK-8. Growth does not take a disk half into its reserve, but another program may. Such a disk refuses nothing
+//!         while every other voter's has plenty of room. Its replica sheds what it is sent, and falls behind. If that
+//!         leads, it hands over first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rookery_kv as kv;
+use rookery_layout::PartitionId;
 use rookery_multiraft::State;
 use rookery_runtime::NodeId;
 use rookery_storage::Room;
@@ -47,10 +51,16 @@ const SPARE_BYTES_PER_RESTORED_BYTE: i64 = 4;
 /// What one node knows of its own disk and its peers'. A node that it knows nothing of is held against
 /// no write, since that would not reach it either.
 pub struct Disks {
-    known: Mutex<BTreeMap<NodeId, Disk>>,
+    me: NodeId,
+    known: Mutex<Known>,
     least_spare_bytes: AtomicI64,
     is_refusing: AtomicBool,
+    is_passing_over: AtomicBool,
+    /// DISK-8. Those whose writes only this node's own disk has refused.
+    to_hand_over: Mutex<BTreeSet<PartitionId>>,
 }
+
+type Known = BTreeMap<NodeId, Disk>;
 
 struct Disk {
     room: Room,
@@ -87,14 +97,28 @@ impl Demand {
     }
 }
 
-impl Default for Disks {
-    fn default() -> Disks {
-        let (known, is_refusing) = Default::default();
-        Disks { known, least_spare_bytes: AtomicI64::new(i64::MAX), is_refusing }
-    }
-}
-
 impl Disks {
+    pub fn new(me: NodeId) -> Disks {
+        let (known, is_refusing, is_passing_over, to_hand_over) = Default::default();
+        Disks {
+            me,
+            known,
+            least_spare_bytes: AtomicI64::new(i64::MAX),
+            is_refusing,
+            is_passing_over,
+            to_hand_over,
+        }
+    }
+
+    /// DISK-8.
+    pub fn have_plenty(&self) -> BTreeMap<NodeId, bool> {
+        self.known.lock().iter().map(|(&node, disk)| (node, disk.has_plenty())).collect()
+    }
+
+    pub fn take_handovers(&self) -> BTreeSet<PartitionId> {
+        std::mem::take(&mut self.to_hand_over.lock())
+    }
+
     pub fn hear(&self, node: NodeId, room: Room) {
         let (recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes) =
             Default::default();
@@ -118,15 +142,24 @@ impl Disks {
         let least = known.values().map(|disk| disk.room.spare_bytes).min().unwrap_or(i64::MAX);
         self.least_spare_bytes.store(least, Relaxed);
         self.is_refusing.fetch_and(least <= Room::AMPLE_BYTES, Relaxed);
+        self.is_passing_over.fetch_and(least <= 0, Relaxed);
     }
 
     fn are_ample(&self) -> bool {
         self.least_spare_bytes.load(Relaxed) > Room::AMPLE_BYTES
     }
 
-    fn admit(&self, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
+    fn admit(&self, partition: PartitionId, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
         let mut known = self.known.lock();
-        self.judge(&known, nodes, demand)?;
+        for &node in nodes.iter().filter(|it| known.get(it).is_some_and(|it| !it.takes(demand))) {
+            if can_do_without(&known, node, nodes, demand.bytes) {
+                self.pass_over(node, partition)?;
+            } else if !known[&node].lends_to(demand)
+                || !others_have_plenty(&known, node, nodes, demand.bytes)
+            {
+                return Err(self.refusal(node));
+            }
+        }
         for node in nodes {
             known.entry(*node).and_modify(|disk| disk.pledge(demand));
         }
@@ -145,24 +178,33 @@ impl Disks {
             }
         }
         let known = self.known.lock();
-        sums.into_iter().try_for_each(|(node, sum)| self.judge(&known, &[node], sum))
+        let refuses = |&(node, sum): &(NodeId, Demand)| {
+            let mut parts = parts.iter().filter(|it| it.voters.contains(&node));
+            known.get(&node).is_some_and(|it| !it.takes(sum))
+                && !parts.all(|it| can_do_without(&known, node, &it.voters, sum.bytes))
+        };
+        sums.into_iter().find(refuses).map_or(Ok(()), |(node, _)| Err(self.refusal(node)))
     }
 
-    fn judge(
-        &self,
-        known: &BTreeMap<NodeId, Disk>,
-        nodes: &[NodeId],
-        demand: Demand,
-    ) -> kv::Result<()> {
-        let is_short = |node: &&NodeId| known.get(node).is_some_and(|it| !it.takes(demand));
-        if let Some(node) = nodes.iter().find(is_short) {
-            if !self.is_refusing.swap(true, Relaxed) {
-                tracing::warn!(%node, "writes are refused, because that node's disk is nearly full");
-            }
-            return Err(kv::Error::NoRoom(
-                "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
-                    .into(),
-            ));
+    fn refusal(&self, node: NodeId) -> kv::Error {
+        if !self.is_refusing.swap(true, Relaxed) {
+            tracing::warn!(%node, "writes are refused, because that node's disk is nearly full");
+        }
+        kv::Error::NoRoom(
+            "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
+                .into(),
+        )
+    }
+
+    /// DISK-8. A leader can shed nothing.
+    fn pass_over(&self, node: NodeId, partition: PartitionId) -> kv::Result<()> {
+        if node == self.me {
+            self.to_hand_over.lock().insert(partition);
+            let reason = "its leader's disk is nearly full, and another node is about to lead it";
+            return Err(kv::Error::Overloaded(reason.into()));
+        }
+        if !self.is_passing_over.swap(true, Relaxed) {
+            tracing::warn!(%node, "writes go on with two copies, because that node's disk is full");
         }
         Ok(())
     }
@@ -187,7 +229,13 @@ impl Disks {
     }
 
     /// DISK-5. A follower that is exhausted sheds what it cannot take, and is not needed beside a majority.
-    fn admit_deletes(&self, nodes: &[NodeId], own: Option<Room>, bytes: u64) -> kv::Result<()> {
+    fn admit_deletes(
+        &self,
+        partition: PartitionId,
+        nodes: &[NodeId],
+        own: Option<Room>,
+        bytes: u64,
+    ) -> kv::Result<()> {
         let mut known = self.known.lock();
         let disks = nodes.iter().filter_map(|node| known.get(node));
         let (exhausted, others): (Vec<_>, Vec<_>) = disks.partition(|it| it.room.is_exhausted);
@@ -195,11 +243,15 @@ impl Disks {
             || 2 * exhausted.len() >= nodes.len()
             || !others.iter().all(|it| it.takes_deletes(bytes))
         {
-            return Err(kv::Error::NoRoom(
-                "a disk that holds the database is too full to log so large a delete; delete fewer \
-                 rows at a time, or use TRUNCATE or DROP"
-                    .into(),
-            ));
+            let Some(&node) = nodes.iter().find(|&&it| can_do_without(&known, it, nodes, bytes))
+            else {
+                return Err(kv::Error::NoRoom(
+                    "a disk that holds the database is too full to log so large a delete; delete \
+                     fewer rows at a time, or use TRUNCATE or DROP"
+                        .into(),
+                ));
+            };
+            self.pass_over(node, partition)?;
         }
         for node in nodes {
             known.entry(*node).and_modify(|disk| disk.pledged_bytes += bytes as i64);
@@ -208,7 +260,35 @@ impl Disks {
     }
 }
 
+/// DISK-8.
+fn can_do_without(known: &Known, node: NodeId, voters: &[NodeId], bytes: u64) -> bool {
+    known.get(&node).is_some_and(Disk::is_overrun) && others_have_plenty(known, node, voters, bytes)
+}
+
+fn others_have_plenty(known: &Known, node: NodeId, voters: &[NodeId], bytes: u64) -> bool {
+    let takes = |disk: &Disk| disk.has_plenty() && disk.takes(Demand::of_bulk(bytes));
+    voters.len() > 2 && voters.iter().all(|it| *it == node || known.get(it).is_some_and(takes))
+}
+
 impl Disk {
+    /// It is further into its reserve than growth is admitted, for longer than a dip, and its replicas shed.
+    fn is_overrun(&self) -> bool {
+        let spare_bytes =
+            self.recent_spare_bytes.iter().copied().fold(self.room.spare_bytes, i64::max);
+        Room { spare_bytes, ..self.room }.is_short()
+    }
+
+    /// So that there is no level, on the way to being overrun, at which one disk stops all writes.
+    fn lends_to(&self, demand: Demand) -> bool {
+        let spare_bytes = self.room.spare_bytes - self.pledged_bytes - demand.bytes as i64;
+        !demand.grows && Room { spare_bytes, ..self.room }.suffices_for_small_partitions()
+    }
+
+    /// Disks that fill alike differ by less than this, so none of them is left behind.
+    fn has_plenty(&self) -> bool {
+        self.room.spare_bytes >= self.room.reserve_bytes as i64
+    }
+
     /// One that is not exhausted has a quarter of its reserve free, whatever else it has set aside.
     fn takes_deletes(&self, bytes: u64) -> bool {
         let reserve_bytes = self.room.reserve_bytes as i64;
@@ -243,7 +323,8 @@ impl Leader {
     /// Admits `bytes` of new rows that are about to be staged. They are never small, or a large transaction
     /// would log its beginning in the reserve each time that it was tried again.
     pub fn admit_growth(&self, bytes: u64) -> kv::Result<()> {
-        self.disks.admit(&self.state().members.voters, Demand::of_bulk(COPIES_OF_LOGGED * bytes))
+        let demand = Demand::of_bulk(COPIES_OF_LOGGED * bytes);
+        self.disks.admit(self.partition(), &self.state().members.voters, demand)
     }
 
     /// The same, of a restore, which waits if it is not admitted.
@@ -262,7 +343,12 @@ impl Leader {
             return Ok(());
         }
         let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
-        self.disks.admit_deletes(&self.state().members.voters, self.store.room(), bytes)
+        self.disks.admit_deletes(
+            self.partition(),
+            &self.state().members.voters,
+            self.store.room(),
+            bytes,
+        )
     }
 
     fn admit_writes(
@@ -274,7 +360,11 @@ impl Leader {
     ) -> kv::Result<()> {
         let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
         let held_bytes = state.stored_bytes() + self.staged_bytes.load(Relaxed) + logged_bytes;
-        self.disks.admit(&state.members.voters, Demand { bytes, held_bytes, grows })
+        self.disks.admit(
+            self.partition(),
+            &state.members.voters,
+            Demand { bytes, held_bytes, grows },
+        )
     }
 }
 
@@ -332,7 +422,7 @@ mod tests {
         const SPARE_BYTES: i64 = 60 << 20;
         const COMMIT_BYTES: i64 = 768 << 10;
         const LATE_TICKS: usize = 3;
-        let (leaders, nodes) = (<[Disks; 3]>::default(), [0, 1, 2].map(NodeId));
+        let (leaders, nodes) = ([0, 1, 2].map(NodeId).map(Disks::new), [0, 1, 2].map(NodeId));
         let mut spare_bytes = vec![SPARE_BYTES; LATE_TICKS + 1];
         for tick in 0..100 {
             let room = Room {
@@ -356,13 +446,14 @@ mod tests {
 
     #[test]
     fn a_dip_in_the_room_refuses_no_small_partition_unless_it_lasts() {
-        let (disks, nodes) = (Disks::default(), [NodeId(1)]);
+        let (disks, nodes) = (Disks::new(NodeId(0)), [NodeId(1)]);
         let tick = |spare_bytes| {
             disks.age(&nodes);
             disks
                 .hear(nodes[0], Room { spare_bytes, reserve_bytes: 16 << 20, is_exhausted: false });
-            let admits =
-                |held_bytes| disks.admit(&nodes, Demand { bytes: 1, held_bytes, grows: true });
+            let admits = |held_bytes| {
+                disks.admit(PartitionId(1), &nodes, Demand { bytes: 1, held_bytes, grows: true })
+            };
             [1, 1 << 30].map(|held_bytes| admits(held_bytes).is_ok())
         };
         assert_eq!(tick(1 << 20), [true, true]);

@@ -256,6 +256,87 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
     }
 }
 
+/// DISK-8.
+#[test]
+fn one_full_disk_among_roomy_ones_stops_no_write_and_takes_little() {
+    for (machine, partitions) in (0..MACHINES).flat_map(|it| [(it, 1), (it, 2)]) {
+        play(async move |scene| {
+            let mut large = scene.create(1, 1000 * MB, partitions).await;
+            let mut small = scene.create(2, 1000 * MB, 1).await;
+            for machine in 0..MACHINES {
+                scene.set_room(machine, 20 * RESERVE_BYTES).await;
+            }
+            large.run_script(&add(2000)).await.unwrap();
+            let store = scene.fleet.node(machine).unwrap().store;
+            let scripts = [&add(1), &add(200), "UPDATE t SET body = upper(body) WHERE id = 1"];
+            // So far a database may have filled it by itself.
+            for eighths in [0, 3] {
+                scene.set_room(machine, -RESERVE_BYTES / 8 * eighths).await;
+                assert_eq!(states(&mut large, &scripts).await, "53100 53100 ok", "{eighths}");
+            }
+            let before = store.written_bytes();
+            for eighths in [5, 7, 8] {
+                scene.set_room(machine, -RESERVE_BYTES / 8 * eighths).await;
+                let is_led_elsewhere = async || {
+                    let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+                    session.run_script("UPDATE t SET body = reverse(body) WHERE id < 20").await.ok()
+                };
+                scene.fleet.insist("write at every partition", is_led_elsewhere).await;
+                assert_eq!(states(&mut large, &scripts).await, "ok ok ok", "{eighths}");
+                for _ in 0..150 {
+                    let session = if eighths == 5 { &mut large } else { &mut small };
+                    assert_eq!(session.state_after(&add(1)).await, "ok", "{eighths}");
+                }
+                scene.fleet.outside.sleep(REST).await;
+                let taken_bytes = store.written_bytes() - before;
+                assert!(taken_bytes < MB, "{eighths}: {taken_bytes}");
+            }
+            // Without one of the others it is needed.
+            let other = (machine + 1) % MACHINES;
+            scene.set_room(other, 0).await;
+            assert_eq!(large.state_after(&add(1)).await, "53100");
+            scene.set_room(machine, 20 * RESERVE_BYTES).await;
+            scene.fleet.outside.sleep(10 * REST).await;
+            scene.fleet.crash(other);
+            for (tenant, rows) in [(1, 2753), (2, 300)] {
+                let count = async || {
+                    let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, tenant);
+                    session.enter_by(machine);
+                    session.count("t").await
+                };
+                assert_eq!(scene.fleet.insist("count", count).await, rows);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it() {
+    play(async |scene| {
+        drop(scene.create(1, 1000 * MB, 1).await);
+        let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        session.enter_by(0);
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        let partition = scene.fleet.stack.partitions(1)[0];
+        crate::story::reshape(&scene.fleet, partition, &[0, 1, 2]).await;
+        for (machine, eighths) in [160, -7, 160].into_iter().enumerate() {
+            scene.set_room(machine, RESERVE_BYTES / 8 * eighths).await;
+        }
+        let store = scene.fleet.node(1).unwrap().store;
+        let before = store.written_bytes();
+        for _ in 0..30 {
+            session.run_script(&add(10)).await.unwrap();
+        }
+        scene.fleet.crash(2);
+        scene.fleet.outside.sleep(10 * REST).await;
+        assert!(store.written_bytes() - before < 2 * MB);
+        assert_eq!(session.state_after(&add(1)).await, "53100");
+        assert_eq!(session.count("t").await, Some(300));
+        scene.set_room(1, RESERVE_BYTES).await;
+        assert_eq!(session.state_after(&add(1)).await, "ok");
+    });
+}
+
 /// DISK-7. Each part has a leader of its own, and would fit by itself.
 #[test]
 fn a_load_is_refused_if_its_parts_together_exceed_the_room() {
@@ -278,6 +359,31 @@ fn a_load_is_refused_if_its_parts_together_exceed_the_room() {
             assert_eq!(session.state_after_copy("t (body)", lines(rows / 3)).await, "ok");
         }
         assert_eq!(session.count("t").await, Some(3080));
+    });
+}
+
+/// A known issue. On real disks the room for a compaction hides it until the loads have gigabytes.
+#[test]
+#[should_panic(expected = "each leader granted all of the room")]
+fn loads_of_different_leaders_are_not_all_published_if_together_they_exceed_the_room() {
+    play(async |scene| {
+        let mut sessions = Vec::new();
+        for tenant in 1..=MACHINES {
+            let mut session = scene.create(tenant, 1000 * MB, 1).await;
+            scene.stack.settled(&scene.fleet, tenant).await.unwrap();
+            let machines = [0, 1, 2].map(|it| (tenant + it) % MACHINES);
+            crate::story::reshape(&scene.fleet, scene.fleet.stack.partitions(tenant)[0], &machines)
+                .await;
+            session.run_script(&add(1)).await.unwrap();
+            sessions.push(session);
+        }
+        for session in &mut sessions {
+            session.run_script(&format!("BEGIN; {}", add(2000))).await.unwrap();
+        }
+        scene.set_room(1, 55 * MB as i64).await;
+        let commits = sessions.iter_mut().map(|it| it.state_after("COMMIT"));
+        let states = futures::future::join_all(Vec::from_iter(commits)).await;
+        assert!(states.iter().any(|it| it != "ok"), "each leader granted all of the room");
     });
 }
 

@@ -1,7 +1,8 @@
 //! How a node's memory is shared: who is refused more, and who is evicted.
 //!
 //! BUDGET-4. A tenant's share is seven times what is left free, and at least a sixteenth of the
-//!           capacity. Beyond it, those of its budgets that are large are refused when they grow.
+//!           capacity, or an equal part if more tenants than that are large. Beyond it,
+//!           those of its budgets that are large are refused when they grow.
 //!           The small ones are not, so its ordinary work goes on.
 //! BUDGET-5. While the node holds more than its capacity, the largest budget of the largest tenant
 //!           is evicted, or refused if that will do. A tenant below the average is left alone.
@@ -29,6 +30,8 @@ pub struct NodeMemory {
     capacity_bytes: AtomicI64,
     held_bytes: AtomicI64,
     peak_bytes: AtomicI64,
+    /// Those that hold more than is small.
+    large_tenants: AtomicI64,
     /// Whether a thread that is about to be stopped is going on beyond the capacity.
     is_overdrawn: AtomicBool,
     pub(crate) overruns: AtomicU32,
@@ -51,6 +54,7 @@ impl NodeMemory {
             capacity_bytes,
             held_bytes,
             peak_bytes,
+            large_tenants: AtomicI64::new(0),
             is_overdrawn,
             overruns,
             tenants,
@@ -170,7 +174,10 @@ impl TenantMemory {
     }
 
     pub(crate) fn add(&self, change_bytes: i64) {
-        self.held_bytes.fetch_add(change_bytes, Relaxed);
+        let own_bytes = self.held_bytes.fetch_add(change_bytes, Relaxed);
+        if (own_bytes > SMALL_BYTES_MAX) != (own_bytes + change_bytes > SMALL_BYTES_MAX) {
+            self.node.large_tenants.fetch_add(change_bytes.signum(), Relaxed);
+        }
         let held_bytes = self.node.held_bytes.fetch_add(change_bytes, Relaxed) + change_bytes;
         self.node.peak_bytes.fetch_max(held_bytes, Relaxed);
     }
@@ -179,8 +186,9 @@ impl TenantMemory {
     pub(crate) fn excess(&self, bytes: i64, refused_at_bytes: i64) -> Option<Stop> {
         let held_bytes = self.held_bytes.load(Relaxed);
         let available_bytes = self.node.free_bytes() + held_bytes;
+        let parts = self.node.large_tenants.load(Relaxed).max(CAPACITY_PER_SHARE_MIN);
         let share_bytes = (available_bytes / (HELD_PER_FREE + 1) * HELD_PER_FREE)
-            .max(self.node.capacity_bytes.load(Relaxed) / CAPACITY_PER_SHARE_MIN);
+            .max(self.node.capacity_bytes.load(Relaxed) / parts);
         (held_bytes > share_bytes && bytes > SMALL_BYTES_MAX.max(refused_at_bytes + GRACE_BYTES))
             .then_some(Stop::OutOfMemory { share_bytes: share_bytes as u64 })
     }

@@ -97,6 +97,19 @@ fn each_glutton_leaves_room_for_the_next_and_its_small_work_goes_on() {
 }
 
 #[test]
+fn the_least_shares_of_many_tenants_add_up_to_no_more_than_the_capacity() {
+    let node = NodeMemory::new(400 * MIB as u64);
+    let (mut growing, mut held) = (Vec::from_iter((0..40).map(|it| open(&node, it))), Vec::new());
+    while !growing.is_empty() {
+        growing.retain(|budget| {
+            let more = budget.charge(|| Some(block(MIB)).filter(|_| check().is_ok()));
+            more.map(|it| held.push(it)).is_some()
+        });
+    }
+    assert!((350..=400).contains(&(node.held_bytes() >> 20)), "{}", node.held_bytes());
+}
+
+#[test]
 fn the_largest_of_the_largest_tenant_is_evicted_and_no_more_than_needed() {
     let node = NodeMemory::new(100 * MIB as u64);
     let sizes = [(1, 40), (2, 30), (2, 25), (2, 20)];

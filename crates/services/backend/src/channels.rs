@@ -110,6 +110,8 @@ pub(crate) struct Announcement {
     transaction: StepId,
     is_at_home: bool,
     is_committed: Option<bool>,
+    /// For the hub's copy, which no budget counts.
+    _queued: rookery_budget::Reservation,
 }
 
 impl Announcement {
@@ -464,7 +466,8 @@ impl Hubs {
     ) -> rookery_value::Result<Box<Announcement>> {
         // On their way to the hub they are encoded, sealed and decoded, and nothing can stop that.
         let bytes = notifications.iter().map(Notification::size_bytes).sum::<usize>();
-        rookery_budget::reserve(3 * bytes)?;
+        let _queued = rookery_budget::reserve(bytes)?;
+        rookery_budget::reserve(2 * bytes)?;
         let lost = || {
             rookery_sql::kv_error(rookery_kv::Error::LeaderLost).with_detail(
                 "Its notifications found no leader, or too many others that wait for their commits.",
@@ -474,8 +477,13 @@ impl Hubs {
         let route =
             HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
         let is_at_home = anchor.partition() == home;
-        let mut place =
-            Box::new(Announcement { route, transaction, is_at_home, is_committed: Some(false) });
+        let mut place = Box::new(Announcement {
+            route,
+            transaction,
+            is_at_home,
+            is_committed: Some(false),
+            _queued,
+        });
         place
             .route
             .ask(ChannelAction::Announce { transaction, pid: step.session.pid, notifications })

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{ptr, thread};
 
-use crate::slot::{STEP_BYTES, Slot};
+use crate::slot::{GAUGED, STEP_BYTES, Slot};
 use crate::{Budget, Stop, observer};
 
 /// The stack of every thread that works for tenants. Only what is touched takes memory.
@@ -258,6 +258,9 @@ pub fn reserve(bytes: usize) -> Result<Reservation, Stop> {
     let Some(budget) = (bytes >= STEP_BYTES).then(Budget::current).flatten() else {
         return Ok(Reservation(None));
     };
+    if budget.0.alerts.load(Relaxed) & GAUGED != 0 {
+        crate::gauge::report(bytes as u64);
+    }
     budget.0.add(bytes);
     let reservation = Reservation(Some((budget, bytes)));
     check().map(|()| reservation)

@@ -23,6 +23,7 @@
 mod allocator;
 mod budget;
 mod current;
+mod gauge;
 mod lazy;
 mod limits;
 mod observer;

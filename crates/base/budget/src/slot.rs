@@ -25,6 +25,8 @@ pub const OVERDUE: u8 = 4;
 pub const EVICTED: u8 = 8;
 /// Its thread is overrunning, and may have to wait for its turn.
 pub const PAUSED: u8 = 16;
+/// Each of its checkpoints is reported: see `gauge`.
+pub const GAUGED: u8 = 32;
 
 static ALL: Mutex<Vec<&'static Slot>> = Mutex::new(Vec::new());
 static CLOSED: Mutex<VecDeque<&'static Slot>> = Mutex::new(VecDeque::new());
@@ -148,6 +150,9 @@ impl Slot {
             return Ok(());
         }
         let alerts = self.alerts.fetch_and(!(GROWN | PAUSED), Relaxed);
+        if alerts & GAUGED != 0 {
+            crate::gauge::report(0);
+        }
         let reasons =
             [(EVICTED, Stop::Evicted), (CANCELLED, Stop::Cancelled), (OVERDUE, Stop::TooLong)];
         if let Some((_, stop)) = reasons.into_iter().find(|(alert, _)| alerts & alert != 0) {

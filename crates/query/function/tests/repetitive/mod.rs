@@ -1,14 +1,18 @@
 //! Every function, operator and cast is given large, repetitive and deep arguments, with the stack all but
 //! used up. None may overflow it, get far beyond its budget, or go on for long once it is cancelled.
+//! That holds whenever the stop comes, so all stretches between checkpoints are bounded in bytes and in work.
 
 #![allow(clippy::disallowed_methods, reason = "it is no protocol code (R7)")]
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::hint::black_box;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rookery_budget::{Budget, NodeMemory, STACK_BYTES, interruptible};
 use rookery_value::cast::{self, CastContext};
@@ -26,6 +30,10 @@ const OVERSHOOT_MAX: u64 = 12;
 const CANCELLED_AFTER: Duration = Duration::from_millis(20);
 /// Processor time, which others' load does not add to. Linear work takes a hundredth of it, and quadratic work minutes.
 const TIME_MAX: Duration = Duration::from_secs(10);
+/// A call whose stretches are measured is stopped after this much processor time, or at so many bytes.
+const GAUGED_TIME: Duration = Duration::from_millis(300);
+const GAUGED_BYTES: u64 = 64 << 20;
+const STRETCH_TIME_MAX: Duration = Duration::from_secs(3);
 /// A checkpoint allows seven.
 const USED_STACK_BYTES: usize = 13 << 19;
 const THREADS: usize = 4;
@@ -122,8 +130,69 @@ fn deep_in_the_stack<T>(work: impl FnOnce() -> T) -> T {
     outcome
 }
 
+/// The longest stretch between two checkpoints so far, and the largest.
+struct Stretches {
+    node: Arc<NodeMemory>,
+    budget: Budget,
+    /// Processor time is slow to read, so it is read once in a millisecond at most.
+    timed_at: (Instant, Duration),
+    cancel_at: Duration,
+    /// The most that a checkpoint has seen held, or asked for.
+    allowed_bytes: u64,
+    longest: Duration,
+    largest_bytes: u64,
+}
+
+impl Stretches {
+    fn end_one(&mut self, asked_bytes: u64) {
+        let taken_bytes = self.node.take_peak_bytes().saturating_sub(self.allowed_bytes);
+        self.largest_bytes = self.largest_bytes.max(taken_bytes);
+        // A block that doubles is filled only as further checkpoints pass.
+        self.allowed_bytes = self.allowed_bytes.max(2 * (self.node.held_bytes() + asked_bytes));
+        if self.timed_at.0.elapsed() >= Duration::from_millis(1) {
+            let time = processor_time();
+            self.longest = self.longest.max(time - self.timed_at.1);
+            self.timed_at = (Instant::now(), time);
+            if time >= self.cancel_at {
+                self.budget.cancel();
+            }
+        }
+    }
+}
+
 impl Case {
     fn fault(&self) -> Option<String> {
+        self.fault_when_stopped().or_else(|| self.fault_between_checkpoints())
+    }
+
+    fn fault_between_checkpoints(&self) -> Option<String> {
+        let node = NodeMemory::new(u64::MAX >> 8);
+        let (budget, began) = (Budget::open(&node.tenant(1)), processor_time());
+        budget.limit_memory(Some(GAUGED_BYTES));
+        let stretches = Rc::new(RefCell::new(Stretches {
+            node,
+            budget: budget.clone(),
+            timed_at: (Instant::now(), began),
+            cancel_at: began + GAUGED_TIME,
+            allowed_bytes: 0,
+            longest: Duration::ZERO,
+            largest_bytes: 0,
+        }));
+        let shared = stretches.clone();
+        let gauge = Box::new(move |asked_bytes| shared.borrow_mut().end_one(asked_bytes));
+        _ = budget.charge_gauged(gauge, || interruptible(&self.work));
+        stretches.borrow_mut().end_one(0);
+        let Stretches { longest, largest_bytes, .. } = *stretches.borrow();
+        (longest > STRETCH_TIME_MAX || largest_bytes > self.bytes_max()).then(|| {
+            format!("{}: {longest:?}, {largest_bytes} bytes between checkpoints", self.name)
+        })
+    }
+
+    fn bytes_max(&self) -> u64 {
+        BUDGET_BYTES + OVERSHOOT_MAX * self.input_bytes as u64
+    }
+
+    fn fault_when_stopped(&self) -> Option<String> {
         let node = NodeMemory::new(u64::MAX >> 8);
         let (budget, began) = (&Budget::open(&node.tenant(1)), processor_time());
         budget.limit_memory(Some(BUDGET_BYTES));
@@ -137,10 +206,29 @@ impl Case {
             _ = budget.charge(|| interruptible(&self.work));
         });
         let (time, bytes) = (processor_time() - began, node.take_peak_bytes());
-        let bytes_max = BUDGET_BYTES + OVERSHOOT_MAX * self.input_bytes as u64;
-        (time > TIME_MAX || bytes > bytes_max)
+        (time > TIME_MAX || bytes > self.bytes_max())
             .then(|| format!("{}: {time:?}, {bytes} bytes", self.name))
     }
+}
+
+#[test]
+fn a_stretch_is_found_though_it_begins_after_many_checkpoints() {
+    let spin = || {
+        let end = processor_time() + STRETCH_TIME_MAX + CANCELLED_AFTER;
+        while processor_time() < end {}
+    };
+    let stretches: [fn(); 3] = [|| (), spin, || drop(black_box(vec![0_u8; 64 * TEXT_BYTES]))];
+    let is_found = stretches.map(|stretch| {
+        let work = Box::new(move || {
+            (0..1000).for_each(|_| rookery_budget::checkpoint());
+            stretch();
+            rookery_budget::checkpoint();
+        });
+        Case { name: String::new(), input_bytes: TEXT_BYTES, work }
+            .fault_between_checkpoints()
+            .is_some()
+    });
+    assert_eq!(is_found, [false, true, true]);
 }
 
 #[test]

@@ -83,15 +83,17 @@ fn pair(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
 
 fn array(call: &Call, items: &[Value]) -> Result<Value> {
     let nested = call.arguments[0].is_array() || call.arguments[0] == Type::Record;
-    document(format!("[{}]", join(items, if nested { ", \n " } else { ", " })?), call.result)
+    document(join("[", items, if nested { ", \n " } else { ", " }, "]")?, call.result)
 }
 
 fn object(call: &Call, pairs: &[Value]) -> Result<Value> {
-    document(format!("{{ {} }}", join(pairs, ", ")?), call.result)
+    document(join("{ ", pairs, ", ", " }")?, call.result)
 }
 
-fn join(items: &[Value], separator: &str) -> Result<String> {
-    limit::join(items.iter().map(|item| take::<&str>(Some(item))), separator)
+fn join(open: &str, items: &[Value], separator: &str, close: &str) -> Result<String> {
+    let joined = limit::join(items.iter().map(|item| take::<&str>(Some(item))), separator)?;
+    rookery_budget::checkpoint_before(joined.len());
+    Ok([open, &joined, close].concat())
 }
 
 /// `string_agg`. Even the first value's delimiter is kept, in case this state follows another.

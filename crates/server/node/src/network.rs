@@ -118,9 +118,11 @@ impl TcpNetwork {
         self.env.spawn(self.clone().watch_links());
     }
 
-    /// Sends a message over every link there is, near or far.
+    /// Sends a message over every link there is, near or far. One that is locked comes last, since a thread
+    /// that has crashed may hold that.
     pub fn broadcast(&self, service: ServiceId, message: &Bytes) {
-        let peers = Vec::from_iter(self.peers.read().values().cloned());
+        let mut peers = Vec::from_iter(self.peers.read_recursive().values().cloned());
+        peers.sort_by_cached_key(|peer| peer.is_locked());
         peers.iter().for_each(|peer| peer.send(service, message.clone()));
     }
 

@@ -179,6 +179,21 @@ impl Peer {
         state.idle < FAR_IDLE_MAX || !state.open_calls.is_empty() || self.link.holders() > 1
     }
 
+    pub fn is_locked(&self) -> bool {
+        self.state.try_lock().is_none()
+    }
+
+    #[cfg(test)]
+    pub fn while_locked(&self, work: impl FnOnce()) {
+        let _state = self.state.lock();
+        work();
+    }
+
+    #[cfg(test)]
+    pub fn has_unanswered_messages(&self) -> bool {
+        self.state.lock().unanswered_messages > 0
+    }
+
     pub fn send(&self, service: ServiceId, message: Bytes) {
         let mut state = self.state.lock();
         if state.outbox.has_room_for_message(&message) {

@@ -265,6 +265,24 @@ fn a_peers_last_message_is_read_though_a_write_to_it_fails_first() {
 }
 
 #[test]
+fn a_crash_under_one_links_lock_keeps_no_other_from_its_warning() {
+    let (one, _two) = pair();
+    let _three = Node::start(3, &[&one]);
+    for ids in [[2, 3], [3, 2]] {
+        one.await_links(&[1, 2, 3]);
+        let [locked, other] = ids.map(|id| one.network.peer(NodeId(id)).unwrap());
+        eventually(|| !other.has_unanswered_messages());
+        let _paused = one.pause();
+        std::thread::scope(|scope| {
+            locked.while_locked(|| {
+                scope.spawn(|| one.network.broadcast(Backend, &"crashed".into()));
+                eventually(|| other.has_unanswered_messages());
+            });
+        });
+    }
+}
+
+#[test]
 fn a_killed_node_loses_its_calls_and_its_successor_is_found() {
     let _no_children = CHILDREN.read();
     let (one, two) = pair();

@@ -8,9 +8,9 @@
 
 **Fix.** The creation is refused, and says what to purge. That purge returns once the nodes have rewritten their files.
 
-That is not all of it. In one of three runs the loop still got 53100 before any creation was refused, so it stays a known issue. A loop that purges
-each time ran 20 rounds.
+In one of three runs the loop still got 53100 before any creation was refused. The room was compared with what the dropped databases held, byte for byte, but new rows
+are in the log too, and room is set aside to flush and compact them. So they now count four times, up to 1 GiB more.
 
-**Test.** `the_purge_of_a_dropped_database_returns_once_a_small_disk_has_its_room_back`.
+**Test.** `the_purge_of_a_dropped_database_returns_once_a_small_disk_has_its_room_back`, `a_loop_of_drops_is_refused_its_creation_before_its_rows`.
 
-**Cost.** Such a purge takes some seconds on a disk that is not ample.
+**Cost.** Such a purge takes some seconds on a disk that is not ample. On such a disk, a customer with dropped databases is told to purge sooner.

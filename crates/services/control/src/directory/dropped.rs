@@ -43,6 +43,13 @@ const COUNT_INTERVAL: Duration = Duration::from_secs(300);
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a creation waits for the nodes to say what is free.
 const ROOM_PATIENCE: Duration = Duration::from_millis(500);
+const PASSING_COPIES: u64 = 3;
+const PASSING_BYTES_MAX: u64 = 1 << 30;
+
+/// The latest rows are in the log too, and room is set aside to flush and to compact them.
+fn room_to_write(bytes: u64) -> u64 {
+    bytes + PASSING_BYTES_MAX.min(PASSING_COPIES * bytes)
+}
 const COUNTED_PER_COMMIT_MAX: usize = 256;
 
 /// Each is answered with the type that its comment names. A `name` is the one that the customer gave.
@@ -342,7 +349,7 @@ impl DirectoryLeader {
     }
 
     /// DROP-3 and DROP-5. The nodes on which a new tenant of this size might not fit, and where its customer's
-    /// dropped tenants hold more than is free. The inner result refuses it if too few others are left.
+    /// dropped tenants hold more than fits again. The inner result refuses it if too few others are left.
     /// It asks other nodes, so call it before taking locks.
     pub(super) async fn crowded_by_dropped(
         &self,
@@ -366,7 +373,9 @@ impl DirectoryLeader {
         }
         let rooms = self.cluster().env().timeout(ROOM_PATIENCE, self.free_bytes()).await;
         let rooms = rooms.unwrap_or_default();
-        held.retain(|node, bytes| rooms.get(node).is_some_and(|&it| it < size_bytes.min(*bytes)));
+        held.retain(|node, bytes| {
+            rooms.get(node).is_some_and(|&it| it < room_to_write(size_bytes.min(*bytes)))
+        });
         if rooms.len() - held.len() < REPLICAS.min(rooms.len()) {
             return Ok(Err(Error::crowded_by_dropped("take the room that this one needs")));
         }

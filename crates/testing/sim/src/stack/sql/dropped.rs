@@ -416,6 +416,35 @@ fn a_lack_of_room_refuses_the_newcomer_and_spares_the_dropped_database() {
 }
 
 #[test]
+fn a_loop_of_drops_is_refused_its_creation_before_its_rows() {
+    play(0, (3, 3), async |scene| {
+        let create = async |it: Arc<Control>| {
+            let order =
+                CreateDatabase { name: "ci".into(), size_bytes: 1 << 26, tps: 1, customer: None };
+            it.create_database(&ann(), order, None).await
+        };
+        // Each round's rows take their own room, and that of a compaction.
+        for spare_bytes in [13_000_000, 9_000_000, 5_000_000] {
+            let room = Room { spare_bytes, reserve_bytes: 1 << 20, is_exhausted: false };
+            (0..3).for_each(|it| scene.fleet.node(it).unwrap().store.set_room(room));
+            scene.fleet.outside.sleep(Duration::from_secs(2)).await;
+            let login = match scene.call(create).await {
+                Ok(created) => created.url.parse().unwrap(),
+                refused => {
+                    assert!(spare_bytes < 9_000_000);
+                    return assert_crowded(refused);
+                }
+            };
+            let session = scene.stack.listing.log_in(&scene.fleet, &login, 0).await.unwrap();
+            let fill = "CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 2000)";
+            session.batch_execute(fill).await.unwrap();
+            scene.drop("ci").await;
+        }
+        panic!("all fitted");
+    });
+}
+
+#[test]
 fn a_customer_whose_dropped_databases_exceed_its_quota_adds_nothing_and_loses_none() {
     play(0, (3, 3), async |scene| {
         let quota = || SetQuota {

@@ -248,6 +248,14 @@ impl Names {
         })
     }
 
+    /// A node otherwise learns that its successor leads only from a statement, and a session may send none.
+    pub async fn review_routes(&self, database: &str) {
+        let Some(record) = self.agent.mirror.tenant(database) else { return };
+        for partition in Vec::from_iter(record.serving().map(|it| it.id)) {
+            self.agent.cluster.review_route(partition).await;
+        }
+    }
+
     /// Whether the database's name may lead to several nodes.
     pub fn is_spread(&self, database: &str) -> bool {
         self.agent.mirror.tenant(database).is_some_and(|record| self.spreads(&record))

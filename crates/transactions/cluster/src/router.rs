@@ -158,7 +158,17 @@ impl Cluster {
         self.routes.get(partition) == Some(self.network.me())
     }
 
-    /// Makes it begin there, so that this replica is elected if the group has no leader by then.
+    /// Makes it begin at the leader instead, if that has taken over from this node. It sends no message, and wakes nothing.
+    pub async fn review_route(&self, partition: PartitionId) {
+        if self.asks_itself_first(partition)
+            && self.leader(partition).is_none()
+            && let Some(leader) = self.ask(move |host| host.successor(partition)).await
+        {
+            self.routes.set(partition, leader);
+        }
+    }
+
+    /// Makes it begin at its own, so that this replica is elected if the group has no leader by then.
     pub fn ask_itself_first(&self, partition: PartitionId) {
         self.routes.set(partition, self.network.me());
     }

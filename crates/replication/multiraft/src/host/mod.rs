@@ -608,6 +608,12 @@ impl Host {
             && !replica.is_sending_snapshot()
     }
 
+    /// The node that now leads a partition which this one has led, as far as its replica here knows.
+    pub fn successor(&self, partition: PartitionId) -> Option<NodeId> {
+        let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return None };
+        replica.successor(&self.out)
+    }
+
     /// An index that no committed change of members is after, of a partition that this node leads.
     pub fn members_changed_by(&self, partition: PartitionId) -> u64 {
         let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return 0 };

@@ -50,6 +50,11 @@ impl Replica {
         self.leader().filter(|&leader| out.peers.is_fit(leader))
     }
 
+    /// The same, if it has taken over from this replica.
+    pub fn successor(&self, out: &ReplicaContext) -> Option<NodeId> {
+        self.fit_leader(out).filter(|_| self.led_in > 0)
+    }
+
     /// Only its leader asks a term to be confirmed. A replica that has been out of memory does not know which that is.
     pub(super) fn learn_of_leader(&mut self, leader: NodeId, term: u64) {
         if self.term() == term && self.raft.raft.state == raft::StateRole::Follower {

@@ -142,11 +142,8 @@ fn no_ping_of_pgx_fails_after_a_move() {
     let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
     let kinds = [("stmtcache_1", "-- ping"), ("stmtcache_1", ";"), ("-", "-- ping")];
     let mut staying = Vec::from(kinds.map(|(statement, ping)| (session(&url, statement), ping)));
-    let mut working = session(&url, "-");
     shop.move_leader((former + 1) % 3);
     eventually("a false status for each", || {
-        // A gateway learns of the new leader only by looking for it, which no ping does.
-        working.query(READ);
         staying.retain_mut(|(wire, ping)| {
             let answer = wire.query(ping);
             assert!(answer.starts_with("empty | ready"), "{ping}: {answer}");

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_budget::prefetch::Lines;
 use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
@@ -160,6 +161,9 @@ impl Pools {
             self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
             pools.iter().for_each(|(home, pool)| self.review(*home, pool));
+            let routes =
+                Vec::from_iter(pools.iter().map(|it| self.names.review_routes(&it.1.database)));
+            _ = self.env.timeout(REVIEW_INTERVAL, join_all(routes)).await;
         }
     }
 

@@ -6,15 +6,23 @@ which a reader gives way. The reader's `DROP VIEW` then succeeded. But its `DROP
 So the 40001 stays. A real fix takes temporary objects out of the shared catalog.
 
 **Workers that each keep a connection of tokio-postgres lose it after a move.** They send what deadpool sends. The guess is [no longer made after a split](bugs/retirement-failed-pings-and-workers.md). Without it after a move,
-no database with such a pool would be packed, and the fleet's benchmarks rest on those.
+no database with such a pool would be packed, and the fleet's benchmarks rest on those. That such a pool is retired is [promised](../docs/connections.md), so no rule keeps both promises.
 
 **A client of a stopped process waits for as long as that lasts.** Its kernel answers for it, with keepalives of a second and `tcp_user_timeout` too. Only another process on that machine could reset its sockets ([silent nodes](silent-nodes.md)).
 
-**A very large `DELETE` on disks that are all full** has [no fix](bugs/deletes-fill-the-disk.md). **A loop of drops on small disks** still gets 53100 now that failed compactions bar no later ones, so that was not its cause.
+**A very large `DELETE` on disks that are all full** has [no fix](bugs/deletes-fill-the-disk.md).
+
+**Pieces of large values that an earlier release left.** 021c5893 was made to leave some, and a restore keeps them. A sweep was weighed and not built. Pieces have no locks of their own, and a move or a restore writes them apart
+from their row, so a piece without a row is no proof that it is dead. A mistake there would lose a value, to gain the room of one row for each move that met this race.
+
+**Large loads with different leaders.** In the simulator three leaders each admit a load that fits alone, at one instant. A fix needs the disk's own node to grant its room, which is one more round trip
+before a large commit, and a claim that outlives its leader. It was not built. Real disks did not show it (below).
 
 ## What did not show
 **Large writes with different anchors.** Three databases with three leaders, and then eighteen, each loaded 2 to 18 MB and committed at the same instant, eight times over, on disks of 100 and 300 MB. No disk had less free
 than its reserve, and no node ended. Rows are staged before they commit, and count twice in the room that is reported, up to 1 GiB. By that arithmetic three such commits would each need some 2 GB to overrun a disk, which was not tried.
+
+**A statement that gets its node killed for lack of memory.** A watcher killed any node that passed 300 MiB, and three statements each asked for 800 MB through another node. Each time only the leader was killed. The statement got 40001 at the next, and no other node passed 100 MiB.
 
 **A crowd of 1,000 clients of `pgbench -M prepared`.** Twelve runs shared one or two busy cores with their three nodes, two of them during a move and two during a split. Nine ended with no failure. Three were stopped after a minute, and
 transactions were still going through. pgbench prepares each statement with a blocking call, so one wait there holds up all clients of that thread.

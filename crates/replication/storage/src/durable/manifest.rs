@@ -2,6 +2,9 @@
 //!
 //! RocksDB reports most damage there. But it never returns from a record whose kind is one that only its
 //! write-ahead log uses. The file is blocks of records, each with a checksum, a length and a kind.
+//!
+//! It also takes a last record for damage if a power cut has left some of its sectors unwritten. That one is cut
+//! off. Should it have been flushed after all, the log finds the store too old, or the store misses a file.
 
 use std::fs;
 use std::path::Path;
@@ -12,12 +15,23 @@ use crate::Result;
 const BLOCK_BYTES: usize = 32 << 10;
 /// Padding, a whole record, and the first, middle and last parts of one.
 const KIND_MAX: u8 = 4;
+const BEGINNING_KINDS: [u8; 2] = [1, 2];
+const HEADER_BYTES: usize = 7;
+const SECTOR_BYTES: usize = 512;
 
 /// A file that cannot be read is left to RocksDB, which says why.
 pub fn check(store: &Path) -> Result<()> {
     let name = fs::read_to_string(store.join("CURRENT")).unwrap_or_default();
     let name = name.trim_end();
-    for mut block in fs::read(store.join(name)).unwrap_or_default().chunks(BLOCK_BYTES) {
+    let mut bytes = fs::read(store.join(name)).unwrap_or_default();
+    if let Some(end) = torn_record(&bytes) {
+        tracing::warn!(name, "the store's manifest ends in a torn record, which is cut off");
+        let file = fs::File::options().write(true).open(store.join(name))?;
+        file.set_len(end as u64)?;
+        file.sync_all()?;
+        bytes.truncate(end);
+    }
+    for mut block in bytes.chunks(BLOCK_BYTES) {
         while let Some((&[_, _, _, _, low, high, kind], rest)) = block.split_first_chunk() {
             if kind > KIND_MAX {
                 return damaged(format!("in the store: {name} has a record of kind {kind}"));
@@ -26,4 +40,36 @@ pub fn check(store: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Where the first bad record begins, if its part of some sector is blank and no sound one begins after it.
+fn torn_record(bytes: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    while let Some((_, end)) = sound_record(bytes, at) {
+        let next_block = end.next_multiple_of(BLOCK_BYTES);
+        at = if next_block - end < HEADER_BYTES { next_block } else { end };
+    }
+    let rest = bytes.get(at..).filter(|_| at > 0)?;
+    let (first, others) = rest.split_at(rest.len().min(SECTOR_BYTES - at % SECTOR_BYTES));
+    let is_blank = |part: &[u8]| !part.is_empty() && part.iter().all(|&it| it == 0);
+    let begins = |at| sound_record(bytes, at).is_some_and(|it| BEGINNING_KINDS.contains(&it.0));
+    let is_torn = is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank);
+    (is_torn && !(at..bytes.len()).any(begins)).then_some(at)
+}
+
+/// Its kind and its end.
+fn sound_record(bytes: &[u8], at: usize) -> Option<(u8, usize)> {
+    let &[a, b, c, d, low, high, kind @ 1..=KIND_MAX] = bytes.get(at..)?.first_chunk()? else {
+        return None;
+    };
+    let end = at + HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+    let covered = bytes.get(at + HEADER_BYTES - 1..end)?;
+    (checksum(covered) == u32::from_le_bytes([a, b, c, d])).then_some((kind, end))
+}
+
+/// CRC-32C, masked as RocksDB stores it.
+fn checksum(bytes: &[u8]) -> u32 {
+    let shift = |sum: u32, _| (sum >> 1) ^ ((sum & 1) * 0x82f6_3b78);
+    let sum = !bytes.iter().fold(!0, |sum, &byte| (0..8).fold(sum ^ u32::from(byte), shift));
+    sum.rotate_right(15).wrapping_add(0xa282_ead8)
 }

@@ -229,3 +229,31 @@ fn a_record_of_the_manifest_that_is_of_no_known_kind_is_damage() {
         assert_damaged(Storage::open(copy.path(), options()));
     }
 }
+
+#[test]
+fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
+    let [old, new] = old_and_new();
+    let manifest = |directory: &TempDir| {
+        let name = fs::read_to_string(directory.path().join("store/CURRENT")).unwrap();
+        let file = directory.path().join("store").join(name.trim());
+        (fs::read(&file).unwrap(), file)
+    };
+    for lost_sectors in 1..8 {
+        let copy = assemble(new.path(), new.path());
+        let (mut bytes, file) = manifest(&copy);
+        let start = bytes.len();
+        bytes.extend([[9, 9, 9, 9, 0, 5, 1].as_slice(), &[12; 5 << 8]].concat());
+        for (at, byte) in bytes.iter_mut().enumerate().skip(start) {
+            *byte *= u8::from((lost_sectors >> (at / 512 - start / 512)) & 1 == 0);
+        }
+        fs::write(file, bytes).unwrap();
+        let storage = Storage::open(copy.path(), options()).unwrap();
+        let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
+        assert_eq!(applied.unwrap()[..], [2]);
+    }
+    let copy = assemble(new.path(), new.path());
+    let (mut bytes, file) = manifest(&copy);
+    bytes[manifest(&old).0.len()..].fill(0);
+    fs::write(file, bytes).unwrap();
+    assert_damaged(Storage::open(copy.path(), options()));
+}

@@ -17,4 +17,4 @@ A small replica, and one that a majority needs, go on until three quarters of th
 
 **Test.** `one_full_disk_among_roomy_ones_stops_no_write_and_takes_little`, `a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it`.
 
-**Cost.** Commits have two copies meanwhile. If a second node fails before the disk has room, writes get 53100. If that was the leader, or a commit was under way, a database that is far behind there waits for one of the two, with its reads.
+**Cost.** Commits have two copies meanwhile, and a replica that needs a snapshot erases its outdated copy, as on any disk that is short. If a second node fails before it has caught up, that database waits, with its reads, as if two nodes were down.

@@ -46,14 +46,7 @@ pub fn register(r: &mut Registry) {
     // For choosing the least or the greatest text, and then getting it back.
     r.function(
         "_pg_tagged(asgiven, text) -> bytea",
-        pure!(|value: &Value, locale: &str| {
-            let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
-                return Err(Error::unsupported(
-                    "the least or greatest of rows under an ICU collation",
-                ));
-            };
-            [&sort_key(value, locale)?, &[0][..], text.as_bytes()].concat()
-        }),
+        pure!(|value: &Value, locale: &str| tagged(value, locale, &[])?),
     );
     r.function(
         "_pg_untagged(bytea) -> text",
@@ -92,6 +85,11 @@ pub fn register_latest(r: &mut Registry) {
         "_pg_icu_initcap(text, text) -> text",
         pure!(|text: &str, locale: &str| capitalize(bounded(text)?, &parse(locale)?)),
     );
+    // Of equal ones, the rank decides.
+    r.function(
+        "_pg_tagged(asgiven, text, int4) -> bytea",
+        pure!(|value: &Value, locale: &str, rank: i64| tagged(value, locale, &rank.to_be_bytes())?),
+    );
     for symbol in ["<", "<=", ">", ">="] {
         r.function(
             format!("_pg_uncollated_{symbol}(asgiven, asgiven) -> bool"),
@@ -105,6 +103,13 @@ pub fn register_latest(r: &mut Registry) {
             },
         );
     }
+}
+
+fn tagged(value: &Value, locale: &str, rank: &[u8]) -> Result<Vec<u8>> {
+    let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
+        return Err(Error::unsupported("the least or greatest of rows under an ICU collation"));
+    };
+    Ok([&sort_key(value, locale)?, rank, &[0], text.as_bytes()].concat())
 }
 
 /// Words are Unicode's, but that for ICU a colon ends one.

@@ -388,7 +388,9 @@ impl Binder<'_> {
         let is_extreme = matches!(aggregate.name(), "min" | "max");
         if is_extreme && self.lacks_collation(&arguments) {
             aggregate = resolve_named("_pg_uncollated_extreme", &[aggregate.result], &[])?;
-        } else if is_extreme && let Some(like) = self.tag(&mut arguments)? {
+        } else if is_extreme
+            && let Some(like) = self.tag(&mut arguments, aggregate.name() == "max")?
+        {
             (aggregate, self.tagged, order) =
                 (resolve_named(aggregate.name(), &[arguments[0].ty], &[])?, Some(like), Vec::new());
         }

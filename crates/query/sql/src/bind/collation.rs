@@ -75,10 +75,8 @@ impl<'a> Binder<'a> {
     pub(super) fn collated_order(&self, order: &[SortKey]) -> Result<Vec<SortKey>> {
         let collated = |key: &SortKey| {
             let exprs = vec![key.expr.clone()];
-            // A subquery may never run.
-            let expr = match self.lacks_collation(&exprs)
-                && self.scopes.iter().rev().skip(1).any(|it| !it.items.is_empty())
-            {
+            // It may never run, as under LIMIT 0.
+            let expr = match self.lacks_collation(&exprs) {
                 true => uncollated(exprs)?,
                 false => self.sort_keys(exprs)?.remove(0),
             };
@@ -222,7 +220,8 @@ impl<'a> Binder<'a> {
     }
 
     /// For picking the least or the greatest. If it has replaced them by keys, it gives what [`Binder::untagged`] needs.
-    pub(super) fn tag(&self, exprs: &mut [Expr]) -> Result<Option<Expr>> {
+    /// Of equal ones the first is picked.
+    pub(super) fn tag(&self, exprs: &mut [Expr], is_greatest: bool) -> Result<Option<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
         }
@@ -246,8 +245,13 @@ impl<'a> Binder<'a> {
                 ));
             }
         };
-        for expr in exprs {
-            *expr = localized(function, expr.clone(), locale)?;
+        let (count, is_ranked) =
+            (exprs.len(), function == "_pg_tagged" && self.has_present_results);
+        for (at, expr) in exprs.iter_mut().enumerate() {
+            let rank = if is_greatest { count - at } else { at } as i64;
+            let mut operands = vec![expr.clone(), Expr::constant(locale.into(), Type::Text)];
+            operands.extend(is_ranked.then(|| Expr::constant(rank.into(), Type::Int4)));
+            *expr = internal_call(function, operands)?;
         }
         Ok(Some(like))
     }

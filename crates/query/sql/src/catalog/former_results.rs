@@ -1,6 +1,6 @@
 //! Tables that hold what a function gave before format 10 corrected it.
 //!
-//! Those are `initcap` under an ICU collation, and the order of `tsvector`, `tsquery` and `hstore` in rows, `greatest` and its kin.
+//! Those are `initcap`, and the choice among equal texts, under an ICU collation, and the order of `tsvector`, `tsquery` and `hstore` in rows, `greatest` and its kin.
 //! All nodes compute the former results until that format is in force. From then on no query reads the computed indexes of
 //! such a table, and its first write computes those and its generated columns again (`crate::ddl::rebuild_stale`).
 
@@ -8,9 +8,13 @@ use std::sync::Arc;
 
 use rookery_function::has_own_order;
 use rookery_runtime::format::Format;
+use rookery_value::Type;
 
 use super::{Catalog, Entry, Formula, Index, Oid, Table};
 use crate::routine::Mentions;
+
+/// All but the first may order values.
+const CORRECTED: [&str; 6] = ["initcap", "greatest", "least", "min", "max", "order"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StoredResults {
@@ -35,17 +39,26 @@ impl Table {
 
 impl Catalog {
     pub(super) fn mark_former_results(&mut self) {
-        let affected =
-            self.tables().filter(|it| it.results != StoredResults::Present && self.is_affected(it));
+        // Most catalogs need no search through their functions.
+        let calls_matter = self.routines().any(|it| {
+            let is_corrected =
+                |word| it.parameters.iter().flat_map(|it| &it.default).any(|it| it.contains(word));
+            CORRECTED.into_iter().any(it.may_name()) || CORRECTED.into_iter().any(is_corrected)
+        });
+        let empty = Catalog::empty();
+        let searched = if calls_matter { &*self } else { &empty };
+        let affected = self
+            .tables()
+            .filter(|it| it.results != StoredResults::Present && self.is_affected(it, searched));
         for table in Vec::from_iter(affected.map(|it| Table::clone(it))) {
             self.put(Entry::Table(Arc::new(Table { results: StoredResults::Former, ..table })));
         }
     }
 
     /// It goes by words, and errs towards yes.
-    fn is_affected(&self, table: &Table) -> bool {
+    fn is_affected(&self, table: &Table, searched: &Catalog) -> bool {
         table.stored_formulas().any(|formula| {
-            let mentions = Mentions::reached_from(self, &formula.sql);
+            let mentions = Mentions::reached_from(searched, &formula.sql);
             let says = |words: &[&str]| words.iter().any(|it| mentions.has_name(it));
             let inputs = || formula.columns.iter().map(|&id| table.column(id));
             let has_row = inputs().any(|it| it.ty.element().unwrap_or(it.ty).is_row());
@@ -59,9 +72,10 @@ impl Catalog {
                 && [" < ", " > ", " <= ", " >= "].iter().any(|it| formula.sql.contains(it));
             let has_such_type = inputs().any(|it| has_own_order(it.ty))
                 || says(&["hstore", "tsvector", "tsquery", "to_tsvector", "to_tsquery"]);
-            says(&["initcap"]) && (has_row || may_have_locale())
-                || (compares_rows || says(&["greatest", "least", "min", "max", "order"]))
-                    && (has_row || has_such_type)
+            let may_tie = inputs().any(|it| matches!(it.ty, Type::Bpchar | Type::Citext))
+                && says(&["greatest", "least"]);
+            (says(&["initcap"]) || may_tie) && (has_row || may_have_locale())
+                || (compares_rows || says(&CORRECTED[1..])) && (has_row || has_such_type)
         })
     }
 }

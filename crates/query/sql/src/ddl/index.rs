@@ -253,6 +253,11 @@ impl Editor<'_, '_> {
             index.is_stale = false;
             index.adopt(self.context.session.format());
         }
+        if table.has_former_results(self.context.session.format())
+            && table.columns.iter().all(|it| it.generation().is_none())
+        {
+            table.results = crate::catalog::StoredResults::Present;
+        }
         self.change_table(oid, |old| *old = table);
         Ok(())
     }

@@ -158,9 +158,13 @@ impl Source<'_> {
         let query = "SELECT name, reset_val FROM pg_settings
             WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output')
                 OR name = 'default_text_search_config' AND $2
-            UNION SELECT name, current_setting(name) FROM pg_db_role_setting, unnest(setconfig) s, split_part(s, '=', 1) name
-            WHERE CASE WHEN name LIKE 'pg_trgm.%' OR name LIKE '%.%' AND strpos($1, lower(name)) > 0
-                THEN current_setting(name, true) IS NOT NULL END";
+            UNION SELECT name, current_setting(name) FROM (
+                SELECT (regexp_matches($1, '''([a-z_][a-z0-9_]*[.][a-z0-9_.]+)''', 'g'))[1]
+                UNION SELECT 'pg_trgm.' || unnest(ARRAY['', 'word_', 'strict_word_']) || 'similarity_threshold'
+                    FROM pg_extension WHERE extname = 'pg_trgm'
+                UNION SELECT name FROM pg_db_role_setting, unnest(setconfig) s, split_part(s, '=', 1) name
+                    WHERE name LIKE '%.%' AND strpos($1, lower(split_part(name, '.', 1)) || '.') > 0
+            ) rarer (name) WHERE current_setting(name, true) IS NOT NULL";
         let schema = schema.to_lowercase();
         let mut script = String::new();
         for row in self.client.query(query, &[&schema, &may_search_by_default(&schema)])? {

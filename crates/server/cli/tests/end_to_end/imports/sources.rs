@@ -166,7 +166,8 @@ fn functions_and_views_are_run_with_the_search_path_and_the_zone_of_the_source()
 #[test]
 fn views_are_filled_under_the_sources_own_settings_and_after_those_that_their_functions_read() {
     let (cluster, postgres, old, import) = start(
-        "CREATE MATERIALIZED VIEW z AS SELECT to_tsvector('The running dogs'), current_setting('app.vat', true);
+        "CREATE MATERIALIZED VIEW z AS SELECT to_tsvector('The running dogs'), current_setting('app.' || 'vat', true),
+             current_setting('shop.fee', true) AS fee;
          CREATE FUNCTION f() RETURNS text LANGUAGE sql AS 'SELECT z::text FROM public.z';
          CREATE MATERIALIZED VIEW a AS SELECT f()",
     );
@@ -174,7 +175,8 @@ fn views_are_filled_under_the_sources_own_settings_and_after_those_that_their_fu
         &postgres.url("postgres", "old"),
         "ALTER DATABASE old SET default_text_search_config = 'simple'; ALTER DATABASE old SET app.vat = 19",
     );
-    sql(&old, "REFRESH MATERIALIZED VIEW z; REFRESH MATERIALIZED VIEW a");
+    sql(&old, "SET shop.fee = 3; REFRESH MATERIALIZED VIEW z; REFRESH MATERIALIZED VIEW a");
+    let import = import + "?options=-cshop.fee%3D3%20-cstandard_conforming_strings%3Don";
     assert_eq!(sql(&cluster.run(&format!("{import} --finish")), "TABLE a"), sql(&old, "TABLE a"));
 }
 

@@ -14,3 +14,7 @@ A view that meets an unfilled one is put off.
 `views_are_filled_under_the_sources_own_settings_and_after_those_that_their_functions_read`.
 
 **Cost.** None.
+
+**Still open.** An independent test of the fix found that settings of the server or the URL were left out, which is fixed. It also found that a function
+which catches every error hides that it met an unfilled view. Filling views again until none changes is left to try:
+`tests/known-issues/import/view_is_filled_before_one_that_its_function_reads.py`.

@@ -23,6 +23,9 @@ nothing can know the order of their commits, and either the order or the precisi
 case in which the others are really down, but cannot tell that from the first. Refusing would take these moments from clusters whose clocks agree.
 See `tests/known-issues/archive/moment_reorders_sessions_while_a_partition_is_down.py`.
 
+An independent test of the fix also found that clean cuts wait for the place only in memory, so restarts forget them (`restart_forgets_clean_cuts.py`).
+Putting them in the home's log is left to try.
+
 **Test.** `a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began`.
 
 **Cost.** A split database's failover takes up to 100 ms more, if its last commit was that recent. Its steps carry 16 more bytes, in format 9.

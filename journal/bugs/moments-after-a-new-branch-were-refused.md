@@ -12,3 +12,6 @@ side of it.
 **Test.** `each_moment_between_a_new_branch_and_its_first_backup_is_restored`, and `an_idle_moment_before_a_branch_is_no_gap` without its wait.
 
 **Cost.** None.
+
+**Still open.** An independent test of the fix began two branches before the next backup. Those moments are still refused. No fix was tried:
+`tests/known-issues/archive/two_branches_hide_moments.py`.

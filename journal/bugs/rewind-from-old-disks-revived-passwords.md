@@ -12,3 +12,6 @@ password only if both agree. If the archive cannot tell, no role keeps one.
 **Test.** `a_rewind_from_old_disks_brings_back_no_password_that_the_archive_knows_to_be_changed`.
 
 **Cost.** Such a rewind reads the home's log since the last backup once more.
+
+**Still open.** An independent test of the fix brought all disks back as copies. They begin a branch, are not known to be old, and keep their logins.
+No fix was tried: `tests/known-issues/archive/rewind_on_copied_disks_keeps_their_passwords.py`.

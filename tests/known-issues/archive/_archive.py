@@ -1,11 +1,13 @@
 """What the tests of backups and the archive share."""
-import datetime, sys
+import datetime, mmap, struct, sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import *
 
 SMALL = ("--node-cores", 2, "--node-memory", "1GiB")
+GREMLIN = TESTS.parent / "target/quick/librookery_gremlin_preload.so"
+PANEL_BYTES, CLOCK_ERROR_AT = 840 + 256 * 16, 8
 
 
 def attempt(url, statement):
@@ -84,6 +86,33 @@ def snapshot(c, place):
     for index in range(3):
         c.signal(index, signal.SIGCONT)
     return copy
+
+
+def clock_of(c, node):
+    """Restarts the node, and returns a function that puts its clock so many seconds ahead."""
+    with open(c.node(node)["data_dir"] + ".gremlin", "w+b") as file:
+        file.truncate(PANEL_BYTES)
+        panel = mmap.mmap(file.fileno(), 0)
+    c.kill(node), c.env.update(LD_PRELOAD=str(GREMLIN)), c.start(node), c.env.pop("LD_PRELOAD")
+    assert c.all_up() and panel[0]
+    return lambda seconds: struct.pack_into("q", panel, CLOCK_ERROR_AT, seconds)
+
+
+def restart_all(c, *steps):
+    """Meanwhile it calls each of `steps` with each data directory."""
+    c.kill(0, 1, 2), until(lambda: not any(it["pid"] for it in c.status()["nodes"]))
+    for node in c.status()["nodes"]:
+        for step in steps:
+            step(node["data_dir"])
+    c.start(0, 1, 2)
+
+
+def copy_disk(disk):
+    subprocess.run(["cp", "-a", disk, disk + ".copy"], check=True)
+
+
+def swap_for_copy(disk):
+    shutil.rmtree(disk), os.rename(disk + ".copy", disk)
 
 
 TABLE = "CREATE TABLE t (id serial PRIMARY KEY, v text)"

@@ -8,6 +8,6 @@
 
 **Fix.** It refuses that only for a read of the catalog. Rows are read under a lock on their table's definition.
 
-**Test.** `carried_reads_outlast_further_moves_while_other_tables_come_and_go`. It passes without the fix too, so the fix rests on reading.
+**Test.** `a_carried_read_goes_on_under_a_third_leader_and_another_catalog`, `carried_reads_outlast_further_moves_while_other_tables_come_and_go`.
 
 **Cost.** None.

@@ -9,3 +9,8 @@ In `make chaos` on four busy cores, statements often wait 10 to 25 s. Most are t
 **A move during very large loads** stalls its node, and beyond half a million mingled locks it aborts one or both. The locks are listed and logged in one entry, under the leader's mutex, for which the node's consensus waits.
 A fix would stop serving first, log the list in pieces, and have the successor take it up in pieces before it serves. That needs a format and changes CARRY-1, on which every planned move rests. It was not written.
 Making the move wait for such loads would let one open transaction keep a node from stopping.
+
+**A transaction that writes no row** outlasts a split, and a move, but not both if it then has something to log ([test](../../tests/known-issues/sessions/split_and_move_abort_a_transaction_that_writes_no_row.py)).
+By reading, it needs a new stand-in, which is opened only under the present layout. That check is also what keeps it from writing rows under the former one, so it was left.
+
+[A script](../../tests/known-issues/replicas/statement_hangs_in_a_drain_or_a_split.py) keeps trying for the statements with no answer.

@@ -12,4 +12,4 @@
 
 **Cost.** A request more for each partition, and one to every linked node if its leader has changed or the name is wrong. A session that holds advisory locks must stay with them, and still imports only if nothing has moved.
 
-**Still open.** A gateway in another cell than the former leader has no link to it, and does not find it ([test](../../tests/known-issues/sessions/snapshot_is_not_imported_through_another_cell.py)).
+A gateway in another cell needed [a further fix](snapshot-was-not-imported-through-another-cell.md).

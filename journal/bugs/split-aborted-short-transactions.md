@@ -14,5 +14,4 @@ The fence lets in the lock holder of a transaction that it waits for.
 
 **Cost.** Where slow transactions are always open, the last fence holds new ones up for as long as those take, up to five seconds, where it was one.
 
-An independent test of this fix found that writers of thousands of rows made that fence fail, and come again and again. After one such wait the writers are now slowed by the full 5 s, and none is spared.
-So short transactions that write that much can still be aborted.
+An independent test of this fix found that writers of thousands of rows made that fence fail, and come again and again. That has [a fix of its own](split-aborted-heavy-writers.md).

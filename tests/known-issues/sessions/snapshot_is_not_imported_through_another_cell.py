@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""After a planned move, an exported snapshot still cannot be imported (22023) through a node of another cell, so `pg_dump --jobs` fails there.
+"""After a change of cells, a snapshot from before it cannot be imported (22023) through a node outside the former cell, so `pg_dump --jobs` fails there.
 
 Promises: docs/promises.md "An exported snapshot can be imported after a move, a split or a merge".
-Cause: `find_export` (coordinator/src/import.rs) asks only the likely leader and the nodes that the gateway is linked to just then.
-Controls: every node imports it before the move, and those of the exporter's cell do afterwards.
+Cause: `find_export` (coordinator/src/import.rs) asks only the present replicas and the nodes that the gateway is linked to just then.
+Controls: every node imports it before the move, and after a move within the cell.
 """
 import sys
 from pathlib import Path
@@ -39,4 +39,5 @@ with Cluster("--nodes", 6, "--zones", 3, "--cell-nodes", 3) as c:
             [sql(it, "TABLE t") for it in urls]
             seen[name] = [imported(it, snapshot) for it in urls]
             exporter.execute("TABLE t")
-verdict(any(set(it) != {"SET"} for it in seen.values()), f"imports through nodes 0 to 5, after a change of: {seen}")
+assert set(seen["leader"]) == {"SET"}, seen
+verdict(set(seen["cell"]) != {"SET"}, f"imports through nodes 0 to 5, after a change of: {seen}")

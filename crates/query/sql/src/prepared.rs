@@ -53,6 +53,8 @@ pub struct Prepared {
     stale: Vec<Oid>,
     /// An index or a foreign key of its tables that awaits verification.
     unverified: Option<Box<DdlContinuation>>,
+    /// See [`Context::take_id_early`].
+    takes_id_early: std::sync::OnceLock<bool>,
     /// The one that was in force.
     format: Format,
     uses: AtomicU32,
@@ -450,7 +452,7 @@ impl Context<'_> {
         }
         self.tell_searches_of(prepared);
         if let Some(command) = prepared.writing_command() {
-            self.begin_writing(prepared, command)?;
+            self.begin_writing(prepared, command).await?;
         }
         for &rows in &prepared.bound.searched {
             Box::pin(self.prepare_search(rows)).await?;
@@ -502,7 +504,12 @@ impl Context<'_> {
         })
     }
 
-    fn begin_writing(&mut self, prepared: &Prepared, command: &str) -> Result<()> {
+    /// For a statement that may compute an index, which cannot wait for an id that another node gives out.
+    pub(crate) async fn take_id_early(&mut self) -> Result<()> {
+        self.kv.id().await.sql().map(drop)
+    }
+
+    async fn begin_writing(&mut self, prepared: &Prepared, command: &str) -> Result<()> {
         if let Action::Write(write) = &prepared.action {
             self.refuse_temporary_if_read_only(write.source().0.oid)?;
         }
@@ -514,6 +521,9 @@ impl Context<'_> {
             shape.may_cascade && (command == "MERGE" || shape.targets.len() > 1);
         self.state.writing_statements += 1;
         self.state.nesting.statement = self.state.writing_statements;
+        if *prepared.takes_id_early.get_or_init(|| prepared.catalog.has_immutable_caller_of_id()) {
+            Box::pin(self.take_id_early()).await?;
+        }
         Ok(())
     }
 
@@ -739,7 +749,6 @@ impl Context<'_> {
             _ => &[],
         };
         crate::bind::refuse_domain_parameters(outputs)?;
-        let collations = routine::Collations::of(outputs.iter().map(|it| &it.expr));
         let sizes =
             tables(catalog, &bound).map(|table| (table.rows, self.kv.size(table.rows).rows));
         let command = match &action {
@@ -769,12 +778,13 @@ impl Context<'_> {
             sizes: sizes.collect(),
             stale: catalog.stale_tables(&bound.shape.targets, format),
             unverified: first_verification(catalog, &bound, format),
+            takes_id_early: Default::default(),
             format,
             uses: AtomicU32::new(0),
             bound,
             reads: Reads::default(),
             columns,
-            collations,
+            collations: routine::Collations::of(outputs.iter().map(|it| &it.expr)),
             action,
             variants: Variants::default(),
             blocks: PrefetchList::default(),

@@ -343,7 +343,8 @@ impl RemoteTransaction {
     async fn find_exporter(&mut self, id: u128) {
         let (coordinator, anchor) =
             (self.gateway.backend.coordinator(), GlobalTxnId::of_snapshot(id).anchor);
-        self.exporter = coordinator.find_export(anchor, id, self.tenant.account).await;
+        let replicas = Vec::from_iter(self.tenant.replicas.values().flatten().copied());
+        self.exporter = coordinator.find_export(anchor, &replicas, id, self.tenant.account).await;
         if self.exporter.is_some() {
             self.anchor = anchor;
         }

@@ -62,6 +62,8 @@ struct Draft {
     wire: Vec<u8>,
     began: Moment,
     is_committing: bool,
+    /// FORWARD-4. If the transaction was carried, it resolves once its end has freed its locks.
+    freed: OptionFuture<futures::future::BoxFuture<'static, ()>>,
 }
 
 impl Draft {
@@ -70,7 +72,13 @@ impl Draft {
         let reply =
             Reply { wire, result: Ok(Progress::BatchFull), fate: TxnOutcome::RolledBack, effects };
         let wire_bytes = if matches!(step.work, Work::Nothing) { 0 } else { REPLY_BYTES };
-        Draft { reply, wire: Vec::with_capacity(wire_bytes), began, is_committing: false }
+        Draft {
+            reply,
+            wire: Vec::with_capacity(wire_bytes),
+            began,
+            is_committing: false,
+            freed: None.into(),
+        }
     }
 
     /// The encoded reply, if that fits a receipt.
@@ -255,7 +263,7 @@ impl Backend {
             let conclusion = pin!(self.conclude(&mut advisory_locks, step, &mut draft));
             self.env.contain(conclusion).await
         };
-        let Draft { mut reply, wire, is_committing, .. } = draft;
+        let Draft { mut reply, wire, is_committing, freed, .. } = draft;
         match ending {
             Ok(Ok(())) => reply.wire = wire.into(),
             Ok(Err(failure)) => reply = *failure,
@@ -263,6 +271,9 @@ impl Backend {
                 drop(self.withdraw(step.transaction.unwrap_or(step.id)));
                 reply = panicked(is_committing);
             }
+        }
+        if reply.fate != TxnOutcome::Open {
+            freed.await;
         }
         reply.effects.refused |= advisory_locks.repetition == Repetition::Barred;
         let is_told = reply.effects.holds_locks.is_some();
@@ -329,6 +340,10 @@ impl Backend {
             if let Some(announcement) = announcement {
                 announcement
                     .settle(outcome.as_ref().map_or_else(|it| it.fate, |()| TxnOutcome::Committed));
+            }
+            // Its stand-in has made the commit.
+            if writes && outcome.is_ok() {
+                draft.freed = None.into();
             }
             return outcome;
         }
@@ -404,7 +419,7 @@ impl Backend {
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
-        Draft { reply, wire, began, .. }: &mut Draft,
+        Draft { reply, wire, began, freed, .. }: &mut Draft,
     ) -> Result<Box<Open>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
         let begins = step.transaction.is_none();
@@ -416,6 +431,7 @@ impl Backend {
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
+        *freed = leader.await_stand_in(owner, rookery_transaction::Until::Ended);
         advisory_locks.prolonged = std::mem::take(&mut open.prolonged);
         let _bond = advisory_locks.attend(owner);
         let mut session = Session::new(&*self.env, &step.session, advisory_locks)?;

@@ -103,6 +103,35 @@ pub(crate) async fn start(fleet: &Fleet) {
 pub(crate) fn end(fleet: &Fleet) {
     fleet.machines().for_each(|machine| fleet.crash(machine));
     fleet.world.end();
+    fleet.wires.end();
+}
+
+/// Whether this is `make crash-points`.
+#[cfg(test)]
+pub(crate) fn is_thorough() -> bool {
+    std::env::var_os("EVERY_STEP").is_some()
+}
+
+/// Each case has a world of its own. A thorough test has thousands, so it uses every core, and says how far it is.
+#[cfg(test)]
+pub(crate) fn try_each<C: Sync, T: Send>(cases: &[C], attempt: impl Fn(&C) -> T + Sync) -> Vec<T> {
+    if !is_thorough() {
+        return cases.iter().map(attempt).collect();
+    }
+    let (test, untried) = (std::thread::current(), parking_lot::Mutex::new(cases.iter().zip(1..)));
+    let work = || {
+        let told = std::iter::from_fn(|| untried.lock().next()).inspect(|(_, number)| {
+            if number % 500 == 0 {
+                println!("{}: {number} of {}", test.name().unwrap_or_default(), cases.len());
+            }
+        });
+        Vec::from_iter(told.map(|(case, _)| attempt(case)))
+    };
+    std::thread::scope(|scope| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = Vec::from_iter((0..cores).map(|_| scope.spawn(work)));
+        threads.into_iter().flat_map(|it| it.join().expect("every case passes")).collect()
+    })
 }
 
 async fn live(crowd: Arc<Crowd>) {

@@ -88,10 +88,25 @@ impl Service for LoadReceiver {
     }
 }
 
+/// Shares hold their node and their leaders, and only the watch lets go of them. So it does that too if it is
+/// dropped unfinished, as the tasks of a simulated node are.
+struct Watching(Option<Arc<Shares>>);
+
+impl Drop for Watching {
+    fn drop(&mut self) {
+        drop(self.0.take().map(|shares| std::mem::take(&mut *shares.active.write())));
+    }
+}
+
 impl Shares {
     pub(crate) fn rouse(self: &Arc<Self>) {
         if !std::mem::replace(&mut self.watch.lock().is_running, true) {
-            self.env.spawn(self.clone().keep_watch());
+            let (mut watching, shares) = (Watching(Some(self.clone())), self.clone());
+            self.env.spawn(async move {
+                shares.keep_watch().await;
+                watching.0 = None;
+                drop(watching);
+            });
         }
     }
 

@@ -96,7 +96,7 @@ pub struct Cluster {
     disks: Arc<Disks>,
     set_aside: set_aside::Files,
     format: Arc<AtomicU8>,
-    present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
+    present_leaders: Arc<OnceLock<Weak<dyn PresentLeaders>>>,
     is_short_of_memory: AtomicBool,
     is_warm: AtomicBool,
     retiring_since: OnceLock<rookery_runtime::Moment>,
@@ -187,7 +187,7 @@ impl Cluster {
 
     /// Says how a former leader's transactions reach its successor.
     pub fn reach_leaders_by(&self, leaders: Arc<dyn PresentLeaders>) {
-        self.present_leaders.get_or_init(|| leaders);
+        self.present_leaders.get_or_init(|| Arc::downgrade(&leaders));
     }
 
     /// One on this node that has been deposed, and still has transactions.

@@ -20,10 +20,11 @@ use crate::two_phase::participant::Request;
 use crate::{Coordinator, SEARCH_MAX, TenantTransaction};
 
 impl Coordinator {
-    /// The node that has a partition's view of this snapshot.
+    /// The node that has a partition's view of this snapshot. `hints` are asked even if they are in another cell.
     pub async fn find_export(
         &self,
         partition: PartitionId,
+        hints: &[NodeId],
         id: u128,
         account: Account,
     ) -> Option<NodeId> {
@@ -35,7 +36,9 @@ impl Coordinator {
             matches!(self.ask_at(node, partition, request).await, Ok(Ok(true))).then_some(node)
         };
         let likely = Vec::from_iter(self.cluster.likely_leader(partition));
-        let all = [self.cluster.network().linked_ids(), vec![self.me()]].concat();
+        let mut all = [&self.cluster.network().linked_ids(), hints, &[self.me()]].concat();
+        all.sort_unstable();
+        all.dedup();
         for nodes in [likely, all] {
             let answers = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
             let mut holders = answers.filter_map(std::future::ready);
@@ -78,7 +81,7 @@ impl Coordinator {
         let (request, mut places) =
             (Request::JoinExport(id, branches.terms.owner, account), Vec::new());
         for partition in others {
-            let Some(node) = self.find_export(partition, id, account).await else {
+            let Some(node) = self.find_export(partition, &[], id, account).await else {
                 return Ok(None);
             };
             branches.members.insert(partition, Branch::new(Place::At(node)));

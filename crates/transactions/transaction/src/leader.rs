@@ -62,7 +62,7 @@ pub struct NodeState {
     pub waits: Arc<WaitCounter>,
     /// The number of the one in force.
     pub format: Arc<AtomicU8>,
-    pub present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
+    pub present_leaders: Arc<OnceLock<Weak<dyn PresentLeaders>>>,
 }
 
 pub struct Leader {
@@ -71,7 +71,7 @@ pub struct Leader {
     term: u64,
     /// Of the last entry that was applied when it began to serve.
     pub(crate) first_index: u64,
-    pub(crate) present_leaders: Arc<OnceLock<Arc<dyn PresentLeaders>>>,
+    pub(crate) present_leaders: Arc<OnceLock<Weak<dyn PresentLeaders>>>,
     pub(crate) stand_ins: StandIns,
     pub(crate) env: SharedEnv,
     pub(crate) store: Arc<dyn Store>,

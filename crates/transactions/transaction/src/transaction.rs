@@ -373,10 +373,8 @@ impl LocalTransaction {
 
     async fn take_update_lock(&mut self, claim: LockRequest) {
         let is_predicted = self.advice.upgrades.iter().flatten().any(|it| it.index == claim.index);
-        // SOFT-4. What began as a guess is worth one wait, whichever lock that was for.
-        let is_new_wait = is_predicted && !self.advice.was_guess;
-        let queued = if is_new_wait { Duration::ZERO } else { self.advice.queued };
-        let waited = queued + self.waited_for_update_locks;
+        // SOFT-4. A statement has one limit, whichever locks it waits for.
+        let waited = self.advice.queued + self.waited_for_update_locks;
         let applicant = SoftLockRequest {
             waited,
             ..SoftLockRequest::for_update_lock(self.owner, &self.advice)
@@ -1429,7 +1427,7 @@ impl Transaction for LocalTransaction {
     }
 
     async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
-        match (self.leader.sequence_set(id, state).await, self.leader.present_leaders.get()) {
+        match (self.leader.sequence_set(id, state).await, self.leader.present_leaders()) {
             (Err(kv::Error::LeaderMoved), Some(leaders)) => {
                 leaders.sequence_set(self.leader.partition(), id, state).await
             }
@@ -1484,7 +1482,7 @@ impl Transaction for LocalTransaction {
 
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
         let here = self.leader.status_of(id).await;
-        let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here).cloned());
+        let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here));
         match (here, leaders) {
             (Err(kv::Error::LeaderLost | kv::Error::LeaderMoved), Some(leaders))
                 if self.leader.is_deposed() =>

@@ -126,6 +126,9 @@ async fn change_schema(
     statement: &Statement,
     arguments: Arguments<'_>,
 ) -> Result<Option<u64>> {
+    if editor.catalog.has_immutable_caller_of_id() {
+        editor.context.take_id_early().await?;
+    }
     editor.is_cosmetic = match &statement.tree {
         Some(NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_))
         | Some(NodeEnum::CreatePolicyStmt(_) | NodeEnum::AlterPolicyStmt(_))

@@ -113,9 +113,19 @@ impl Worker<'_, '_, '_> {
         let mut to_sort = Vec::new();
         if !is_alone && !self.session.undoable.summary.is_read_only {
             let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
+            let is_first = self.begins && self.open.kv.scheduling.is_none();
             let new =
                 || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
             let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
+            // THROTTLE-5. It comes before any soft lock, which the wait would cost it.
+            let leader = &self.open.leader;
+            if is_first
+                && leader.is_throttled()
+                && scheduling.is_expected_to_write(prepared)
+                && Box::pin(leader.hold_back(owner, lock_timeout)).await
+            {
+                return Err(crate::resend::lost(rookery_kv::Error::StaleLayout));
+            }
             to_sort = scheduling.begin_statement(prepared, arguments, &mut advice).await;
             if scheduling.has_queued_long {
                 self.open.kv.pin_anchor();
@@ -322,10 +332,22 @@ impl Scheduling {
         !self.has_update_locks
     }
 
+    /// For a transaction whose next statement is this query.
+    fn is_expected_to_write(&self, prepared: &Prepared) -> bool {
+        prepared.outline().filter(|_| prepared.is_pure_read()).is_some_and(|outline| {
+            let model = self.predictor.model.read();
+            !model.predict(self.context_of(outline), std::iter::empty()).patience.is_zero()
+        })
+    }
+
+    fn context_of(&self, outline: u64) -> Context {
+        let history = self.outlines.iter().fold(0, |sum: u64, it| sum.wrapping_add(*it));
+        Context(FxBuildHasher.hash_one((history, outline)))
+    }
+
     fn enter(&mut self, outline: u64, writes: bool, arguments: &[Value]) -> Context {
         self.span_before = self.span;
-        let history = self.outlines.iter().fold(0, |sum: u64, it| sum.wrapping_add(*it));
-        let context = Context(FxBuildHasher.hash_one((history, outline)));
+        let context = self.context_of(outline);
         if self.outlines.len() < OUTLINES_MAX && !self.outlines.contains(&outline) {
             self.outlines.push(outline);
         }

@@ -45,7 +45,7 @@ struct Operation<B, O> {
 
 type Running = tokio::sync::oneshot::Receiver<String>;
 
-impl<B: Fn(&Runner, Arc<Fleet>) -> Running, O: Fn(&Runner)> Operation<B, O> {
+impl<B: Fn(&Runner, Arc<Fleet>) -> Running + Sync, O: Fn(&Runner) + Sync> Operation<B, O> {
     /// Takes up to `limit` steps, has `then` act on them, and sees the operation through.
     fn run(&self, limit: usize, then: impl FnOnce(&Runner, &Fleet)) -> (Vec<Step>, String) {
         perform((self.workload, 0), |runner| {
@@ -65,30 +65,30 @@ impl<B: Fn(&Runner, Arc<Fleet>) -> Running, O: Fn(&Runner)> Operation<B, O> {
     /// Returns the outcomes that there were.
     fn crash_everywhere(&self) -> Vec<String> {
         let (steps, outcome) = self.run(usize::MAX, |_, _| {});
-        let all = std::env::var_os("EVERY_STEP").is_some();
-        let stride = if all { 1 } else { steps.len() / SAMPLED_STEPS };
-        let (mut outcomes, mut crashes) = (BTreeSet::from([outcome]), 0);
+        let stride = if run::is_thorough() { 1 } else { steps.len() / SAMPLED_STEPS };
         let is_tried = |&(before, step): &(usize, &Step)| {
             before % stride == 0 || step.is_disk_job && self.workload == Workload::Kv
         };
-        for (before, step) in steps.iter().enumerate().filter(is_tried) {
-            for everyone in [false, true].into_iter().take(1 + usize::from(step.is_disk_job)) {
-                let _told = TellOnFailure(before, *step, everyone);
-                let crash = |runner: &Runner, fleet: &Fleet| {
-                    let victims = fleet.machines().filter(|&it| everyone || it == step.machine);
-                    victims.for_each(|victim| fleet.crash(victim));
-                    runner.play(Command::Wait(DOWNTIME.as_secs_f64()));
-                    if !everyone {
-                        (self.outlast)(runner);
-                    }
-                    runner.play(Command::Start(fleet.machines().collect()));
-                };
-                outcomes.insert(self.run(before + 1, crash).1);
-                crashes += 1;
-            }
-        }
-        println!("{crashes} crashes in {} steps", steps.len());
-        Vec::from_iter(outcomes)
+        let ways = |(before, &step): (usize, &Step)| {
+            let ways = [false, true].into_iter().take(1 + usize::from(step.is_disk_job));
+            ways.map(move |everyone| (before, step, everyone))
+        };
+        let crashes = Vec::from_iter(steps.iter().enumerate().filter(is_tried).flat_map(ways));
+        println!("{} crashes in {} steps", crashes.len(), steps.len());
+        let outcomes = run::try_each(&crashes, |&(before, step, everyone)| {
+            let _told = TellOnFailure(before, step, everyone);
+            let crash = |runner: &Runner, fleet: &Fleet| {
+                let victims = fleet.machines().filter(|&it| everyone || it == step.machine);
+                victims.for_each(|victim| fleet.crash(victim));
+                runner.play(Command::Wait(DOWNTIME.as_secs_f64()));
+                if !everyone {
+                    (self.outlast)(runner);
+                }
+                runner.play(Command::Start(fleet.machines().collect()));
+            };
+            self.run(before + 1, crash).1
+        });
+        Vec::from_iter(BTreeSet::from_iter(outcomes.into_iter().chain([outcome])))
     }
 }
 
@@ -190,6 +190,20 @@ fn move_replica(workload: Workload) {
         })
     };
     Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
+}
+
+/// `make crash-points` makes tens of thousands in one process.
+#[test]
+fn a_world_that_has_ended_is_freed() {
+    for workload in [Workload::Kv, Workload::Sql] {
+        let world = perform((workload, 0), |runner| {
+            runner.play(Command::Split);
+            runner.play(Command::Crash(vec![0]));
+            runner.play(Command::Start(vec![0]));
+            Arc::downgrade(&runner.outside.world)
+        });
+        assert_eq!(world.strong_count(), 0, "{workload:?}");
+    }
 }
 
 #[test]

@@ -9,8 +9,7 @@ use bytes::Bytes;
 use rookery_cluster::Shape;
 use rookery_kv::{IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
-use rookery_runtime::ServiceId;
+use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
 use rookery_transaction::{Leader, MovePriority};
 
 use super::inside::{create, once};
@@ -52,11 +51,33 @@ fn slow_down(fleet: &Fleet, machine: usize, job_time_max: Duration) {
     fleet.node(machine).unwrap().process.set_job_time_max(job_time_max);
 }
 
+/// It takes the log like any replica, and says that it has applied none of it.
+struct Laggard(Arc<dyn Service>);
+
+#[async_trait::async_trait]
+impl Service for Laggard {
+    async fn answer(&self, _: Caller, _: Bytes) -> Bytes {
+        format::encode(&Some(0_u64)).into()
+    }
+
+    fn receive(&self, from: NodeId, message: Bytes) {
+        self.0.receive(from, message);
+    }
+}
+
 #[test]
 fn a_leader_keeps_serving_until_its_heir_has_applied_the_log() {
     once((Workload::Kv, 0), async |fleet| {
         create(&fleet, BULKY).await;
         let leader = fleet.leader_of(BULKY).unwrap().1;
+        let mut honest = None;
+        fleet.wires.wrap_service(1, ServiceId::Replication, |it| {
+            Arc::new(Laggard(honest.insert(it).clone()))
+        });
+        for _ in 0..3 {
+            assert!(!hand_to(&fleet, 1).await && !leader.is_deposed(), "it did not wait");
+        }
+        fleet.wires.wrap_service(1, ServiceId::Replication, |_| honest.unwrap());
         slow_down(&fleet, 1, SLOW_JOB_MAX);
         fill(&leader).await;
         let handing = fleet.insist("hand over", async || hand_to(&fleet, 1).await.then_some(()));

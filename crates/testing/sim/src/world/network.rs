@@ -58,6 +58,8 @@ struct State {
     lags: BTreeMap<usize, Duration>,
     /// The latest process on each machine, alive or not.
     ports: BTreeMap<usize, Arc<Port>>,
+    /// Also those of earlier processes.
+    all_ports: Vec<std::sync::Weak<Port>>,
     machines: BTreeMap<NodeId, usize>,
     /// The machines that each cell's nodes have heard of, whatever disk they have now.
     cells: BTreeMap<CellId, BTreeSet<usize>>,
@@ -102,6 +104,16 @@ impl Wires {
         wires
     }
 
+    /// Ports hold each other, the wires and their nodes, so none is freed until this is called.
+    pub fn end(&self) {
+        let state = std::mem::take(&mut *self.state.lock());
+        for port in state.all_ports.iter().filter_map(std::sync::Weak::upgrade) {
+            let services = std::mem::take(&mut *port.services.lock());
+            let connections = std::mem::take(&mut *port.connections.lock());
+            drop((services, connections));
+        }
+    }
+
     pub fn plug_in(
         self: &Arc<Self>,
         machine: usize,
@@ -123,6 +135,7 @@ impl Wires {
         });
         self.state.lock().machines.insert(port.info.id, machine);
         self.state.lock().ports.insert(machine, port.clone());
+        self.state.lock().all_ports.push(Arc::downgrade(&port));
         let (near, far, heard) = (Link::default(), Link::default(), port.process.now());
         port.connections
             .lock()

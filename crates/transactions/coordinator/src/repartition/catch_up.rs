@@ -12,7 +12,8 @@
 //! CATCH-UP-2. A row on its way between two sources may be read at both. A key that stays at both is
 //!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
 //! CATCH-UP-3. One key may bring a large row, or any number of entries. While the tenant waits, a batch
-//!             gives up at either. What it has written by then breaks CATCH-UP-1, and must be undone.
+//!             gives up at either, unless the fence is forced (MOVE-6).
+//!             What it has written by then breaks CATCH-UP-1, and must be undone.
 //! CATCH-UP-4. The limits of a batch are for each source, or the more sources there are, the more of what they
 //!             have read would be dropped. While the tenant waits they are for all together.
 //! CATCH-UP-5. A floating row is right wherever it is. So once a move has to slow its writers, a parent that is given

@@ -20,7 +20,8 @@
 //!         at any time. That, like the handover, erases all else that the move has stored.
 //! MOVE-5. An order that was abandoned, or has been overtaken by a later one, never begins again.
 //! MOVE-6. The fence is up for the transactions that were running, one round's changes and one commit.
-//!         If either of the first two takes too long it is lowered, and there are more rounds.
+//!         If either of the first two takes too long it is lowered, and there are more rounds. The transactions
+//!         that it waits for may always write too much for that, so one that is forced has seconds to catch up.
 //! MOVE-7. A commit applies its discards after its writes. So a transaction that empties a shadow
 //!         writes nothing there that is to stay.
 //! MOVE-8. Every way of getting no nearer the end is a *stall*. Each doubles the delay of the tenant's
@@ -81,10 +82,13 @@ use crate::{Coordinator, PartitionReport, SEARCH_MAX};
 const FENCE_PATIENCE: Duration = Duration::from_millis(100);
 /// The last catch-up begins no further batch after this long.
 const LAST_CATCH_UP_MAX: Duration = Duration::from_millis(40);
+const FORCED_CATCH_UP_MAX: Duration = Duration::from_secs(8);
 /// A deposed leader's transaction may deadlock with its successor's, at partitions that are not yet in
 /// the layout, where nobody looks for deadlocks.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const LONG_FENCE: Duration = Duration::from_secs(1);
+/// A move that has held its tenant up for that long in vain, this often, is called off.
+const LONG_FENCES_MAX: u32 = 3;
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many fences are aborted by the next.
 const FENCES_BEFORE_FORCE: u32 = 8;
@@ -101,7 +105,7 @@ const WIDE_ROW_BYTES: usize = 1 << 10;
 const SLOW_BATCH: Duration = Duration::from_secs(1);
 /// A delay is also at least what a slow batch takes.
 const DELAY_MIN: Duration = Duration::from_millis(10);
-/// THROTTLE-4. Only at this one are those who wait aborted by a handover.
+/// THROTTLE-5.
 const DELAY_MAX: Duration = YOUTH;
 /// A delay shows only two rounds later.
 const STALLS_AT_DELAY_MAX: u32 = 6;
@@ -189,6 +193,7 @@ struct Mover {
     stalls_at_delay_max: u32,
     obstacle: Option<String>,
     failed_handovers: u32,
+    long_fences: u32,
     /// The first round that it has found open.
     resumed_in: Option<u32>,
     /// What the next transaction is to record.
@@ -448,6 +453,7 @@ impl Mover {
             stalls_at_delay_max: 0,
             obstacle: None,
             failed_handovers: 0,
+            long_fences: 0,
             resumed_in: None,
             compared: None,
             rows_compared: 0,
@@ -802,6 +808,23 @@ impl Mover {
         tracing::info!(%home, ?delay, "a move slows its tenant's writers");
     }
 
+    /// MOVE-8, for a fence that was up for `held`, and under which too much was left to catch up with.
+    fn stall_at_fence(&mut self, held: Duration) {
+        self.stall(Duration::ZERO, OUTRUN);
+        if held >= LONG_FENCE && self.is_forced() {
+            (self.delay, self.long_fences) = (DELAY_MAX, self.long_fences + 1);
+            if self.long_fences >= LONG_FENCES_MAX {
+                self.obstacle = Some(OUTRUN.into());
+            }
+        }
+    }
+
+    /// Each failure ends a round, and rounds are counted on from one leader to the next.
+    fn is_forced(&self) -> bool {
+        self.failed_handovers >= FENCES_BEFORE_FORCE
+            || self.resumed_in.is_some_and(|round| round >= 2 * FENCES_BEFORE_FORCE)
+    }
+
     /// MOVE-3, MOVE-6. Says whether the transaction is now one that changes the layout.
     async fn hand_over(
         &mut self,
@@ -812,9 +835,7 @@ impl Mover {
         let (all, env) = (transition.partitions(), self.coordinator.env.clone());
         let began = env.now();
         tracing::info!(home = %branches.anchor(), "a move raises the fence");
-        // Each failure ends a round, and rounds are counted on from one leader to the next.
-        let force = self.failed_handovers >= FENCES_BEFORE_FORCE
-            || self.resumed_in.is_some_and(|round| round >= 2 * FENCES_BEFORE_FORCE);
+        let force = self.is_forced();
         if force && self.coordinator.must_spare(&self.site).await? {
             return Ok(false);
         }
@@ -824,33 +845,25 @@ impl Mover {
             }
             return Ok(false);
         }
-        // THROTTLE-4. If those who were waited for have written too much, no later fence waits for any.
-        if force && env.now() - began >= LONG_FENCE {
-            self.delay = DELAY_MAX;
-        }
-        // It grows, so that a move ends even where everything is slow.
-        let patience = LAST_CATCH_UP_MAX * (1 + self.failed_handovers / FENCES_BEFORE_FORCE).pow(2);
+        let (effort, patience) = match force {
+            true => (Effort::Any, FORCED_CATCH_UP_MAX),
+            false => (Effort::Brief, LAST_CATCH_UP_MAX),
+        };
         let give_up = env.now() + patience;
         let mut round = branches.survey_round(transition, open_round).await?;
         if !round.backlog.to_copy.is_empty() {
-            self.stall(Duration::ZERO, OUTRUN);
+            self.stall_at_fence(env.now() - began);
             return Ok(false);
         }
         branches.mark(Mark::Savepoint);
         while round.backlog.has_keys() {
             let (backlog, keys_max) = (&mut round.backlog, self.keys_max());
             let written = branches
-                .catch_up(
-                    transition,
-                    open_round,
-                    backlog,
-                    keys_max,
-                    (Effort::Brief, self.families()),
-                )
+                .catch_up(transition, open_round, backlog, keys_max, (effort, self.families()))
                 .await?;
             if written.is_none() || backlog.has_keys() && env.now() > give_up {
                 branches.mark(Mark::RollbackTo(Savepoint(1))); // CATCH-UP-3
-                self.stall(Duration::ZERO, OUTRUN);
+                self.stall_at_fence(env.now() - began);
                 return Ok(false);
             }
         }

@@ -139,10 +139,11 @@ impl Shared {
     }
 
     /// Ends the youth of those that have had it, and says whether any is still young.
-    fn age_transactions(&mut self, now: Moment, fenced_at: Moment, delay: Duration) -> bool {
+    fn age_transactions(&mut self, now: Moment, fenced_at: Moment) -> bool {
         let is_old = |&(&owner, part): &(&GlobalTxnId, &OpenPart)| {
-            let since = part.young_since.filter(|_| !self.awaits_soft_lock(owner));
-            now - since.map_or(fenced_at, |it| it.min(fenced_at)) >= YOUTH || delay >= YOUTH
+            let is_held = self.awaits_soft_lock(owner) || self.throttle.waiters.contains(&owner);
+            let since = part.young_since.filter(|_| !is_held);
+            now - since.map_or(fenced_at, |it| it.min(fenced_at)) >= YOUTH
         };
         let old = Vec::from_iter(self.transactions.open.iter().filter(is_old).map(|it| *it.0));
         old.into_iter().for_each(|it| self.end_youth(it));
@@ -405,8 +406,7 @@ impl LocalTransaction {
             if *shared.barriers.fence.get_or_insert(owner) != owner {
                 return (waited >= patience).then_some(false);
             }
-            let delay = leader.delay(shared);
-            let has_young = shared.age_transactions(leader.env.now(), began, delay);
+            let has_young = shared.age_transactions(leader.env.now(), began);
             if has_young {
                 last_young_at = leader.env.now();
             }

@@ -7,7 +7,9 @@
 //! THROTTLE-3. The delay ends with the move, or soon after its mover stops renewing it. No answer
 //!             depends on it.
 //! THROTTLE-4. A fence waits for one that is young, so that goes on at once. It is not young if it can begin
-//!             again unnoticed. None is young once the delay alone lasts as long as youth does.
+//!             again unnoticed.
+//! THROTTLE-5. What those write may keep every handover from ending. So at the longest delay, a transaction that is
+//!             expected to write waits before its first statement, when it can still begin again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -73,7 +75,6 @@ impl Leader {
                     shared.renew_youth(owner, now);
                     return Some(Ok(()));
                 }
-                Some(_) if delay >= YOUTH => shared.end_youth(owner),
                 Some(since) if shared.is_young(owner) && now - since >= RELEASE_AFTER => {
                     shared.prolong_youth(owner, now - asked_at);
                     return Some(Ok(()));
@@ -90,7 +91,23 @@ impl Leader {
         }
     }
 
-    pub(crate) fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
+    /// THROTTLE-5. Says whether a fence has come, behind which the transaction should begin again.
+    pub async fn hold_back(&self, owner: GlobalTxnId, lock_timeout: Option<Duration>) -> bool {
+        let began = self.env.now();
+        let end = began + lock_timeout.map_or(YOUTH, |it| it.min(YOUTH));
+        let admit = |shared: &mut Shared| {
+            let (now, is_longest) = (self.env.now(), self.delay(shared) >= YOUTH);
+            if is_longest && shared.barriers.fence.is_some() {
+                return Some(true);
+            }
+            (!is_longest || now >= end)
+                .then(|| shared.prolong_youth(owner, now - began))
+                .map(|()| false)
+        };
+        self.until(admit).await.unwrap_or(false)
+    }
+
+    fn delay(&self, Shared { state, throttle, .. }: &Shared) -> Duration {
         let is_in_force = state.shadowing.is_some() && self.env.now() < throttle.expires_at;
         if is_in_force { throttle.delay } else { Duration::ZERO }
     }

@@ -206,7 +206,10 @@ impl Relay {
             match next.unwrap_or(Some(Queued::Call(Call::Renew, None))) {
                 None => break,
                 Some(Queued::Await(Until::CaughtUp, _)) => {}
-                Some(Queued::Await(Until::Ended, sender)) => awaiting_end.push(sender),
+                Some(Queued::Await(Until::Ended, sender)) => {
+                    awaiting_end.push(sender);
+                    awaiting_end.retain(|it| !it.is_closed());
+                }
                 Some(Queued::Detach(_)) if self.is_lost || !self.has_stand_in => break,
                 Some(Queued::Detach(asker)) => {
                     _ = asker.send(self.address);
@@ -256,7 +259,7 @@ impl Relay {
         mut asker: Option<&mut oneshot::Sender<kv::Result<Answer>>>,
     ) -> kv::Result<Answer> {
         let (leader, call) = (self.leader.clone(), Arc::new(call));
-        let leaders = leader.present_leaders.get().expect("or nothing is carried");
+        let leaders = leader.present_leaders().ok_or(kv::Error::LeaderLost)?;
         while !self.is_lost {
             self.is_in_charge = true;
             let Relay { owner, address, schema, .. } = *self;

@@ -83,7 +83,7 @@ pub trait PresentLeaders: Send + Sync {
 impl LocalTransaction {
     pub(crate) fn leaders_for_a_viewer(&self) -> Option<Arc<dyn PresentLeaders>> {
         let is_viewer = self.leader.shared().readers.viewers.contains(&self.owner());
-        self.leader.present_leaders.get().cloned().filter(|_| is_viewer)
+        self.leader.present_leaders().filter(|_| is_viewer)
     }
 }
 

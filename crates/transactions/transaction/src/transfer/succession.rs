@@ -184,9 +184,13 @@ impl Leader {
     pub(crate) fn successors_after<T>(
         &self,
         result: &kv::Result<T>,
-    ) -> Option<&Arc<dyn PresentLeaders>> {
+    ) -> Option<Arc<dyn PresentLeaders>> {
         let is_gone = matches!(result, Err(kv::Error::LeaderLost | kv::Error::LeaderMoved));
-        self.present_leaders.get().filter(|_| is_gone && self.has_moved())
+        if is_gone && self.has_moved() { self.present_leaders() } else { None }
+    }
+
+    pub(crate) fn present_leaders(&self) -> Option<Arc<dyn PresentLeaders>> {
+        self.present_leaders.get()?.upgrade()
     }
 
     /// CARRY-1. The leadership must be handed over or given up afterwards.

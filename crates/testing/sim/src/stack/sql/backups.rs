@@ -27,7 +27,7 @@ use rookery_transaction::Leader;
 use super::backup_store::Speed;
 use super::{SqlSession, SqlStack, Tenant, name};
 use crate::fleet::{Fleet, PROGRESS_MAX};
-use crate::run;
+use crate::run::{self, is_thorough};
 use crate::world::{Process, World};
 
 const MACHINES: usize = 4;
@@ -401,10 +401,6 @@ fn play_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     told.try_recv().unwrap()
 }
 
-fn is_thorough() -> bool {
-    std::env::var_os("EVERY_STEP").is_some()
-}
-
 #[test]
 fn crash_points_of_a_backup_and_its_restore() {
     let story = async |bank: Arc<Bank>| {
@@ -414,7 +410,8 @@ fn crash_points_of_a_backup_and_its_restore() {
     };
     let mut steps = 0;
     play(0, story, |_, _| steps += 1);
-    for last in (0..steps).step_by(if is_thorough() { 1 } else { steps / 10 }) {
+    let stride = if is_thorough() { 1 } else { steps / 10 };
+    run::try_each(&Vec::from_iter((0..steps).step_by(stride)), |&last| {
         println!("a crash after step {last} of {steps}");
         let mut taken = 0;
         play(0, story, |bank, machine| {
@@ -427,7 +424,7 @@ fn crash_points_of_a_backup_and_its_restore() {
             }
             taken += 1;
         });
-    }
+    });
 }
 
 /// In every seed, a crash falls inside a backup, and a backup that is restored falls inside a move.
@@ -470,10 +467,10 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
         let tellers = join_all((1..=TELLERS).map(|teller| bank.serve(teller)));
         join3(crash_inside_a_backup, copies, tellers).await.1
     };
-    let mut in_mid_move = 0;
-    for seed in 0..if is_thorough() { 500 } else { 4 } {
+    let seeds = Vec::from_iter(0..if is_thorough() { 500 } else { 4 });
+    let in_mid_move = run::try_each(&seeds, |&seed| {
         println!("seed {seed}");
-        in_mid_move += play(seed, story, |bank, machine| {
+        play(seed, story, |bank, machine| {
             if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
                 let crashes_left = bank.crashes_left.fetch_sub(1, Relaxed) - 1;
                 bank.crash(if crashes_left == 2 {
@@ -482,9 +479,12 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
                     vec![machine]
                 });
             }
-        });
-    }
-    assert!(in_mid_move > 0, "no backup fell inside a move while there were faults");
+        })
+    });
+    assert!(
+        in_mid_move.iter().any(|&it| it > 0),
+        "no backup fell inside a move while there were faults"
+    );
 }
 
 /// Its successor finishes later backups and removes the folder, and then it goes on writing there.

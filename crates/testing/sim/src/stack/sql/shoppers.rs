@@ -1082,8 +1082,8 @@ fn a_crowd_that_pauses_at_one_row_takes_turns_for_nearly_as_long_as_a_wait_may_l
 #[test]
 fn a_crowd_that_is_too_long_for_the_bound_loses_only_those_who_have_reached_it() {
     // The one whose turn it is when the others go on may lose to one of them. A read may wait
-    // 30 s for the serial lock, as long for its update lock, and then 2 s for a writer.
-    const BOUND: std::ops::Range<Duration> = Duration::from_secs(27)..Duration::from_millis(62_500);
+    // 30 s for the serial lock and its update lock together, and then 2 s for a writer.
+    const BOUND: std::ops::Range<Duration> = Duration::from_secs(27)..Duration::from_millis(32_500);
     in_a_shop(0..1, |shop| async move {
         let (mut sold, mut all) = (0, Vec::new());
         for _ in 0..2 {

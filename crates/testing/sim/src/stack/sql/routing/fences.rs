@@ -179,3 +179,64 @@ fn short_transactions_that_a_move_has_slowed_outlast_its_fence() {
         serve_through(&it, 250, async { _ = work.await }).await;
     });
 }
+
+/// MOVE-6 and THROTTLE-5. Whenever a fence has waited for them, they have left it much to do.
+#[test]
+fn short_transactions_outlast_a_split_however_much_they_write() {
+    const WRITES: [&str; 3] = [
+        "UPDATE own# SET n = n + 1",
+        "UPDATE own# SET n = n + 1, doc = repeat(md5(n::text), 100000) WHERE id = 1",
+        "TRUNCATE scratch#; INSERT INTO scratch# VALUES (1); CREATE INDEX passing# ON own# (n);
+            DROP INDEX IF EXISTS kept#; ALTER INDEX passing# RENAME TO kept#;
+            UPDATE own# SET n = n + 1 WHERE id = 1",
+    ];
+    for write in WRITES {
+        play(0, async move |it| {
+            println!("{write}");
+            let (_, clients) = begin(&it, "", 4).await;
+            let own = |sql: &str, id: usize| sql.replace('#', &id.to_string());
+            for (id, client) in clients.iter().enumerate() {
+                let create = "CREATE TABLE own# (id int PRIMARY KEY, n int, doc text);
+                    CREATE TABLE scratch# (id int PRIMARY KEY);
+                    INSERT INTO own# SELECT generate_series(1, 4000), 0, repeat('x', 500)";
+                ask(client, &own(create, id)).await.unwrap();
+            }
+            let work = it.rearrange("31").shared();
+            let serve = async |id: usize| {
+                it.wait(400 * id as u64).await;
+                for commits in (0..).take_while(|_| work.peek().is_none()) {
+                    let read = own("BEGIN; SELECT n FROM own# WHERE id = 1", id);
+                    assert_eq!(number(&clients[id], &read).await, commits);
+                    it.wait(1500).await;
+                    clients[id].batch_execute(&own(write, id)).await.unwrap();
+                    clients[id].batch_execute("COMMIT").await.unwrap();
+                }
+            };
+            join(join_all((0..clients.len()).map(&serve)), work.clone()).await;
+        });
+    }
+}
+
+/// A rival that hears of the end at once, by whatever way, must find the lock free.
+#[test]
+fn an_advisory_lock_is_free_once_the_end_of_its_transaction_is_answered() {
+    const JOBS: [&str; 2] = ["SELECT n FROM t WHERE id = #", "UPDATE t SET n = 1 WHERE id = #"];
+    const ENDS: [&str; 4] =
+        ["COMMIT", "ROLLBACK", "SELECT 1 / 0", "DELETE FROM t WHERE id = #; COMMIT"];
+    let steady = [("", ""), ("", "m"), ("4", ""), ("4", "m")];
+    for (before, between) in steady.into_iter().chain([("", "3"), ("", "3m"), ("", "m3")]) {
+        play(0, async move |it| {
+            let (rival, holders) = begin(&it, before, 16).await;
+            for (id, holder) in holders.iter().enumerate() {
+                let job = format!("BEGIN; {}; SELECT pg_advisory_xact_lock(#)", JOBS[id / 4 % 2]);
+                ask(holder, &job.replace('#', &id.to_string())).await.unwrap();
+            }
+            it.rearrange(between).await;
+            for (id, holder) in holders.iter().enumerate() {
+                assert!(!is_free(&rival, id).await, "{before}, {between}: {id}");
+                _ = ask(holder, &ENDS[id % 4].replace('#', &id.to_string())).await;
+                assert!(is_free(&rival, id).await, "{before}, {between}: {id}");
+            }
+        });
+    }
+}

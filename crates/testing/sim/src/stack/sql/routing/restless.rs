@@ -6,9 +6,10 @@ use futures::FutureExt;
 use futures::future::{join, join_all, select};
 use rookery_cluster::Shape;
 use rookery_control::api::Cut;
+use rookery_kv::{Access, IndexId, Sees, Transaction, cells};
 use rookery_transaction::MovePriority;
 
-use super::{Story, ask, number, play};
+use super::{Story, ask, name, number, play};
 use crate::stack::Stack;
 
 /// As rolling restarts do. An operator could order no move during a split.
@@ -128,4 +129,40 @@ fn carried_reads_outlast_further_moves_while_other_tables_come_and_go() {
         select(join_all((0..8).map(&read)).boxed(), join(change, keep_moving(&it, 100)).boxed())
             .await;
     });
+}
+
+/// The read stands still between its requests, while the leader that gave it its lock hands over and stops.
+#[test]
+fn a_carried_read_goes_on_under_a_third_leader_and_another_catalog() {
+    const INDEX: IndexId = IndexId(99_999);
+    for requests in 1..=4 {
+        play(0, async move |it| {
+            let (fleet, home) = (&it.fleet, it.stack.partitions(0)[0]);
+            let (machine, first) = fleet.leader_of(home).unwrap();
+            let tenants = it.stack.listing.nodes.lock()[&machine].control.tenants();
+            let (mut writer, row) = (first.begin(None).unwrap(), cells::single(b"row"));
+            writer.insert(INDEX, b"old", row.clone()).await.unwrap();
+            writer.commit(None).await.unwrap();
+
+            let account = tenants.get(&name(0)).unwrap().account;
+            let (mut carried, anchor_guard) = first.anchor(Some(account)).await.unwrap();
+            carried.pin_anchor(anchor_guard);
+            carried.insert(INDEX, b"new", row.clone()).await.unwrap();
+            it.move_leaders().await;
+            let mut read = carried.get(INDEX, b"old", Access::EXCLUSIVE, Sees::Everything);
+            for _ in 0..requests {
+                if let Some(found) = (&mut read).now_or_never() {
+                    return assert_eq!((requests > 1, found), (true, Ok(Some(row))));
+                }
+                it.wait(200).await;
+            }
+            println!("after {requests} requests");
+            let second = fleet.leader_of(home).unwrap().0;
+            it.move_leaders().await;
+            fleet.crash(second);
+            it.wait(2000).await;
+            ask(&it.connect().await, "CREATE TABLE passing ()").await.unwrap();
+            assert_eq!(read.await, Ok(Some(row)));
+        });
+    }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use rookery_control::api::Cut;
 use tokio_postgres::Client;
 
@@ -62,4 +63,56 @@ async fn cached(it: Story) {
 #[test]
 fn a_sequence_with_a_cache_is_drawn_ahead_until_it_is_set() {
     play(0, cached);
+}
+
+/// A statement gives back the values that it has not used. If that were done twice, some would be drawn twice.
+#[test]
+fn no_value_is_drawn_twice_while_spare_ones_are_given_back_and_leaders_move() {
+    play(0, async |it| {
+        begin(&it).await;
+        let moving = it.rearrange("mmmmmm").shared();
+        let work = async |row: usize| {
+            let (client, mut values) = (it.connect().await, Vec::new());
+            let draws = format!(
+                "SELECT nextval('plain') FROM t, generate_series(1, {}) WHERE id = {row}",
+                1 + row * 3
+            );
+            while moving.peek().is_none() {
+                values.extend(ask(&client, &draws).await.unwrap());
+            }
+            values
+        };
+        let mut values = join(join_all((0..8).map(&work)), moving.clone()).await.0.concat();
+        values.sort();
+        assert!(values.len() > 1000);
+        assert_eq!(values.windows(2).find(|pair| pair[0] == pair[1]), None);
+    });
+}
+
+/// An index is computed without waiting, and ids come from the home's present leader.
+#[test]
+fn an_index_may_ask_for_the_id_of_its_transaction_wherever_that_runs() {
+    const FUNCTIONS: [&str; 2] = [
+        "LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT txid_current()'; RETURN true; END $$",
+        "RETURN pg_current_xact_id() IS NOT NULL",
+    ];
+    for (before, body) in ["", "4"].into_iter().flat_map(|it| FUNCTIONS.map(|body| (it, body))) {
+        play(0, async move |it| {
+            let client = it.connect().await;
+            let run = async |sql: &str| client.batch_execute(sql).await.expect(sql);
+            run(SCRIPT).await;
+            it.rearrange(before).await;
+            run(&format!("CREATE FUNCTION f(int) RETURNS bool IMMUTABLE {body}")).await;
+            run("CREATE INDEX CONCURRENTLY ON t (id) WHERE f(id)").await;
+            for id in 0..8 {
+                run(&format!("INSERT INTO t VALUES ({})", 100 + id)).await;
+                run(&format!("BEGIN; SELECT FROM t WHERE id = {id}")).await;
+                it.rearrange(["", "m"][id / 4]).await;
+                let insert = format!("INSERT INTO t VALUES ({})", 200 + id);
+                run([&insert, "CREATE INDEX ON t (f(id))"][id % 2]).await;
+                run("COMMIT").await;
+            }
+            assert_eq!(number(&client, "SELECT count(*) FROM t WHERE f(id)").await, 112);
+        });
+    }
 }

@@ -1,6 +1,6 @@
 //! An exported snapshot lasts as long as its transaction, whatever moves meanwhile.
 
-use super::{ask, number, play};
+use super::{ask, number, play, play_in_cells};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
     INSERT INTO t SELECT generate_series(0, 19), 1";
@@ -47,6 +47,26 @@ fn a_snapshot_is_imported_after_moves_splits_and_merges() {
                 );
                 ask(&worker, "COMMIT").await.unwrap();
                 assert_eq!(number(&worker, SUM).await, 40);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_is_imported_through_every_cell_after_a_move() {
+    for before in ["", "3"] {
+        play_in_cells(2, 0, async move |it| {
+            let (exporter, listing) = (it.connect().await, &it.stack.listing);
+            ask(&exporter, SCHEMA).await.unwrap();
+            it.rearrange(before).await;
+            let name = ask(&exporter, &format!("{BEGIN}; SELECT pg_export_snapshot()")).await;
+            let import = format!("{BEGIN}; SET TRANSACTION SNAPSHOT '{}'; {SUM}", name.unwrap()[0]);
+            it.move_leaders().await;
+            for machine in it.fleet.machines() {
+                let worker = listing.log_in(&it.fleet, &listing.credentials(0), machine).await;
+                let worker = worker.unwrap();
+                ask(&worker, "UPDATE t SET n = n + 1").await.unwrap();
+                assert_eq!(number(&worker, &import).await, 20);
             }
         });
     }

@@ -126,3 +126,39 @@ async fn carried_bulk_writes(it: Story) {
 fn a_carried_transaction_makes_no_request_for_each_row_that_it_changes_where_it_has_scanned() {
     play(0, carried_bulk_writes);
 }
+
+#[test]
+fn a_lock_timeout_that_a_function_sets_holds_for_as_long_as_the_setting_does() {
+    const FUNCTIONS: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO t SELECT generate_series(0, 19), 0;
+        CREATE FUNCTION hasty(int) RETURNS int LANGUAGE sql SET lock_timeout = 100
+            AS 'UPDATE t SET n = 1 WHERE id = $1 RETURNING 0'";
+    const CASES: [(&str, bool); 5] = [
+        ("SELECT hasty(19), hasty(#)", true),
+        ("DO 'BEGIN SET LOCAL lock_timeout = 100; UPDATE t SET n = 1; END'", true),
+        ("DO 'BEGIN SET LOCAL lock_timeout = 100; ALTER TABLE t ADD more int; END'", true),
+        ("UPDATE t SET n = 1 WHERE id = (SELECT # + hasty(19))", false),
+        (
+            "DO 'BEGIN SET LOCAL lock_timeout = 100; UPDATE t SET n = 1;
+                EXCEPTION WHEN lock_not_available THEN UPDATE t SET n = 2; END'",
+            false,
+        ),
+    ];
+    for before in ["", "4"] {
+        play(0, async move |it| {
+            let (holder, waiter) = (it.connect().await, it.connect().await);
+            ask(&holder, FUNCTIONS).await.unwrap();
+            it.rearrange(before).await;
+            for (id, (sql, times_out)) in (0..4).flat_map(|id| CASES.map(|case| (id, case))) {
+                ask(&holder, &format!("BEGIN; UPDATE t SET n = 3 WHERE id = {id}")).await.unwrap();
+                let release = async {
+                    it.wait(3000).await;
+                    ask(&holder, "COMMIT").await.unwrap();
+                };
+                let sql = sql.replace('#', &id.to_string());
+                let (told, ()) = futures::join!(ask(&waiter, &sql), release);
+                assert_eq!(told.err(), times_out.then(|| "55P03".into()), "{before}: {sql}");
+            }
+        });
+    }
+}

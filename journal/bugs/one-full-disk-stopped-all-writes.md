@@ -15,6 +15,8 @@ so a database that outgrows one disk still gets 53100. In between, writes that d
 That node guards its own disk. Of all that a leader with plenty of room sends, entries and snapshots alike, it takes a sixty-fourth of the reserve, which lets a drop through. It takes no entry that would copy staged rows.
 A small replica, and one that a majority needs, go on until three quarters of the reserve are used. One that is needed then takes a sixteenth more.
 
+An independent test of the fix found that the node stayed `up` meanwhile, so a planned stop of another node stopped the database. It now notes what it sheds as a lag, and is not `up` until it has that.
+
 **Test.** `one_full_disk_among_roomy_ones_stops_no_write_and_takes_little`, `a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it`.
 
 **Cost.** Commits have two copies meanwhile, and a replica that needs a snapshot erases its outdated copy, as on any disk that is short. If a second node fails before it has caught up, that database waits, with its reads, as if two nodes were down.

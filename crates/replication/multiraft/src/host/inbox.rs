@@ -243,10 +243,20 @@ impl Host {
         let is_far = promise.last.index.saturating_sub(record.last_index) > LAG_ENTRIES_MAX;
         if (was_away || is_far)
             && [from, self.out.me].iter().all(|it| promise.members.voters.contains(it))
-            && self.lags_behind(partition, promise.last)
         {
-            let lag = self.lags.entry(partition).or_insert((from, promise.last));
-            *lag = std::cmp::max_by_key(*lag, (from, promise.last), |it| it.1);
+            self.note_lag_behind(partition, from, promise.last);
+        }
+    }
+
+    pub(super) fn note_lag_behind(
+        &mut self,
+        partition: PartitionId,
+        holder: NodeId,
+        log: crate::Position,
+    ) {
+        if self.lags_behind(partition, log) {
+            let lag = self.lags.entry(partition).or_insert((holder, log));
+            *lag = std::cmp::max_by_key(*lag, (holder, log), |it| it.1);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a node takes from its leaders while its disk is short of room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
@@ -33,9 +33,19 @@ pub struct Shortage {
 
 impl Host {
     pub(super) fn shed(&mut self, from: NodeId, envelope: &mut Envelope, shortage: &Shortage) {
+        let sent = Vec::from_iter(envelope.log_ends());
         self.shed_bulk(envelope, shortage.room);
         if shortage.has_plenty.get(&from) == Some(&true) {
             self.shed_unadmitted(envelope, shortage);
+        }
+        // The node is not `up` until it has what it did not take, so that no other is stopped.
+        let taken = BTreeSet::from_iter(envelope.log_ends());
+        let lost = sent.into_iter().filter(|it| !taken.contains(it));
+        for (partition, end) in lost.chain(envelope.snapshots()) {
+            let is_voter = |it: &Slot| it.record().members.voters.contains(&self.out.me);
+            if self.slots.get(&partition).is_some_and(is_voter) {
+                self.note_lag_behind(partition, from, end);
+            }
         }
     }
 

@@ -69,6 +69,23 @@ impl Envelope {
         held_up
     }
 
+    fn raft_messages(&self) -> impl Iterator<Item = (PartitionId, &RaftMessage)> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Replica(partition, ReplicaMessage::Raft(it)) => Some((*partition, it)),
+            _ => None,
+        })
+    }
+
+    /// Where each of its appends ends.
+    pub(crate) fn log_ends(&self) -> impl Iterator<Item = (PartitionId, Position)> {
+        self.raft_messages().filter_map(|(partition, it)| Some((partition, it.appended().last()?)))
+    }
+
+    pub(crate) fn snapshots(&self) -> impl Iterator<Item = (PartitionId, Position)> {
+        self.raft_messages()
+            .filter_map(|(partition, it)| Some((partition, it.snapshot.as_ref()?.0)))
+    }
+
     /// Loses the messages with a tenant's rows that `sheds` chooses, by their partition and the most that they may store.
     pub(crate) fn shed_writes(&mut self, mut sheds: impl FnMut(PartitionId, u64) -> bool) {
         self.messages.retain(|message| match message {

@@ -341,6 +341,8 @@ fn a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it() {
         for _ in 0..30 {
             session.run_script(&add(10)).await.unwrap();
         }
+        let status = scene.fleet.on(1, |node| async move { node.cluster.status().await });
+        assert!(!status.await.unwrap().caught_up);
         scene.fleet.crash(2);
         scene.fleet.outside.sleep(10 * REST).await;
         assert!(store.written_bytes() - before < 2 * MB);

@@ -10,6 +10,7 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 - Assigning to a field [walks the whole row](bugs/assignment-nested-a-row-without-limit.md).
 - A cursor [reads row by row](bugs/cancelled-write-destroyed-a-cursor.md) once its transaction has written its table, and `OFFSET` [computes the rows that it skips](bugs/order-of-evaluation.md).
 - A `STABLE` function that may reach a volatile one [takes locks](bugs/stable-function-could-not-write.md).
+- A committing split database [compares its leaders' clocks](bugs/moment-lacked-an-earlier-commit.md) several times a second, if it is archived.
 
 ## Availability
 | when | what now happens |
@@ -25,7 +26,10 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 | a split ends among slow transactions | new ones [wait for up to 5 s](bugs/split-aborted-short-transactions.md) |
 | a queue at one row lasts for over 30 s | its tail [gets 40001](bugs/queue-had-no-bound.md) |
 | a split database fails over | its new leader [waits up to 100 ms more](bugs/moment-lacked-an-earlier-commit.md) |
+| a cell's directory is down | [issued tokens open nothing](bugs/revoked-token-read-where-nobody-knew.md), in any cell |
+| a node of the directory is silent | [purges wait with erasing](bugs/purge-at-forgotten-nodes-erased-the-only-replicas.md) |
+| the nodes are new, and `fleet upgrade` has not run | an index that uses a time zone [is not read](bugs/zone-index-was-read-before-the-upgrade.md) |
 | dropped databases take the room | a new one is refused |
 
 ## Formats
-There are two new ones, 8 and 9. One rolling upgrade brings both.
+There are three new ones, 8 to 10. One rolling upgrade brings them all.

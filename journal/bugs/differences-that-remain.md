@@ -1,14 +1,15 @@
 # Differences of definitions that remain
 
-Each has a script in `tests/known-issues`. Each was reproduced. The ways out were weighed by reading, and none was built.
+Each has a script in `tests/known-issues`. Each was reproduced. The ways out were weighed by reading, unless it says that one was built.
 
 - **A restored polymorphic call takes a later overload.** No cast prefers `anyelement` to an exact type, and PostgreSQL's own `pg_get_viewdef` gives the same call. A false row in
   `pg_depend` could put the overload after a view, but not after an index, which a dump creates last.
 - **A join's `USING` on `citext` minds case once restored to PostgreSQL.** It has no operands to put in arrays. To write it with `ON`, each `*` and each bare reference to the merged column must be rewritten too.
 - **A temporary enum stays if its table cannot be rewritten.** To drop the key without a rewrite would leave rows under keys that new row numbers can meet, and that a split places by their parts.
   To abandon the index that fails would end a constraint in silence.
-- **A generated column has the former `initcap` until its table is written.** A read cannot take the lock for a rewrite, and work in the background gives way after 40 ms. To mend it in batches
-  would fire cascades and meet duplicates with nobody to tell. A check that calls `initcap` is not tried on older rows again, and a materialized view waits for its refresh, as in PostgreSQL after an upgrade of ICU.
+- **`initcap` ignores an ICU collation, and rows and `greatest` order `tsvector` and its kin by their text.** This was built and undone twice. The first fix left former results in unique indexes, which then took duplicates.
+  The second (d01854cc) changed the results with the format, found affected tables by the words of their formulas, and rewrote each at its first write. An independent test showed that this overwrote
+  generated columns whose functions had since been replaced, missed some indexes, and could bar a table's writes for good. Still to try: let stored formulas keep the former functions, under other names.
 - **Under the locale C, `citext`, text search and trigrams fold all of Unicode.** A `citext` is compared, hashed and made a key with no database at hand, so it would take a second type, and new keys for split tables.
   A `tsvector` that a trigger has stored cannot be computed again, and corrected queries would miss it.
 - **French stems.** Of 450,000 words from the dictionaries of ten languages, 13 got another stem than in PostgreSQL. All were French; those looked at have `ë` or `ï`. A later stemmer would miss stored vectors in the same way.

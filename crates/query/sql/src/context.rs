@@ -251,7 +251,6 @@ impl Context<'_> {
     /// A binder for the formulas of a table that is locked. They name other entries by their oids.
     pub(crate) fn formula_binder(&self) -> Binder<'_> {
         Binder::new(Names::of_stored_text(self.catalog(), &[]), &[])
-            .computing_as(self.session.format())
     }
 
     pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {

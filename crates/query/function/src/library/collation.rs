@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::cmp::Ordering;
 
-use icu_casemap::{CaseMapper, TitlecaseMapper};
+use icu_casemap::CaseMapper;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::{Collator, CollatorBorrowed};
 use icu_locale_core::Locale;
@@ -14,7 +14,6 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, Settings, Type, Value};
-use unicode_segmentation::UnicodeSegmentation;
 
 use super::invalid_parameter;
 use crate::Accumulator;
@@ -46,7 +45,14 @@ pub fn register(r: &mut Registry) {
     // For choosing the least or the greatest text, and then getting it back.
     r.function(
         "_pg_tagged(asgiven, text) -> bytea",
-        pure!(|value: &Value, locale: &str| tagged(value, locale, &[])?),
+        pure!(|value: &Value, locale: &str| {
+            let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
+                return Err(Error::unsupported(
+                    "the least or greatest of rows under an ICU collation",
+                ));
+            };
+            [&sort_key(value, locale)?, &[0][..], text.as_bytes()].concat()
+        }),
     );
     r.function(
         "_pg_untagged(bytea) -> text",
@@ -81,15 +87,6 @@ pub fn register_later(r: &mut Registry) {
 }
 
 pub fn register_latest(r: &mut Registry) {
-    r.function(
-        "_pg_icu_initcap(text, text) -> text",
-        pure!(|text: &str, locale: &str| capitalize(bounded(text)?, &parse(locale)?)),
-    );
-    // Of equal ones, the rank decides.
-    r.function(
-        "_pg_tagged(asgiven, text, int4) -> bytea",
-        pure!(|value: &Value, locale: &str, rank: i64| tagged(value, locale, &rank.to_be_bytes())?),
-    );
     for symbol in ["<", "<=", ">", ">="] {
         r.function(
             format!("_pg_uncollated_{symbol}(asgiven, asgiven) -> bool"),
@@ -103,23 +100,6 @@ pub fn register_latest(r: &mut Registry) {
             },
         );
     }
-}
-
-fn tagged(value: &Value, locale: &str, rank: &[u8]) -> Result<Vec<u8>> {
-    let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
-        return Err(Error::unsupported("the least or greatest of rows under an ICU collation"));
-    };
-    Ok([&sort_key(value, locale)?, rank, &[0], text.as_bytes()].concat())
-}
-
-/// Words are Unicode's, but that for ICU a colon ends one.
-fn capitalize(text: &str, locale: &Locale) -> String {
-    let words = text.split_inclusive(':').flat_map(str::split_word_bounds);
-    let capitalized = words.map(|word| {
-        rookery_budget::checkpoint();
-        TitlecaseMapper::new().titlecase_segment_to_string(word, &locale.id, Default::default())
-    });
-    capitalized.collect()
 }
 
 /// That of arrays or rows, which is known only if it is decided before two texts meet.

@@ -29,7 +29,6 @@ use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
 pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
-pub use order_key::has_own_order;
 pub use string::quote_identifier;
 pub use trigram::{trigrams, trigrams_of_pattern};
 
@@ -63,7 +62,6 @@ pub fn register(r: &mut Registry) {
     order_key::register(r);
     r.first_format = 10;
     collation::register_latest(r);
-    order_key::register_later(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

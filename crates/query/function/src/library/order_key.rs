@@ -17,49 +17,15 @@ pub fn register(r: &mut Registry) {
     });
 }
 
-pub fn register_later(r: &mut Registry) {
-    r.function("_pg_order_keys(anyelement) -> anyelement", |call, arguments, _| {
-        keyed(&arguments[0], call.arguments[0])
-    });
-    // For choosing the least or the greatest, and then getting it back. `min` and `max` take an array, and no row.
-    r.function("_pg_order_tagged(asgiven) -> _record", |call, arguments, _| {
-        let (value, ty) = (&arguments[0], call.arguments[0]);
-        let pair = [(key_type(ty), keyed(value, ty)?), (ty, value.clone())];
-        Ok(Value::array(Type::Record, vec![Value::Record(pair.into_iter().collect(), None)]))
-    });
-}
-
-/// Whether it is held as text, whose order is not the type's.
-pub fn has_own_order(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Tsquery | Type::Tsvector | Type::Hstore)
-}
-
-fn key_type(ty: Type) -> Type {
-    let item = match ty.element().unwrap_or(ty) {
-        item if has_own_order(item) => Type::Bytea,
-        item if item.is_row() => Type::Record,
-        _ => return ty,
-    };
-    item.array().filter(|_| ty.is_array()).unwrap_or(item)
-}
-
 fn keyed(value: &Value, ty: Type) -> Result<Value> {
     checkpoint();
     Ok(match (value, ty) {
         (Value::Text(text), Type::Tsvector) => of_vector(&Vector::parse(text)?).into(),
         (Value::Text(text), Type::Tsquery) => of_query(&Query::parse(text)?).into(),
         (Value::Text(text), Type::Hstore) => of_hstore(Hstore::parse(text)?).into(),
-        (Value::Record(fields, _), _) => {
-            let keys = fields.iter().map(|(ty, field)| Ok((key_type(*ty), keyed(field, *ty)?)));
-            Value::Record(keys.collect::<Result<_>>()?, None)
-        }
         (Value::Array(array), _) => {
             let items = array.items.iter().map(|item| keyed(item, array.element));
-            Value::array_from(
-                array.lower_bound,
-                key_type(array.element),
-                items.collect::<Result<_>>()?,
-            )
+            Value::array_from(array.lower_bound, Type::Bytea, items.collect::<Result<_>>()?)
         }
         _ => value.clone(),
     })

@@ -2,8 +2,7 @@
 //! so they are noted in the scope and stand in the expression as the slot that the stage fills.
 
 use rookery_function::{
-    Call, Kind, Volatility, choose, has_own_order, is_ordered_set, resolve_named,
-    variadic_parameters,
+    Call, Kind, Volatility, choose, is_ordered_set, resolve_named, variadic_parameters,
 };
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
@@ -12,6 +11,7 @@ use rookery_value::hstore::Hstore;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::fit;
+use super::collation::has_own_order;
 use super::scope::Scope;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
@@ -160,8 +160,7 @@ impl Binder<'_> {
     fn chosen_call(&mut self, name: &str, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
         let first_type = arguments.first().map(Expr::row_type);
         let (function, mut arguments) = self.fitted(function, arguments)?;
-        let is_localized =
-            matches!(name, "lower" | "upper") || name == "initcap" && self.has_present_results;
+        let is_localized = matches!(name, "lower" | "upper");
         if is_localized && function.result == Type::Text && self.lacks_collation(&arguments) {
             return super::collation::uncollated(arguments);
         }
@@ -388,22 +387,18 @@ impl Binder<'_> {
         let is_extreme = matches!(aggregate.name(), "min" | "max");
         if is_extreme && self.lacks_collation(&arguments) {
             aggregate = resolve_named("_pg_uncollated_extreme", &[aggregate.result], &[])?;
-        } else if is_extreme
-            && let Some(like) = self.tag(&mut arguments, aggregate.name() == "max")?
-        {
+        } else if is_extreme && let Some(like) = self.tag(&mut arguments)? {
             (aggregate, self.tagged, order) =
-                (resolve_named(aggregate.name(), &[arguments[0].ty], &[])?, Some(like), Vec::new());
+                (resolve_named(aggregate.name(), &[Type::Bytea], &[])?, Some(like), Vec::new());
         }
         // PostgreSQL sorts to find what is distinct, and clients rely on that.
         if node.agg_distinct
             && order.is_empty()
             && aggregate.name() != "count"
             && (self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
-                || arguments.first().is_some_and(|it| {
-                    self.has_collated_fields(it)
-                        || has_own_order(it.ty)
-                        || self.may_hold_own_order(it)
-                }))
+                || arguments
+                    .first()
+                    .is_some_and(|it| self.has_collated_fields(it) || has_own_order(it.ty)))
         {
             order.push(crate::plan::SortKey {
                 expr: arguments[0].clone(),

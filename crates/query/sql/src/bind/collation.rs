@@ -2,7 +2,7 @@
 //! sort key in its place, so `a < b` becomes `_pg_sort_key(a, 'sv') < _pg_sort_key(b, 'sv')`.
 //! Equality is that of bytes under every collation, so grouping, joins and uniqueness need no key.
 
-use rookery_function::{Call, Comparison, has_own_order, resolve_named};
+use rookery_function::{Call, Comparison, resolve_named};
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, Node};
 use rookery_value::cast::CastContext;
@@ -86,18 +86,14 @@ impl<'a> Binder<'a> {
     }
 
     /// What stands for these when they are ordered against each other.
-    fn sort_keys(&self, mut exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    fn sort_keys(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return self.rows_of_keys(exprs, Self::sort_keys);
         }
         if exprs.iter().any(|it| has_own_order(it.ty)) {
             return exprs.into_iter().map(|it| internal_call("_pg_order_key", vec![it])).collect();
         }
-        let locale = self.locale_of(&exprs)?;
-        if exprs.iter().all(|it| self.may_hold_own_order(it)) {
-            exprs = exprs.into_iter().map(with_order_keys).collect::<Result<_>>()?;
-        }
-        match locale {
+        match self.locale_of(&exprs)? {
             Some(locale) => {
                 exprs.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()
             }
@@ -115,17 +111,6 @@ impl<'a> Binder<'a> {
             Err(_) if exprs[0].ty.is_row() => self.rows_of_keys(exprs, Self::keys_around_conflict),
             Err(_) => Ok(exprs),
         }
-    }
-
-    /// Whether it is a row, or an array of rows, that may have a field which [`has_own_order`].
-    pub(super) fn may_hold_own_order(&self, expr: &Expr) -> bool {
-        let ty = expr.ty.element().unwrap_or(expr.ty);
-        let holds = |fields: Vec<Expr>| {
-            fields.iter().any(|it| has_own_order(it.ty) || self.may_hold_own_order(it))
-        };
-        self.has_present_results
-            && ty.is_row()
-            && self.parts(expr).or_else(|| self.parts(&Expr::null(ty))).is_none_or(holds)
     }
 
     fn rows_of_keys(
@@ -220,22 +205,12 @@ impl<'a> Binder<'a> {
     }
 
     /// For picking the least or the greatest. If it has replaced them by keys, it gives what [`Binder::untagged`] needs.
-    /// Of equal ones the first is picked.
-    pub(super) fn tag(&self, exprs: &mut [Expr], is_greatest: bool) -> Result<Option<Expr>> {
+    pub(super) fn tag(&self, exprs: &mut [Expr]) -> Result<Option<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
         }
         let like = Expr::null_like(exprs);
-        let Some(locale) = self.locale_of(exprs)? else {
-            let needs_keys = |it: &Expr| has_own_order(it.ty) || self.may_hold_own_order(it);
-            if !self.has_present_results || !exprs.iter().all(needs_keys) {
-                return Ok(None);
-            }
-            for expr in exprs {
-                *expr = internal_call("_pg_order_tagged", vec![expr.clone()])?;
-            }
-            return Ok(Some(like));
-        };
+        let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let function = match like.ty {
             Type::Bpchar | Type::Citext => "_pg_tagged",
             ty if ty.is_string() => "_pg_sort_key",
@@ -245,27 +220,14 @@ impl<'a> Binder<'a> {
                 ));
             }
         };
-        let (count, is_ranked) =
-            (exprs.len(), function == "_pg_tagged" && self.has_present_results);
-        for (at, expr) in exprs.iter_mut().enumerate() {
-            let rank = if is_greatest { count - at } else { at } as i64;
-            let mut operands = vec![expr.clone(), Expr::constant(locale.into(), Type::Text)];
-            operands.extend(is_ranked.then(|| Expr::constant(rank.into(), Type::Int4)));
-            *expr = internal_call(function, operands)?;
+        for expr in exprs {
+            *expr = localized(function, expr.clone(), locale)?;
         }
         Ok(Some(like))
     }
 
     pub(super) fn untagged(&mut self, expr: Expr, like: Option<Expr>) -> Result<Expr> {
         let Some(like) = like else { return Ok(expr) };
-        if !like.ty.is_string() {
-            let pair = Expr::apply(
-                Op::Subscript,
-                vec![expr, Expr::constant(1.into(), Type::Int4)],
-                Type::Record,
-            );
-            return Ok(Expr::apply(Op::Field(1), vec![pair], like.ty).typed_like(&like));
-        }
         let text = self.function("_pg_untagged", vec![expr], &[])?;
         Ok(self.coerce(text, like.ty, CastContext::Explicit)?.collated(like.collation))
     }
@@ -291,10 +253,6 @@ pub(super) fn uncollated(operands: Vec<Expr>) -> Result<Expr> {
     internal_call("_pg_uncollated", operands)
 }
 
-pub(super) fn with_order_keys(rows: Expr) -> Result<Expr> {
-    internal_call("_pg_order_keys", vec![rows])
-}
-
 pub(super) fn is_call_of(prefix: &str, expr: &Expr) -> bool {
     matches!(expr.as_apply(), Some((Op::Call(call), _)) if call.name().starts_with(prefix))
 }
@@ -303,6 +261,11 @@ fn internal_call(function: &str, operands: Vec<Expr>) -> Result<Expr> {
     let call = resolve_named(function, &Vec::from_iter(operands.iter().map(|it| it.ty)), &[])?;
     let (ty, location) = (call.result, operands[0].location);
     Ok(Expr::apply(Op::Call(call), operands, ty).at(location))
+}
+
+/// Whether it is held as text, whose order is not the type's.
+pub(super) fn has_own_order(ty: Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Tsquery | Type::Tsvector | Type::Hstore)
 }
 
 pub(super) fn unordered_rows() -> Error {

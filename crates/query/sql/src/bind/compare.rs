@@ -6,7 +6,7 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, MICROS_PER_DAY, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
-use super::collation::{is_call_of, with_order_keys};
+use super::collation::is_call_of;
 use super::dumped::without_arrays;
 use super::scope::Clause;
 use super::{Binder, Located, fault};
@@ -438,8 +438,6 @@ impl Binder<'_> {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
         };
-        let array =
-            if is_call_of("_pg_order_keys", &item) { with_order_keys(array)? } else { array };
         Ok(Expr::apply(Op::Quantified { test: Box::new(test), all }, vec![left, array], Type::Bool))
     }
 }

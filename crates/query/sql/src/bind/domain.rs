@@ -32,7 +32,6 @@ impl<'a> Binder<'a> {
         let domain = domain.filter(|_| expr.declared != domain);
         let Some(domain) = domain.and_then(|it| self.catalog.domain(it)) else { return Ok(expr) };
         let mut inner = Binder::new(Names::of_stored_text(self.catalog, &[]), &[]);
-        inner.has_present_results = self.has_present_results;
         // A check may cast to a domain, even to its own.
         (inner.depth, inner.work) = (self.depth + 20, self.work + 100);
         let (row, name, mut rules) =

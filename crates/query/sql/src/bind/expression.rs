@@ -274,7 +274,7 @@ impl Binder<'_> {
             let (ty, failure) = (first.ty, super::collation::uncollated(vec![first.clone()])?);
             return Ok(Expr::apply(Op::Case, vec![compares, failure, first], ty));
         }
-        let like = self.tag(&mut branches, op == Op::Greatest)?;
+        let like = self.tag(&mut branches)?;
         self.untagged(Expr::among(op, branches), like)
     }
 

@@ -123,8 +123,6 @@ pub struct Binder<'a> {
     authority: access::Authority,
     nests: Nests,
     format: Format,
-    /// It computes as format 10 does: see `crate::catalog::former_results`.
-    has_present_results: bool,
     /// Where a bare call in an index's formula is looked for too (`overloaded_index`).
     overloading_schema: Option<Oid>,
     writes: bool,
@@ -283,7 +281,6 @@ impl<'a> Binder<'a> {
             tagged: None,
             authority: access::Authority::of(role),
             format,
-            has_present_results: format >= Format::TEN,
             writes: false,
             declines_to_wait: false,
             effects: false,
@@ -468,11 +465,6 @@ impl<'a> Binder<'a> {
             feedback: self.planner.feedback,
             searched: self.planner.searched,
         })
-    }
-
-    /// For one of stored text, whose names do not tell which format is in force.
-    pub fn computing_as(self, in_force: Format) -> Self {
-        Binder { has_present_results: in_force >= Format::TEN, ..self }
     }
 
     /// The one in force.

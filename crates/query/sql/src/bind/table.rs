@@ -256,10 +256,7 @@ impl<'a> Binder<'a> {
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
         self.note_read(row.table.oid);
         let format = self.all_names().format;
-        let indexes = row.table.indexes.iter().enumerate().filter(|it| {
-            it.1.is_readable(format)
-                && !(row.table.has_former_results(format) && it.1.formulas().next().is_some())
-        });
+        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable(format));
         let catalog = self.catalog;
         let indexes = indexes.filter(|it| it.1.overloads(catalog, &row.table).is_empty());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));

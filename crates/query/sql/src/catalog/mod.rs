@@ -10,7 +10,6 @@
 mod collation;
 mod domain;
 mod enumeration;
-mod former_results;
 mod labels;
 mod lookup;
 mod object;
@@ -38,7 +37,6 @@ pub use collation::{BYTE_COLLATIONS, DefinedCollation};
 pub use domain::Domain;
 pub use enumeration::Enumeration;
 pub(crate) use enumeration::named_in;
-pub use former_results::StoredResults;
 pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
 pub use object::Object;
@@ -136,7 +134,6 @@ impl Catalog {
             catalog.put(Entry::Schema(Arc::new(public)));
         }
         catalog.forget_orphaned_keys();
-        catalog.mark_former_results();
         Ok(catalog)
     }
 

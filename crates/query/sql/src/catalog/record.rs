@@ -9,7 +9,7 @@ use rookery_kv::ColumnId;
 use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Oid, StoredResults, Table, Trigger, Tuning, stale};
+use super::{Entry, Oid, Table, Trigger, Tuning, stale};
 
 /// The value of a field that the entry's own encoding skips. Append new variants.
 #[derive(Serialize, Deserialize)]
@@ -46,7 +46,6 @@ enum Extension {
     CheckedKeys,
     /// That of a sequence.
     Unlogged(bool),
-    PresentResults,
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -87,7 +86,6 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 }
                 Extension::ColumnDomain(id, domain) => table.column_mut(id).domain = Some(domain),
                 Extension::CheckedKeys => table.has_checked_keys = true,
-                Extension::PresentResults => table.results = StoredResults::Present,
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
@@ -132,6 +130,7 @@ impl Extension {
     fn format(&self) -> Format {
         use Extension::*;
         match self {
+            Unlogged(_) => Format::TEN,
             StaleIndex(_) | AbandonedIndex(_) | ColumnTuning(..) => Format::FIVE,
             Trigger(_) | InvertedIndex { .. } | RowSecurity => Format::SIX,
             ForcedRowSecurity | Policy(_) | SortKeys { .. } | ColumnDomain(..) | Exclusion(..) => {
@@ -139,7 +138,7 @@ impl Extension {
             }
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
-            CheckedKeys | Unlogged(_) | PresentResults => Format::TEN,
+            CheckedKeys => Format::TEN,
         }
     }
 }
@@ -173,7 +172,6 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
                 .then(|| Extension::Clauses(table.clauses.clone())),
         )
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
-        .chain((table.results == StoredResults::Present).then_some(Extension::PresentResults))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -211,7 +209,6 @@ mod tests {
                 materialized: None,
                 triggers: Vec::new(),
                 has_checked_keys: false,
-                results: Default::default(),
                 has_row_security: false,
             }));
             let bytes = encode(&entry);

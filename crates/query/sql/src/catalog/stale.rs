@@ -139,8 +139,7 @@ impl Table {
     }
 
     pub(super) fn needs_building(&self, in_force: Format) -> bool {
-        self.has_former_results(in_force)
-            || self.indexes.iter().any(|index| index.needs_building(in_force))
+        self.indexes.iter().any(|index| index.needs_building(in_force))
     }
 
     fn has_stale_index(&self) -> bool {
@@ -183,8 +182,7 @@ impl Catalog {
         }
         let is_stale = |&oid: &Oid| match self.entry(oid) {
             Some(Entry::Table(table)) => {
-                table.has_former_results(in_force)
-                    || table.indexes.iter().any(|it| self.must_build(table, it, in_force))
+                table.indexes.iter().any(|it| self.must_build(table, it, in_force))
             }
             _ => false,
         };

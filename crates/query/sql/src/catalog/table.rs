@@ -38,8 +38,6 @@ pub struct Table {
     /// No earlier build has left an orphan under a foreign key that is called valid.
     #[serde(skip)]
     pub has_checked_keys: bool,
-    #[serde(skip)]
-    pub results: super::StoredResults,
     /// It binds the table's owner too.
     #[serde(skip)]
     pub forces_row_security: bool,
@@ -344,7 +342,6 @@ impl Table {
             materialized,
             triggers,
             has_checked_keys: false,
-            results: Default::default(),
             has_row_security: false,
             forces_row_security: false,
             clauses: InertClauses::default(),

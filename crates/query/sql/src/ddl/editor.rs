@@ -12,9 +12,7 @@ use super::dependency::computing_with;
 use super::job::Job;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{
-    BLOCK_IDS, Catalog, Entry, Lookups, Name, OUT_OF_IDS, Oid, Relation, StoredResults, Table,
-};
+use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, OUT_OF_IDS, Oid, Relation, Table};
 use crate::context::{OVERTAKEN, may_show_catalog};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
@@ -342,12 +340,6 @@ impl<'a, 'c> Editor<'a, 'c> {
     pub fn change_table<T>(&mut self, oid: Oid, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = Table::clone(self.catalog.table(oid));
         let outcome = change(&mut table);
-        if table.results == StoredResults::Unaffected
-            && self.context.session.format() >= Format::TEN
-            && !table.stored_formulas().eq(self.catalog.table(oid).stored_formulas())
-        {
-            table.results = StoredResults::Present;
-        }
         self.catalog.put(Entry::Table(Arc::new(table)));
         outcome
     }

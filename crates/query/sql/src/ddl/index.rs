@@ -253,11 +253,6 @@ impl Editor<'_, '_> {
             index.is_stale = false;
             index.adopt(self.context.session.format());
         }
-        if table.has_former_results(self.context.session.format())
-            && table.columns.iter().all(|it| it.generation().is_none())
-        {
-            table.results = crate::catalog::StoredResults::Present;
-        }
         self.change_table(oid, |old| *old = table);
         Ok(())
     }
@@ -338,10 +333,6 @@ impl Editor<'_, '_> {
         for oid in stale.into_iter().filter(|it| tables.contains(it)) {
             self.permitted.insert(oid);
             let table = self.table(oid);
-            if table.has_former_results(format) {
-                self.compute_again(oid)?;
-                continue;
-            }
             if table.clustered().is_some_and(|key| key.is_stale) {
                 self.rewrite(oid, None)?;
                 continue;

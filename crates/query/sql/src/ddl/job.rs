@@ -61,14 +61,7 @@ impl Job {
                     .as_ref()
                     .filter(|it| it.values.iter().any(|it| !it.1.routines().is_empty()));
                 let former = calling.map(|fill| FormerTable::show(context, &fill.row.table));
-                let is_generated = |it: &(usize, Expr)| table.columns[it.0].generation().is_some();
-                // Any writer may have to compute those again, with functions that the table's owner chose.
-                if calling.is_some_and(|it| it.values.iter().all(is_generated)) {
-                    let owner = context.restricted_to(context.catalog().owner(table.oid));
-                    Box::pin(rewrite(owner.context, writer, from, fill.as_deref())).await?;
-                } else {
-                    rewrite(context, writer, from, fill.as_deref()).await?;
-                }
+                rewrite(context, writer, from, fill.as_deref()).await?;
                 former.map_or(Ok(()), |former| former.withdraw(context))?;
                 for index in &writer.secondary {
                     build(context, table, index).await?;

@@ -91,22 +91,6 @@ impl Editor<'_, '_> {
         self.recheck(oid, &rewritten.iter().map(|change| change.1.id).collect())
     }
 
-    /// Rewrites a table with the present values of its generated columns, and so builds its indexes again.
-    pub(super) fn compute_again(&mut self, oid: Oid) -> Result<()> {
-        let (table, mut binder) = (self.table(oid), self.context.formula_binder());
-        let (row, mut values) = (binder.add_table(&table, None), Vec::new());
-        for (position, column) in table.columns.iter().enumerate() {
-            let Some(formula) = column.generation() else { continue };
-            let value = binder.column_formula(&formula.sql, &row, column, Clause::Generated)?;
-            values.push((position, binder.in_domain(value, column.domain)?));
-        }
-        let changed = values.iter().map(|it| table.columns[it.0].id).collect();
-        let fill = Fill { values, conformed: Vec::new(), row, shape: binder.finish()?.shape };
-        self.change_table(oid, |table| table.results = crate::catalog::StoredResults::Present);
-        self.rewrite(oid, Some(Box::new(fill)))?;
-        self.recheck(oid, &changed)
-    }
-
     fn retyped(&self, table: &Table, old: &Column, definition: &ast::ColumnDef) -> Result<Column> {
         let (ty, typmod) = self.column_type(definition)?;
         if old.generation().is_some() && definition.raw_default.is_some() {

@@ -26,7 +26,7 @@ use rookery_value::{Error, Result, Type, Value};
 
 pub use nesting::Nesting;
 pub use query::admit_nested;
-pub use reach::{Mentions, may_reach_effects};
+pub use reach::may_reach_effects;
 pub use variable::{Collations, Datum};
 
 use crate::Context;

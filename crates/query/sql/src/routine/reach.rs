@@ -13,7 +13,7 @@ use crate::expr::Effect;
 
 /// What the texts that have been reached so far contain.
 #[derive(Default)]
-pub struct Mentions {
+struct Mentions {
     words: BTreeSet<String>,
     oids: BTreeSet<Oid>,
 }
@@ -24,15 +24,6 @@ fn words(text: &str) -> impl Iterator<Item = String> {
 }
 
 impl Mentions {
-    /// For a stored expression.
-    pub fn reached_from(catalog: &Catalog, text: &str) -> Mentions {
-        let mut mentions = Mentions::default();
-        mentions.add_stored(text);
-        mentions.oids.retain(|&it| catalog.routine(it).is_some());
-        mentions.spread_until(catalog, |_| false);
-        mentions
-    }
-
     /// Adds the texts of all that is mentioned, and says whether it has stopped at such a function.
     fn spread_until(&mut self, catalog: &Catalog, is_sought: fn(&Routine) -> bool) -> bool {
         let (mut reached, mut has_grown) = (BTreeSet::new(), !self.oids.is_empty());
@@ -86,7 +77,7 @@ impl Mentions {
     }
 
     /// EXECUTE can put any name together.
-    pub fn has_name(&self, name: &str) -> bool {
+    fn has_name(&self, name: &str) -> bool {
         self.words.contains("execute") || words(name).all(|it| self.words.contains(&it))
     }
 }

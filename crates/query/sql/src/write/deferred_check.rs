@@ -189,6 +189,10 @@ impl Context<'_> {
         if self.catalog().entry(table).is_none() {
             return Ok(());
         }
+        self.discharge(table, deferred_check).await
+    }
+
+    async fn discharge(&mut self, table: Oid, deferred_check: DeferredCheck) -> Result<()> {
         let writer = self.generation().writer(table, self.session.format())?;
         let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
         match &deferred_check {

@@ -93,8 +93,7 @@ pub struct Buffers {
 
 impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>, in_force: Format) -> Result<TableWriter> {
-        let binder =
-            &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]).computing_as(in_force);
+        let binder = &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
         for check in &table.checks {

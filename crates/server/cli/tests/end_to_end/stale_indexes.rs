@@ -172,42 +172,6 @@ fn an_index_on_a_corrected_zone_is_not_read_before_the_upgrade_is_finished() {
 }
 
 #[test]
-fn what_a_corrected_function_gave_holds_until_the_upgrade_and_is_then_computed_again() {
-    let cluster = crate::formats::start_on_sample(Format::NINE);
-    let url = cluster.create("names");
-    sql(
-        &url,
-        r#"CREATE FUNCTION inmost(t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT initcap(t)';
-        CREATE FUNCTION proper(t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.inmost(t)';
-        CREATE TABLE direct (name text COLLATE "en-x-icu"); CREATE UNIQUE INDEX ON direct (initcap(name));
-        CREATE TABLE called (LIKE direct); CREATE UNIQUE INDEX ON called (proper(name));
-        CREATE TABLE stored (LIKE direct, shown text GENERATED ALWAYS AS (proper(name)) STORED PRIMARY KEY)"#,
-    );
-    let cases = [("direct", "initcap(name)"), ("called", "proper(name)"), ("stored", "shown")];
-    let insert = |table, name| format!("INSERT INTO {table} VALUES ($${name}$$)");
-    let find = |(table, key), name| format!("SELECT name FROM {table} WHERE {key} = $${name}$$");
-    for case in cases {
-        sql(&url, &insert(case.0, "o'neil"));
-        assert_eq!(sql(&url, &find(case, "O'Neil")), "o'neil");
-    }
-    cluster.run("fleet upgrade");
-    eventually("the new format", || {
-        (sql(&url, "SELECT initcap(name) FROM direct") == "O'neil").then_some(())
-    });
-    for case in cases {
-        if case.0 != "stored" {
-            assert_eq!(sql(&url, &find(case, "O'neil")), "o'neil");
-        }
-        assert_eq!(state(&url, &insert(case.0, "O'NEIL")), "23505");
-        sql(&url, &insert(case.0, "ann"));
-        assert_eq!(sql(&url, &find(case, "O'neil")), "o'neil");
-    }
-    assert!(
-        sql(&url, &format!("EXPLAIN {}", find(cases[0], "Ann"))).contains("direct_initcap_idx")
-    );
-}
-
-#[test]
 fn a_foreign_key_whose_rows_were_written_in_another_zone_stays_valid() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "visits", "local-key");

@@ -152,9 +152,9 @@ impl Backups {
             Result::Ok(((partition, logical), wall, agrees))
         };
         let readings = try_join_all(home.layout().partitions().into_iter().map(read)).await?;
-        let clocks = readings.iter().map(|it| it.0).collect();
+        let clocks = readings.iter().map(|it| it.0);
         if readings.iter().all(|it| it.2) {
-            return Ok(ClockSurvey { clocks, cut: None });
+            return Ok(ClockSurvey { clocks: clocks.collect(), cut: None });
         }
         let taken = self.coordinator.cut_cleanly(home).await?;
         let (timestamp, during) =
@@ -166,6 +166,8 @@ impl Backups {
             slowest: readings.iter().map(|it| it.1).min().expect("a tenant has a partition"),
             home_index: home.state().applied.index,
         };
+        // The cut has advanced them itself, which must not call for another.
+        let clocks = clocks.map(|(partition, clock)| (partition, clock.max(timestamp))).collect();
         Ok(ClockSurvey { clocks, cut: Some(cut) })
     }
 }

@@ -7,5 +7,7 @@
 **Cause.** A trace shows one kind ending twice before the first of the other has begun. It reads one table and writes another, so two of it cannot deadlock, and it takes no serial lock from then on.
 The first of the other kind then reads the second table, and writes the first, while some of the known kind are open. Each has read what the other writes, so one must fail.
 
+**Fix.** While the first of a kind is at the serial lock, kinds that are still warming up go on taking that lock. That test's seed 2 fails without this.
+
 **Still open** ([test](../../tests/known-issues/isolation/first_of_a_kind_aborts_a_kind_that_seemed_harmless.py)). Nothing says what a new kind will write until it does.
 Asking for more runs before a kind is trusted only moves the gap: the test shows it after thirty. To close it, every known kind would have to wait for each new one, which is a lock on the whole database for anybody at a prompt.

@@ -78,6 +78,7 @@ pub(crate) struct Scheduling {
     /// It has the serial lock only because it outwaited an idle holder on a guess.
     has_outlasted: bool,
     has_queued_long: bool,
+    queued_as_new: Option<Context>,
     /// For the serial lock, in statements that then went on because nobody there used their indexes.
     waited_unrelated: Duration,
     /// It has made a plain query. Until then it takes its locks as it would in PostgreSQL.
@@ -164,6 +165,7 @@ impl Scheduling {
             has_outwaited_conflict: false,
             has_outlasted: false,
             has_queued_long: false,
+            queued_as_new: None,
             waited_unrelated: Duration::ZERO,
             has_queried: false,
             has_update_locks: false,
@@ -196,6 +198,11 @@ impl Scheduling {
             return Vec::new();
         }
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
+            let is_first = prediction.is_new && self.predictor.open.load(Relaxed) > 1;
+            if is_first && self.queued_as_new.is_none() {
+                self.queued_as_new = Some(statement.context);
+                self.predictor.queued_as_new.lock().push(statement.context);
+            }
             let taking = self.take_serial_lock(statement, prediction, advice.lock_timeout);
             advice.queued = Box::pin(taking).await;
             // Those who were ahead in the queue have been learned from.
@@ -369,7 +376,17 @@ impl Scheduling {
         }
         // Writes that nothing was read for take their locks as they would in PostgreSQL.
         self.is_unsure |= prediction.is_unsure && prepared.is_pure_read();
+        // A young kind is not let go before it has been compared with one that came beside it.
+        self.is_unsure |= prepared.is_pure_read()
+            && prediction.is_warming_up
+            && !prediction.patience.is_zero()
+            && self.has_stranger_queued(context);
         prediction
+    }
+
+    fn has_stranger_queued(&self, own: Context) -> bool {
+        let is_unseen = |it| self.predictor.model.read().predict(it, std::iter::empty()).is_new;
+        self.predictor.queued_as_new.lock().iter().any(|&it| it != own && is_unseen(it))
     }
 
     fn guess(&self, waited: Duration, lock_timeout: Option<Duration>) -> SoftLockRequest {
@@ -459,6 +476,11 @@ fn upgraded_tables(prediction: &Prediction) -> ColumnSet {
 impl Drop for Scheduling {
     fn drop(&mut self) {
         let open = self.predictor.open.fetch_sub(1, Relaxed);
+        if let Some(context) = self.queued_as_new {
+            let mut queued = self.predictor.queued_as_new.lock();
+            let at = queued.iter().position(|&it| it == context).expect("it was added");
+            queued.swap_remove(at);
+        }
         // It may have been a deadlock's victim, of a kind that the samples have missed.
         if self.is_cut_short && self.has_queried && !self.patience.is_zero() {
             self.predictor.watch_closely();

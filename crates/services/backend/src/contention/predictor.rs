@@ -41,6 +41,8 @@ pub(crate) struct Predictor {
     pub(super) new_verdict: Notify,
     /// The transactions that are being scheduled.
     pub(super) open: AtomicU32,
+    /// The contexts in which some of them came to the serial lock as new kinds, beside others.
+    pub(super) queued_as_new: parking_lot::Mutex<Vec<super::Context>>,
     loaded: OnceCell<()>,
     /// Held during a refresh, so that those who come meanwhile learn from it too.
     refresh_at: tokio::sync::Mutex<Moment>,
@@ -68,6 +70,7 @@ impl Default for Predictor {
             model,
             new_verdict,
             open,
+            queued_as_new: Default::default(),
             loaded,
             refresh_at,
             quiet_runs,

@@ -385,6 +385,47 @@ fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
     });
 }
 
+/// CATCH-UP-5.
+#[test]
+fn a_move_ends_soon_though_a_large_family_changes_in_every_round() {
+    // Enough to make a round long.
+    const NOTES: usize = 12_000;
+    once((Workload::Sql, 0), async |fleet| {
+        // That machine moves rows in batches of the real size.
+        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        let fill = format!(
+            "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
+            INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
+        );
+        let (mut session, home) = (connect(&fleet, 3, &fill).await, leader(&fleet, 0).await);
+        let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![0, 1]) };
+        let moving = split(&fleet, cut).shared();
+        let changing = async {
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
+            let (mut changed_in, mut family) = (0, 0);
+            while home.layout().is_whole() {
+                // This lock comes between any two transactions of the move.
+                let mut pause = home.begin(None).unwrap();
+                let Some(shadowing) = pause.enter_move().await.unwrap() else { break };
+                let round = shadowing.open_round;
+                assert!(round < 12, "round follows round, and each carries the family");
+                if std::mem::replace(&mut changed_in, round) != round {
+                    family = 1 - family;
+                    let change = format!("UPDATE items SET family = {family} WHERE id = 99");
+                    let changed = fleet.outside.timeout(400 * INSTANT, session.run_script(&change));
+                    changed.await.expect("it was held up").unwrap();
+                }
+                drop(pause);
+                fleet.outside.sleep(INSTANT).await;
+            }
+        };
+        join(moving.clone(), changing).await;
+        let listed = session.query("SELECT FROM notes WHERE item = 99", false).await.unwrap();
+        assert_eq!(listed.len(), NOTES);
+        session.run_script("DELETE FROM items WHERE id = 99").await.unwrap();
+    });
+}
+
 /// MOVE-8. The reader does not heed its nudge, as if it were in a very long call.
 #[test]
 fn a_move_is_called_off_rather_than_abort_a_reader() {

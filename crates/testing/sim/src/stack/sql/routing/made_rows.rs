@@ -95,12 +95,13 @@ async fn headers(it: Story) {
         assert_eq!(join(number(&client, &credit), release).await.0, 1);
         ask(&client, "ROLLBACK").await.unwrap();
     }
-    ask(&client, "SELECT setval('posting_id_seq', 499)").await.unwrap();
-    assert_eq!(it.crossing(pay_and_post(&client, 500..540)).await, 0.0);
-    // It comes last, since it chooses ids above the sequence, and then drawn ones are not known to be new.
     told_is_stored(&it, &client).await;
+    ask(&client, "SELECT setval('posting_id_seq', 499)").await.unwrap();
+    // A key map has proved the ids that were chosen above, and gives way to ceilings only after a run of drawn ones.
+    pay_and_post(&client, 500..540).await;
+    assert_eq!(it.crossing(pay_and_post(&client, 540..580)).await, 0.0);
     it.split(Cut::Hash).await;
-    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467 + 40);
+    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467 + 80);
 }
 
 #[test]

@@ -102,6 +102,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A salvaged directory lacked an order to change cells](salvage-lost-an-order-to-change-cells.md)
 - [After an undrop, a namesake stayed the latest under that name](undrop-left-a-namesake-the-latest.md)
 - [A polymorphic default was rounded](polymorphic-default-was-rounded.md)
+- [A forgotten majority took the survivor's term, and its log won](forgotten-majority-took-the-survivors-term.md)
+- [`latest` lacked the last commits if a leader failed just then](latest-was-stale-in-a-failover.md)
+- [A new database was unknown to the one node that was left of it](new-database-was-unknown-to-its-last-node.md)
+- [A purge at forgotten nodes erased a database's only replicas](purge-at-forgotten-nodes-erased-the-only-replicas.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)
@@ -142,6 +146,11 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A rewind brought old passwords back, and forgot commits](rewind-revived-passwords.md)
 - [A customer could copy its suspended database, and some flags were not audited](suspended-database-could-be-copied.md)
 - [A temporary type stood in for a function](temporary-type-stood-in-for-a-function.md)
+- [Purged rows stayed in the files that a damaged node had set aside](purged-rows-stayed-in-a-damaged-nodes-files.md)
+- [REVOKE missed the operators of an extension](revoke-missed-an-extensions-operators.md)
+- [A reader's revoked privileges were checked too late](revoked-reader-was-checked-too-late.md)
+- [A revoked token read at nodes that reached nobody who knew](revoked-token-read-where-nobody-knew.md)
+- [A rewind from lost or old disks brought former passwords back](rewind-from-old-disks-revived-passwords.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -189,6 +198,11 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Many small replicas filled the disk of a node that returned](small-replicas-filled-a-returning-node.md)
 - [Copies that no budget counted took a node past its memory](uncounted-copies-passed-the-memory.md)
 - [The warning of a crash went unread, and background work ignored it](warning-of-a-crash-went-unread.md)
+- [A JSON aggregate's result was copied with no checkpoint](json-aggregate-was-copied-between-checkpoints.md)
+- [Forty databases that notified at once took a node past its memory](least-shares-passed-the-memory.md)
+- [A crash under one link's lock kept the warning from other gateways](locked-link-held-up-a-crashs-warning.md)
+- [One full disk of three stopped all writes](one-full-disk-stopped-all-writes.md)
+- [A manifest that a power cut had torn was taken for damage](torn-manifest-was-taken-for-damage.md)
 
 ## Wrong answers
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
@@ -322,6 +336,17 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A WITH query that nothing reads ran before those that are read](unread-with-query-ran-first.md)
 - [Values lost their domain](values-lost-their-domain.md)
 - [Values were ordered and shown otherwise than in PostgreSQL](values-were-ordered-and-shown-otherwise.md)
+- [A cascade deleted a row that its own statement had just written](cascade-took-a-row-of-its-own-statement.md)
+- [The catalog lacked operators, and forgot an unlogged sequence](catalog-lacked-operators.md)
+- [make compare differed on some seeds](comparison-differed-on-some-seeds.md)
+- [Nothing said that a database might show half of a transaction](half-of-a-transaction-was-not-told.md)
+- [A held cursor wrote when it was declared](held-cursor-wrote-when-declared.md)
+- [An import refused some materialized views, and filled others wrongly](import-filled-views-otherwise.md)
+- [Old orphans were missed in a table without an index](orphans-were-missed-without-an-index.md)
+- [`REFRESH` stored garbage after an upgrade](refresh-stored-garbage.md)
+- [A rewind was done, and the command said that it was not](repeated-rewind-was-denied.md)
+- [Settings were accepted out of range](settings-were-accepted-out-of-range.md)
+- [An index on a corrected time zone missed rows until `fleet upgrade`](zone-index-was-read-before-the-upgrade.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
@@ -390,6 +415,9 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [While a cell was down, made-up names crowded out real ones](silent-cell-let-a-flood-crowd-names-out.md)
 - [A split failed, or did not end, while leaders kept moving](split-among-moving-leaders.md)
 - [A split slowed each writer by up to 20 s](split-slowed-writers-by-twenty-seconds.md)
+- [A carried transaction's advisory lock outlasted the answer to its end](advisory-lock-outlasted-its-answer.md)
+- [A statement in a crowd could wait 30 s twice](crowd-waited-twice.md)
+- [A function's `lock_timeout` was ignored](lock-timeout-of-a-function-was-ignored.md)
 
 ## Needless or untrue errors, and other promises
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
@@ -501,3 +529,16 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [The settings for silent clients were ignored](tcp-settings-were-ignored.md)
 - [statement_timeout rolled back a COMMIT with slow deferred triggers](timeout-limited-a-commit.md)
 - [A wait at another partition cost a transaction its update lock](wait-at-another-partition-cost-a-lock.md)
+- [`make crash-points` did not end, and ran out of memory](crash-points-ran-out-of-memory.md)
+- [Differences of definitions that remain](differences-that-remain.md)
+- [The first transaction of a kind can abort one of a kind that seemed harmless](first-of-a-kind-met-a-harmless-kind.md)
+- [Stalls in drains, splits and moves that are still open](hangs-in-drains-and-splits.md)
+- [An idle split database went on writing to its archive](idle-database-was-cut-without-end.md)
+- [After `fleet restore`, a moment beyond an idle database's last commit was refused](idle-moments-of-a-lost-cluster-were-refused.md)
+- [An index whose function calls `txid_current()` got 0A000](index-could-not-wait-for-an-id.md)
+- [A loop of drops filled a small disk](loop-of-drops-filled-a-small-disk.md)
+- [A transaction's modes were fixed at another time than in PostgreSQL](modes-were-fixed-at-another-time.md)
+- [Moments between a new branch and its first backup were refused](moments-after-a-new-branch-were-refused.md)
+- [A connection that only pinged was never retired](pings-alone-were-never-retired.md)
+- [After a move, a snapshot was not imported through another cell](snapshot-was-not-imported-through-another-cell.md)
+- [A split aborted short transactions that each wrote thousands of rows](split-aborted-heavy-writers.md)

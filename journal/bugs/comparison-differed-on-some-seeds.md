@@ -18,3 +18,6 @@ The comparison lifts the policies while PostgreSQL checks a key, and counts 42P2
 **Test.** `tests/sql/own_orders.slt`, and those seeds.
 
 **Cost.** None.
+
+**Seeds that still differ.** 23 is a false 42P22. In 35, PostgreSQL 15 seems to be at fault: with `WHERE c = 1 GROUP BY CUBE (c) ORDER BY c DESC LIMIT 1` it gives 1 and not NULL.
+An independent reader found two of the excuses above wider than they need be: nothing checks that a row was hidden, and 42P22 is excused beyond writes.

@@ -293,9 +293,10 @@ fn one_full_disk_among_roomy_ones_stops_no_write_and_takes_little() {
                 scene.set_room(machine, -RESERVE_BYTES / 8 * eighths).await;
                 assert_eq!(states(&mut large, &scripts).await, "53100 53100 ok", "{eighths}");
             }
-            let before = scene.held_bytes(machine);
+            let mut before = scene.held_bytes(machine);
             for eighths in [5, 7, 8] {
                 scene.set_room(machine, -RESERVE_BYTES / 8 * eighths).await;
+                before = before.min(scene.held_bytes(machine));
                 let is_led_elsewhere = async || {
                     let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
                     session.run_script("UPDATE t SET body = reverse(body) WHERE id < 20").await.ok()
@@ -348,6 +349,7 @@ fn a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it() {
         assert!(store.written_bytes() - before < 2 * MB);
         scene.set_room(1, RESERVE_BYTES).await;
         assert_eq!(scene.count_through(0, 1).await, 300);
+        assert_eq!(session.state_after(&add(1)).await, "ok");
     });
 }
 

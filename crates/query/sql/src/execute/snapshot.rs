@@ -422,6 +422,17 @@ impl Snapshot {
         Ok(Vec::new())
     }
 
+    /// The row that a key had, given the one that it has.
+    pub async fn restore(
+        &self,
+        (index, key): (IndexId, &[u8]),
+        present: Option<Vec<u8>>,
+    ) -> Result<Option<Vec<u8>>> {
+        let present = Vec::from_iter(present.map(|row| (key.to_vec(), row)));
+        let mut former = self.restore_all(index, &KeyRange::only(key), present).await?;
+        Ok(former.pop().map(|(_, row)| row))
+    }
+
     /// In ascending order. `range` meets at most one block of each run.
     async fn restore_all(
         &self,
@@ -502,10 +513,7 @@ impl Context<'_> {
     ) -> Result<Option<Vec<u8>>> {
         let present = self.kv.get(index, key, access, Sees::EarlierStatements).await.sql()?;
         let Some(snapshot) = snapshot else { return Ok(present) };
-        let present = Vec::from_iter(present.map(|row| (key.to_vec(), row)));
-        let mut former =
-            Box::pin(snapshot.restore_all(index, &KeyRange::only(key), present)).await?;
-        Ok(former.pop().map(|(_, row)| row))
+        Box::pin(snapshot.restore((index, key), present)).await
     }
 }
 

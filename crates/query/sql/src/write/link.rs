@@ -19,7 +19,7 @@ use super::{Buffers, TableWriter, batch, default_of, violation};
 use crate::Context;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
-use crate::execute::{Frame, Snapshot};
+use crate::execute::{Footprint, Frame, Snapshot};
 use crate::expr::{Expr, is_identical};
 use crate::plan::{Grouping, Planner, Relation, Stage, TableSource};
 
@@ -358,22 +358,24 @@ impl Link {
         let mut buffers = Buffers::default();
         let event = if deletes { super::trigger::DELETE } else { change.event() };
         let (outer, _images) = (context.state.nesting.running.clone(), self.begin_cascade(context));
-        writer.begin(context, event).await?;
         let mut scan = self.scan_children(context, old).await;
-        while let Some(keys) = self.next_children(context, &mut scan, old).await? {
+        let snapshot = self.keep_children(context, &scan);
+        let snapshot = snapshot.as_deref();
+        let modified = || violation::already_modified(if deletes { "deleted" } else { "updated" });
+        writer.begin(context, event).await?;
+        while let Some(keys) = self.next_children(context, &mut scan, old, snapshot).await? {
             for key in &keys {
+                if !context.is_unchanged(snapshot, (self.child.rows, key)).await? {
+                    return Err(modified());
+                }
                 let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
                 let Some(stored) = &stored.sql()? else { continue };
-                // An earlier child's trigger may have given it to another parent.
+                // A function in a default or in a WHEN may have given it to another parent.
                 if !self.refers(context, stored, old)? {
-                    return Err(violation::already_modified(if deletes {
-                        "deleted"
-                    } else {
-                        "updated"
-                    }));
+                    return Err(modified());
                 }
                 row::decode(&self.child, stored, access.reads(), &mut values)?;
-                let found = Found { key, stored, values: &values, snapshot: None };
+                let found = Found { key, stored, values: &values, snapshot };
                 if deletes {
                     writer.delete(context, found, &mut buffers).await?;
                     continue;
@@ -387,6 +389,13 @@ impl Link {
         }
         context.state.nesting.running = outer;
         context.queue_ends(self.child.oid, Some(event.0)).await
+    }
+
+    /// NEST-1 and NEST-3, in `crate::routine`, for a cascade whose BEFORE triggers may write.
+    fn keep_children(&self, context: &mut Context<'_>, scan: &Scan) -> Option<Arc<Snapshot>> {
+        self.child.triggers.iter().find(|it| it.is_before)?;
+        let indexes = vec![self.child.rows, scan.index];
+        Some(context.state.snapshots.take(&Footprint { indexes, ..Footprint::default() }))
     }
 
     /// NEST-2, in `crate::routine`. A cascade is a statement to a function that is not VOLATILE, in a BEFORE trigger or a WHEN.
@@ -514,8 +523,12 @@ impl Link {
         context: &mut Context<'_>,
         scan: &mut Scan,
         key: &[Value],
+        snapshot: Option<&Snapshot>,
     ) -> Result<Option<Vec<Vec<u8>>>> {
-        let pairs: Vec<Pair> = context.kv.scan(scan).await.sql()?;
+        let pairs: Vec<Pair> = match snapshot {
+            Some(snapshot) => Box::pin(snapshot.scan(context.kv, scan)).await?,
+            None => context.kv.scan(scan).await.sql()?,
+        };
         if pairs.is_empty() {
             return Ok(None);
         }
@@ -524,8 +537,13 @@ impl Link {
         for (mut row_key, mut stored) in pairs {
             if scan.index != self.child.rows {
                 row_key = row::pointer(&stored).to_vec();
-                let found = context.kv.get(self.child.rows, &row_key, scan.access, scan.sees).await;
-                stored = found.sql()?.unwrap_or_default();
+                let rows = self.child.rows;
+                let mut found =
+                    context.kv.get(rows, &row_key, scan.access, scan.sees).await.sql()?;
+                if let Some(snapshot) = snapshot {
+                    found = Box::pin(snapshot.restore((rows, &row_key), found)).await?;
+                }
+                stored = found.unwrap_or_default();
             }
             if self.refers(context, &stored, key)? {
                 children.push(row_key);
@@ -539,7 +557,7 @@ impl Link {
         if self.to_children[0].parts.len() >= self.pairs.len() {
             scan.limit = Some(1);
         }
-        while let Some(children) = self.next_children(context, &mut scan, key).await? {
+        while let Some(children) = self.next_children(context, &mut scan, key, None).await? {
             if !children.is_empty() {
                 return Ok(true);
             }

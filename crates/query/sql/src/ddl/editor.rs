@@ -21,6 +21,17 @@ use crate::system::{Class, Names};
 const ENTRIES_MAX: usize = 20_000;
 const CATALOG_BYTES_MAX: usize = 16 << 20;
 
+/// Nothing here stands in their way, but PostgreSQL refuses these under a cursor, or while any check is pending.
+const STRICT_COMMANDS: [&str; 7] = [
+    "ALTER MATERIALIZED VIEW",
+    "ALTER TABLE",
+    "CREATE INDEX",
+    "DROP MATERIALIZED VIEW",
+    "DROP TABLE",
+    "REFRESH MATERIALIZED VIEW",
+    "TRUNCATE TABLE",
+];
+
 /// No sequence of a client's has so high a number.
 const ID_COUNTER: SequenceId = SequenceId::CATALOG;
 const ID_RULE: SequenceRule = SequenceRule {
@@ -260,9 +271,8 @@ impl<'a, 'c> Editor<'a, 'c> {
             self.names().require_format(Format::EIGHT, &feature)?;
         }
         // NEST-5, in `crate::routine`.
-        // Nothing here stands in their way, but PostgreSQL refuses these under a cursor, or while any check is pending.
         let is_strict = |oid| {
-            matches!(self.command, "ALTER TABLE" | "CREATE INDEX" | "DROP TABLE" | "TRUNCATE TABLE")
+            STRICT_COMMANDS.contains(&self.command)
                 && !only_loses_parents(before, &self.catalog, oid)
         };
         let snapshots = &self.context.state.snapshots;

@@ -53,8 +53,6 @@ pub struct Prepared {
     stale: Vec<Oid>,
     /// An index or a foreign key of its tables that awaits verification.
     unverified: Option<Box<DdlContinuation>>,
-    /// See [`Context::take_id_early`].
-    takes_id_early: std::sync::OnceLock<bool>,
     /// The one that was in force.
     format: Format,
     uses: AtomicU32,
@@ -521,7 +519,7 @@ impl Context<'_> {
             shape.may_cascade && (command == "MERGE" || shape.targets.len() > 1);
         self.state.writing_statements += 1;
         self.state.nesting.statement = self.state.writing_statements;
-        if *prepared.takes_id_early.get_or_init(|| prepared.catalog.has_immutable_caller_of_id()) {
+        if prepared.catalog.has_immutable_caller_of_id() {
             Box::pin(self.take_id_early()).await?;
         }
         Ok(())
@@ -778,7 +776,6 @@ impl Context<'_> {
             sizes: sizes.collect(),
             stale: catalog.stale_tables(&bound.shape.targets, format),
             unverified: first_verification(catalog, &bound, format),
-            takes_id_early: Default::default(),
             format,
             uses: AtomicU32::new(0),
             bound,

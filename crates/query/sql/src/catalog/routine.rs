@@ -294,18 +294,6 @@ impl Catalog {
         self.routines.values().flatten().filter_map(|&oid| self.routine(oid))
     }
 
-    /// Whether a function that an index may call seems to ask for its transaction's id.
-    pub fn has_immutable_caller_of_id(&self) -> bool {
-        let asks = |text: &str| {
-            let text = text.to_ascii_lowercase();
-            ["txid_current", "pg_current_xact_id"].iter().any(|name| text.contains(name))
-        };
-        self.routines().filter(|it| it.volatility == Volatility::Immutable).any(|it| {
-            let mut bound = it.bound_body.iter().flat_map(|body| &body.statements);
-            asks(&it.body) || bound.any(|statement| asks(&statement.sql))
-        })
-    }
-
     pub fn routine(&self, oid: Oid) -> Option<&Arc<Routine>> {
         if let Entry::Routine(routine) = self.entry(oid)? { Some(routine) } else { None }
     }

@@ -126,7 +126,7 @@ async fn change_schema(
     statement: &Statement,
     arguments: Arguments<'_>,
 ) -> Result<Option<u64>> {
-    if editor.catalog.has_immutable_caller_of_id() {
+    if editor.context.catalog().has_immutable_caller_of_id() {
         editor.context.take_id_early().await?;
     }
     editor.is_cosmetic = match &statement.tree {

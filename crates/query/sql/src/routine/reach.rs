@@ -36,11 +36,7 @@ impl Mentions {
                         if is_sought(routine) {
                             return true;
                         }
-                        self.add(&routine.body);
-                        let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
-                        statements.for_each(|it| self.add_query(it));
-                        let defaults = routine.parameters.iter().flat_map(|it| &it.default);
-                        defaults.for_each(|it| self.add_stored(it));
+                        self.add_routine(routine);
                     }
                     Entry::View(view) if is_new(view.oid, &view.name) => self.add_query(view),
                     Entry::Table(it) if !it.policies.is_empty() && is_new(it.oid, &it.name) => {
@@ -72,6 +68,14 @@ impl Mentions {
         self.oids.extend(query.sources.iter().map(|it| it.oid));
     }
 
+    fn add_routine(&mut self, routine: &Routine) {
+        self.add(&routine.body);
+        let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
+        statements.for_each(|it| self.add_query(it));
+        let defaults = routine.parameters.iter().flat_map(|it| &it.default);
+        defaults.for_each(|it| self.add_stored(it));
+    }
+
     fn has(&self, oid: Oid, name: &str) -> bool {
         self.oids.contains(&oid) || self.has_name(name)
     }
@@ -89,6 +93,20 @@ impl Routine {
         mentions.add(&self.body);
         // The type of arrays has its element's name after an underscore.
         move |name| mentions.has_name(name) || mentions.has_name(&format!("_{name}"))
+    }
+}
+
+impl Catalog {
+    /// Whether a function that an index may call seems to ask for its transaction's id.
+    pub(crate) fn has_immutable_caller_of_id(&self) -> bool {
+        *self.derived.has_immutable_caller_of_id.get_or_init(|| {
+            let mut mentions = Mentions::default();
+            let immutable = self.routines().filter(|it| it.volatility == Volatility::Immutable);
+            immutable.for_each(|it| mentions.add_routine(it));
+            ["txid_current", "pg_current_xact_id"]
+                .iter()
+                .any(|name| mentions.words.iter().any(|it| it.starts_with(name)))
+        })
     }
 }
 

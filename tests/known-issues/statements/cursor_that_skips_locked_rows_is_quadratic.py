@@ -4,7 +4,7 @@
 Promise: what worked in the released build goes on working. Cause: `validate_resumed_searches` (sql/src/execute/search/mod.rs)
 reads all that the cursor has passed again after each FETCH, even if nothing has committed. Control: its own first fetches.
 """
-import statistics, sys
+import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -19,5 +19,6 @@ with Cluster() as c, connect(c.create("app")) as k:
         assert len(k.execute("FETCH 100 jobs").fetchall()) == 100
         times.append(time.time() - began)
     k.execute("COMMIT")
-first, last = statistics.median(times[:20]), statistics.median(times[-20:])
-verdict(last > 6 * first, f"a fetch took {first * 1000:.1f} ms at first and {last * 1000:.1f} ms at last, {sum(times):.1f} s in all")
+# A busy machine can only add to a time.
+first, last = min(times[:40]), min(times[-40:])
+verdict(last > 3 * first, f"a fetch took {first * 1000:.1f} ms at first and {last * 1000:.1f} ms at last, {sum(times):.1f} s in all")

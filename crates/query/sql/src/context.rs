@@ -154,6 +154,11 @@ impl TransactionState {
         !self.duties.is_empty()
     }
 
+    /// Whether there is anything for [`Context::before_answer`] to validate.
+    pub fn has_searches(&self) -> bool {
+        !self.searches.is_empty()
+    }
+
     /// The catalog that it last ran with, unless it has changed the schema itself.
     pub fn committed_catalog(&self) -> Option<(kv::SchemaVersion, &Catalog)> {
         let committed = self.committed.as_ref().filter(|_| self.private.is_none())?;
@@ -206,7 +211,7 @@ impl Context<'_> {
 
     /// For a transaction that goes on. Its client may see what it has read only if this succeeds.
     pub async fn before_answer(&mut self) -> Result<()> {
-        if self.state.searches.is_empty() { Ok(()) } else { Box::pin(self.tend_searches()).await }
+        if self.state.has_searches() { Box::pin(self.tend_searches()).await } else { Ok(()) }
     }
 
     /// Checks the deferred constraints, and fires the deferred triggers.
@@ -236,7 +241,7 @@ impl Context<'_> {
             Box::pin(self.lock_changed_names(&committed, &edits)).await?;
             Box::pin(crate::ddl::write_head(self)).await?;
         }
-        if !self.state.searches.is_empty() {
+        if self.state.has_searches() {
             Box::pin(self.validate_searches()).await?;
         }
         Ok(())

@@ -34,7 +34,7 @@ pub(crate) struct Session<'a, 'k> {
     statement_start: UnixMicros,
     /// A portal is making rows that its client has not asked for, and may never.
     pub is_reading_ahead: bool,
-    /// What is written now was asked for while the transaction could write.
+    /// Its deferred triggers have run. ON COMMIT, which was asked for while it could write, has yet to.
     pub is_committing: bool,
     effort: Effort,
     /// Of other notices, and of warnings.

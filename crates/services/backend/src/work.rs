@@ -63,6 +63,7 @@ impl Worker<'_, '_, '_> {
             }
             self.session.begin_planning(query.arguments.bound_under())?;
         }
+        let earlier_bytes = self.wire.len();
         let mut progress = self.perform(work, then).await;
         self.session.is_planning = false;
         if self.session.undoable.summary.has_role
@@ -71,18 +72,23 @@ impl Worker<'_, '_, '_> {
         {
             progress = Box::pin(self.confirm_role(work)).await.and(progress);
         }
+        if let Err(error) = &progress
+            && self.open.state.has_searches()
+        {
+            Box::pin(self.vouch_for_failure(error, earlier_bytes)).await?;
+        }
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
         self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
-            self.session.is_committing = true;
             self.open.portals.clear();
             // As in PostgreSQL, they are no part of any statement.
             if self.open.state.has_deferred() {
                 self.open.budget.stop_clock();
             }
             self.sql().0.run_deferred().await?;
+            self.session.is_committing = true;
             self.claim_idempotency_key(commits).await?;
             if self.open.state.session_has_waited {
                 self.open.kv.note_session_wait();
@@ -99,6 +105,17 @@ impl Worker<'_, '_, '_> {
             self.open.kv.scheduling = None;
         }
         Ok(progress)
+    }
+
+    /// R3. An error, and the rows before it, may show that SKIP LOCKED has missed a row. Rows that
+    /// cannot be validated are taken back.
+    async fn vouch_for_failure(&mut self, error: &Error, earlier_bytes: usize) -> Result<()> {
+        let messages = self.wire.split_off(earlier_bytes);
+        if sql::may_show_catalog(error) {
+            self.sql().0.before_answer().await?;
+            self.wire.extend(messages);
+        }
+        Ok(())
     }
 
     /// If one has been set, and not undone since.

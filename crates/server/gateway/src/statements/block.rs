@@ -148,6 +148,10 @@ impl Session {
             self.notice(&Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         }
         let modes = chain.then(|| self.settings.current().clone());
+        // A commit releases the savepoints before it fires the deferred triggers.
+        if let Some((_, outermost)) = self.block.savepoints.first().filter(|_| commits) {
+            self.settings.release(outermost)?;
+        }
         // If the commit fails, the block is over all the same.
         self.block.state = State::Implicit;
         if commits {

@@ -118,6 +118,8 @@ impl Session {
     pub fn is_plain_commit(&self, class: &Class) -> bool {
         matches!(class, Class::Transaction(TransactionControl::Commit { chain: false }))
             && self.block.is_explicit()
+            // It may end READ ONLY, which those must still obey.
+            && !(self.block.depth() > 0 && self.settings.current().is_read_only())
     }
 
     pub fn enqueue<'a>(&mut self, pipeline: &mut Pipeline<'a>, source: Source<'a>, wanted: Wanted) {

@@ -126,4 +126,12 @@ stories! {
         b: INSERT INTO t VALUES (0, 0), (9, 0)
         a: FETCH ALL jobs => 40001
         a: ROLLBACK"
+
+    a_failing_cursor_that_skips_locked_rows_shows_no_half_of_a_transaction:
+        "a: BEGIN; DECLARE jobs CURSOR FOR SELECT id / (9 - id) FROM t ORDER BY id FOR UPDATE SKIP LOCKED
+        a: FETCH jobs => 0
+        b: INSERT INTO t VALUES (0, 0), (9, 0)
+        a: FETCH ALL jobs => 40001
+        a: ROLLBACK
+        a: SELECT id / (9 - id) FROM t ORDER BY id FOR UPDATE SKIP LOCKED => 22012"
 }

@@ -32,8 +32,9 @@ impl Format {
     pub const EIGHT: Format = Format(8);
     pub const NINE: Format = Format(9);
     pub const TEN: Format = Format(10);
+    pub const ELEVEN: Format = Format(11);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::TEN;
+    pub const NEWEST: Format = Format::ELEVEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

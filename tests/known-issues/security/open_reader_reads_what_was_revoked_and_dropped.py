@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A transaction on an older snapshot still reads a table whose privilege was revoked, if that has then been dropped.
+"""Until `fleet upgrade`, a transaction on an older snapshot still reads a table whose privilege was revoked, if that has then been dropped.
 
-Cause: sql/src/revocation.rs compares only what both catalogs have. Control: the same without the drop.
+Cause: only format 11 records that (sql/src/catalog/narrowings.rs). Control: the same without the drop.
 """
 import sys
 from pathlib import Path
@@ -19,8 +19,8 @@ def answer_after(change):
         return ask(clerk, "TABLE pay")
 
 
-with Cluster("--nodes", 1) as c:
-    url = c.create("app", tps=100)
+with Cluster.sample(10) as c:
+    url = c.create("app", tps=1, size="10MB")
     sql(url, "CREATE ROLE clerk LOGIN PASSWORD 'a-long-enough-word'; CREATE TABLE pay AS SELECT 100; CREATE TABLE news AS SELECT 1 AS n")
     assert answer_after("") == "40001"
     answer = answer_after("DROP TABLE pay")

@@ -97,6 +97,14 @@ impl TransactionState {
 struct Private {
     generation: Arc<Generation>,
     edits: Arc<BTreeSet<Oid>>,
+    /// For the head to record.
+    narrowed: Arc<BTreeSet<Oid>>,
+}
+
+impl Private {
+    fn unedited(generation: Arc<Generation>) -> Private {
+        Private { generation, edits: Arc::default(), narrowed: Arc::default() }
+    }
 }
 
 /// The catalog as it was when a cursor was opened.
@@ -118,7 +126,7 @@ impl Drop for LookingBack<'_, '_> {
 
 impl<'c> Context<'c> {
     pub(crate) fn keep_catalog(&self) -> FormerCatalog {
-        let unedited = || Private { generation: self.generation().clone(), edits: Arc::default() };
+        let unedited = || Private::unedited(self.generation().clone());
         FormerCatalog(self.state.private.clone().unwrap_or_else(unedited))
     }
 
@@ -238,8 +246,9 @@ impl Context<'_> {
         }
         if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
             let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
+            let narrowed = private.narrowed.clone();
             Box::pin(self.lock_changed_names(&committed, &edits)).await?;
-            Box::pin(crate::ddl::write_head(self)).await?;
+            Box::pin(crate::ddl::write_head(self, &narrowed)).await?;
         }
         if self.state.has_searches() {
             Box::pin(self.validate_searches()).await?;
@@ -291,7 +300,7 @@ impl Context<'_> {
             Some(generation) => generation,
             None => self.cache.load(self.kv).await?,
         };
-        if let Some(Private { generation, edits }) = &mut self.state.private {
+        if let Some(Private { generation, edits, .. }) = &mut self.state.private {
             let catalog = committed.catalog.overlaid(&generation.catalog, edits);
             *generation = Generation::new(committed.version, catalog);
         }
@@ -429,10 +438,14 @@ impl Context<'_> {
 
     /// C2. The caller holds the `changed` entries, and has written them.
     pub(crate) fn adopt(&mut self, catalog: Catalog, changed: &BTreeSet<Oid>) {
-        let generation = Generation::new(self.generation().version, catalog);
-        let mut edits = self.state.private.take().map(|it| it.edits).unwrap_or_default();
-        Arc::make_mut(&mut edits).extend(changed);
-        self.state.private = Some(Private { generation, edits });
+        let before = self.generation().clone();
+        let generation = Generation::new(before.version, catalog);
+        let narrowed =
+            changed.iter().filter_map(|&it| before.catalog.narrowed_in(&generation.catalog, it));
+        let private = self.state.private.get_or_insert_with(|| Private::unedited(before.clone()));
+        Arc::make_mut(&mut private.edits).extend(changed);
+        Arc::make_mut(&mut private.narrowed).extend(narrowed);
+        private.generation = generation;
     }
 
     /// PostgreSQL lets a read-only transaction write what is temporary. Here that is replicated like the rest.

@@ -1,5 +1,8 @@
 //! A transaction that has only read gives way to a change of privileges, and goes on at a snapshot from
 //! before it, catalog and all. So a role's statement there is also held against the present catalog.
+//!
+//! To drop an object takes nothing from such a reader, or no dump could outlast a migration. So what has been
+//! dropped is compared as if it were still there, unless it was narrowed first (`catalog/narrowings.rs`).
 
 use std::collections::BTreeSet;
 
@@ -8,29 +11,37 @@ use rookery_value::{AbortCause, Error, Result};
 
 use crate::Context;
 use crate::catalog::privilege::SELECT;
-use crate::catalog::{Catalog, Entry, Oid, Roles, Routine, RowPolicy, Table, named_in};
+use crate::catalog::{Catalog, Entry, Oid, Roles, RowPolicy, Security, Table, named_in};
 
 /// Something in the snapshot's catalog, and the same in the present one.
 type Both<T> = [T; 2];
 
 /// A search for anything that a role could do at a snapshot, and no longer can.
 struct Comparison<'a> {
+    /// The second has what was only dropped put back.
     catalogs: Both<&'a Catalog>,
+    present: &'a Catalog,
     /// An object, or else every one, with whose privileges count for it: a view's owner's, for what that reads.
     unseen: Vec<(Both<Oid>, Option<Oid>)>,
 }
 
 impl Comparison<'_> {
-    fn upholds(catalogs: Both<&Catalog>, roles: &[Oid]) -> bool {
+    fn upholds([then, present]: Both<&Catalog>, roles: &[Oid]) -> bool {
+        let entries =
+            Vec::from_iter(then.entries().filter(|it| it.securable().is_some()).map(Entry::oid));
+        let dropped = entries
+            .iter()
+            .filter(|&&it| present.entry(it).is_none() && !present.has_narrowed_since(then, it));
+        let dropped = BTreeSet::from_iter(dropped.flat_map(|&it| [it, Security::entry_of(it)]));
+        let restored = (!dropped.is_empty()).then(|| present.overlaid(then, &dropped));
+        let catalogs = [then, restored.as_ref().unwrap_or(present)];
         let unseen = roles.iter().map(|&role| ([role; 2], None)).collect();
-        let (mut search, mut seen) = (Comparison { catalogs, unseen }, BTreeSet::new());
-        let entries = catalogs[0].entries().filter(|it| it.securable().is_some()).map(Entry::oid);
+        let (mut search, mut seen) = (Comparison { catalogs, present, unseen }, BTreeSet::new());
         let functions = catalogs[1]
             .securities()
             .map(|it| it.object)
             .filter(|&it| catalogs[0].extension_function(it).is_some());
-        let everything =
-            Vec::from_iter(entries.filter(|&it| catalogs[1].entry(it).is_some()).chain(functions));
+        let everything = Vec::from_iter(entries.into_iter().chain(functions));
         while let Some((roles, object)) = search.unseen.pop() {
             let objects = if object.is_some() { object.as_slice() } else { &everything };
             if seen.insert((roles, object)) && !objects.iter().all(|&it| search.keeps(roles, it)) {
@@ -54,6 +65,7 @@ impl Comparison<'_> {
         };
         match [then.entry(object), now.entry(object)] {
             _ if then.privileges_anywhere(roles[0], object)[0] == 0 => {}
+            [Some(_), None] => return false,
             [Some(Entry::Table(old)), Some(Entry::Table(new))] => {
                 return self.keeps_rows(roles, [old, new]);
             }
@@ -61,7 +73,7 @@ impl Comparison<'_> {
                 let roles = acting(
                     self.catalogs.map(|it| !it.security(object).has_option("security_invoker")),
                 );
-                let sources = old.sources.iter().filter(|it| now.entry(it.oid).is_some());
+                let sources = old.sources.iter().filter(|it| then.entry(it.oid).is_some());
                 self.unseen.extend(sources.map(|it| (roles, Some(it.oid))));
             }
             [Some(Entry::Routine(old)), Some(Entry::Routine(new))] => {
@@ -95,18 +107,19 @@ impl Comparison<'_> {
             .flat_map(|it| named_in(&it.1.sql).chain(it.1.sources.iter().map(|it| it.oid)));
         old.iter().all(|it| !it.0 || new.contains(it))
             && new.iter().all(|it| it.0 || old.contains(it))
-            && self.keeps_definitions(used.collect())
+            && self.keeps_definitions(tables[0].oid, used.collect())
     }
 
     /// Whether the functions and views among these, and all that those may use, compute what they did.
-    fn keeps_definitions(&self, mut unseen: Vec<Oid>) -> bool {
-        let ([then, now], mut seen) = (self.catalogs, BTreeSet::new());
+    fn keeps_definitions(&self, table: Oid, mut unseen: Vec<Oid>) -> bool {
+        let ([then, restored], mut seen) = (self.catalogs, BTreeSet::new());
+        // While their table lasts, another may have taken the name of one that was dropped.
+        let now = if self.present.entry(table).is_some() { self.present } else { restored };
         while let Some(oid) = unseen.pop() {
             match [then.entry(oid), now.entry(oid)] {
                 _ if !seen.insert(oid) => {}
                 [Some(entry @ Entry::Routine(old)), Some(Entry::Routine(new))]
-                    if **old
-                        == (Routine { comment: old.comment.clone(), ..Routine::clone(new) }) =>
+                    if old.acts_as(new) =>
                 {
                     let may_name = old.may_name();
                     let named =

@@ -12,6 +12,7 @@ mod domain;
 mod enumeration;
 mod labels;
 mod lookup;
+mod narrowings;
 mod object;
 mod record;
 mod relation;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 
 use rookery_budget::checkpoint;
 use rookery_kv::{IndexId, Pair, cells};
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format};
 use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,7 @@ pub use enumeration::Enumeration;
 pub(crate) use enumeration::named_in;
 pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
+use narrowings::Narrowings;
 pub use object::Object;
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
@@ -105,6 +107,7 @@ pub struct Catalog {
     id_blocks: VecDeque<u32>,
     /// How many transactions have changed the schema.
     changes: u64,
+    narrowings: Narrowings,
     /// The size of its rows.
     pub(crate) stored_bytes: usize,
     /// Spares all other tenants the search for one.
@@ -122,7 +125,12 @@ impl Catalog {
         for (key, row) in rows {
             catalog.stored_bytes += row.len();
             if *key == Oid::HEAD.key() {
-                let head: Head = format::decode(cells::first(row)).map_err(damaged)?;
+                let bytes = cells::first(row);
+                let head: Head;
+                match Format::of(bytes).map_err(damaged)? >= Format::ELEVEN {
+                    true => (head, catalog.narrowings) = format::decode(bytes).map_err(damaged)?,
+                    false => head = format::decode(bytes).map_err(damaged)?,
+                }
                 (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
                 catalog.put(record::decode(cells::first(row)).map_err(damaged)?);
@@ -148,11 +156,11 @@ impl Catalog {
 
     /// The row to keep under `oid`, if any. The head's counts one more change.
     pub fn encode(&self, oid: Oid) -> Option<Vec<u8>> {
+        let head =
+            Head { changes: self.changes + 1, has_public: self.entry(Oid::PUBLIC).is_some() };
         let bytes = match oid {
-            Oid::HEAD => format::encode(&Head {
-                changes: self.changes + 1,
-                has_public: self.entry(Oid::PUBLIC).is_some(),
-            }),
+            Oid::HEAD if self.narrowings.0.is_empty() => format::encode(&head),
+            Oid::HEAD => format::encode_in(Format::ELEVEN, &(head, &self.narrowings)),
             _ => record::encode(self.entries.get(&oid)?),
         };
         Some(cells::single(&bytes))
@@ -169,6 +177,7 @@ impl Catalog {
             next_id: 0,
             id_blocks: VecDeque::new(),
             changes: 0,
+            narrowings: Narrowings::default(),
             stored_bytes: 0,
             may_have_stale_index: false,
             may_have_triggers: false,
@@ -357,8 +366,7 @@ impl Catalog {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
         if let Entry::Table(table) = &entry {
-            self.may_have_stale_index |=
-                table.needs_building(rookery_runtime::format::Format::NEWEST);
+            self.may_have_stale_index |= table.needs_building(Format::NEWEST);
             self.may_have_triggers |= !table.triggers.is_empty();
             self.holders.extend(table.part_oids().map(|part| (part, oid)));
         }

@@ -122,6 +122,11 @@ pub struct InstalledExtension {
 }
 
 impl Routine {
+    /// Whether the two differ in no more than their comments.
+    pub(crate) fn acts_as(&self, other: &Routine) -> bool {
+        *self == Routine { comment: self.comment.clone(), ..other.clone() }
+    }
+
     /// Stored SQL calls a function in a schema of this name and its oid, which no renaming or search
     /// path changes. For a function of an extension it is the extension's oid.
     pub const PINNED_SCHEMA: &str = "pg_proc_";

@@ -424,10 +424,13 @@ pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Res
 }
 
 /// Shows those who read the whole catalog that it has changed. Call it last before the commit.
-pub async fn write_head(context: &mut Context<'_>) -> Result<()> {
+pub async fn write_head(context: &mut Context<'_>, narrowed: &BTreeSet<Oid>) -> Result<()> {
     lock(context, Oid::HEAD).await?;
     context.refresh().await?;
     let mut catalog = Catalog::clone(context.catalog());
+    if context.session.format() >= Format::ELEVEN {
+        catalog.record_narrowed(narrowed);
+    }
     write(context, &mut catalog, Oid::HEAD).await
 }
 

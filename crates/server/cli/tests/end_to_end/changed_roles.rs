@@ -22,6 +22,16 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             ("REVOKE SELECT ON pay FROM staff", false),
             ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY", false),
             ("DROP TABLE pay", true),
+            ("REVOKE SELECT ON pay FROM staff; DROP TABLE pay", false),
+            ("REVOKE SELECT ON pay FROM staff; COMMIT; DROP TABLE pay; CREATE TABLE pay ()", false),
+            ("REVOKE staff FROM clerk; GRANT SELECT ON news TO clerk; DROP TABLE pay", false),
+            ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY; DROP TABLE pay", false),
+            ("REVOKE SELECT ON news FROM other; DROP TABLE pay", true),
+            ("GRANT ALL ON pay TO other; ALTER TABLE pay RENAME TO later; DROP TABLE later", true),
+            (
+                "BEGIN; SAVEPOINT s; REVOKE SELECT ON pay FROM staff; ROLLBACK TO s; DROP TABLE pay; COMMIT",
+                true,
+            ),
             ("REVOKE SELECT ON pay FROM other", true),
             ("CREATE TABLE later (); GRANT ALL ON pay TO clerk", true),
         ] {
@@ -109,6 +119,24 @@ fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do(
         ),
         ("CREATE POLICY more ON pay AS RESTRICTIVE TO staff USING (false)", "TABLE pay", false),
         ("DROP POLICY own ON pay", "TABLE pay", false),
+        ("REVOKE SELECT ON shown FROM staff; DROP VIEW shown", "TABLE shown", false),
+        (
+            "DROP FUNCTION lent; REVOKE SELECT ON later FROM other; DROP TABLE later CASCADE",
+            "TABLE shown",
+            false,
+        ),
+        ("REVOKE SELECT ON pay FROM other; DROP FUNCTION lent", "SELECT lent()", false),
+        (
+            "DROP FUNCTION inmost; CREATE FUNCTION inmost() RETURNS bool RETURN false",
+            "TABLE pay",
+            false,
+        ),
+        (
+            "CREATE OR REPLACE FUNCTION inmost() RETURNS bool RETURN false; DROP TABLE pay; DROP FUNCTION inmost",
+            "TABLE pay",
+            false,
+        ),
+        ("DROP SCHEMA public CASCADE", "TABLE pay", true),
         ("CREATE POLICY more ON pay AS RESTRICTIVE TO pg_monitor USING (false)", "TABLE pay", true),
         ("CREATE POLICY more ON pay AS RESTRICTIVE FOR DELETE USING (false)", "TABLE pay", true),
         (

@@ -8,7 +8,7 @@
 
 **Fix.** Such an index is not read until it is verified, whatever format is in force.
 
-**What is left.** A twin can still be inserted in that time, and is reported after `fleet upgrade`. An upsert can meet a row by its former key. To build the index again does not help before then: nothing can record it, and a leader of the old build would spoil it. To refuse the writes would stop every table with a unique local date, whatever its years.
+The twin was [mended later](zone-index-admitted-a-twin-until-the-upgrade.md).
 
 **Test.** `an_index_on_a_corrected_zone_is_not_read_before_the_upgrade_is_finished`.
 

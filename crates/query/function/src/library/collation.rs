@@ -45,14 +45,7 @@ pub fn register(r: &mut Registry) {
     // For choosing the least or the greatest text, and then getting it back.
     r.function(
         "_pg_tagged(asgiven, text) -> bytea",
-        pure!(|value: &Value, locale: &str| {
-            let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
-                return Err(Error::unsupported(
-                    "the least or greatest of rows under an ICU collation",
-                ));
-            };
-            [&sort_key(value, locale)?, &[0][..], text.as_bytes()].concat()
-        }),
+        pure!(|value: &Value, locale: &str| tagged(value, locale, &[])?),
     );
     r.function(
         "_pg_untagged(bytea) -> text",
@@ -87,6 +80,11 @@ pub fn register_later(r: &mut Registry) {
 }
 
 pub fn register_latest(r: &mut Registry) {
+    // Of equal ones, the rank decides.
+    r.function(
+        "_pg_tagged(asgiven, text, int4) -> bytea",
+        pure!(|value: &Value, locale: &str, rank: i64| tagged(value, locale, &rank.to_be_bytes())?),
+    );
     for symbol in ["<", "<=", ">", ">="] {
         r.function(
             format!("_pg_uncollated_{symbol}(asgiven, asgiven) -> bool"),
@@ -100,6 +98,13 @@ pub fn register_latest(r: &mut Registry) {
             },
         );
     }
+}
+
+fn tagged(value: &Value, locale: &str, rank: &[u8]) -> Result<Vec<u8>> {
+    let (Value::Text(text) | Value::Bpchar(text) | Value::Citext(text)) = value else {
+        return Err(Error::unsupported("the least or greatest of rows under an ICU collation"));
+    };
+    Ok([&sort_key(value, locale)?, rank, &[0], text.as_bytes()].concat())
 }
 
 /// That of arrays or rows, which is known only if it is decided before two texts meet.

@@ -62,6 +62,7 @@ pub fn register(r: &mut Registry) {
     order_key::register(r);
     r.first_format = 10;
     collation::register_latest(r);
+    time::register_former_zones(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -182,6 +182,12 @@ impl Binder<'_> {
                 &[],
             );
         }
+        if self.has_former_zones
+            && let ("timezone", [Type::Text, Type::Timestamp | Type::Timestamptz]) =
+                (name, &function.arguments[..])
+        {
+            return super::collation::internal_call("_pg_former_timezone", arguments);
+        }
         let ty = function.result;
         self.volatiles += usize::from(function.volatility() == Volatility::Volatile);
         match function.kind() {

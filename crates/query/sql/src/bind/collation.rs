@@ -226,6 +226,27 @@ impl<'a> Binder<'a> {
         Ok(Some(like))
     }
 
+    /// Has GREATEST or LEAST pick the first of equal ones among these, which are tagged. But not where the result may be held
+    /// against a stored one: earlier builds picked by the spelling.
+    pub(super) fn rank_ties(&self, op: &Op, exprs: &mut [Expr]) -> Result<()> {
+        use Clause::{Check, Default, Generated, Index};
+        if self.variables.is_some()
+            || [Check, Default, Generated, Index].contains(&self.scope().clause)
+        {
+            return Ok(());
+        }
+        let count = exprs.len();
+        for (at, expr) in exprs.iter_mut().enumerate() {
+            if let Some((_, operands)) = expr.as_apply().filter(|_| is_call_of("_pg_tagged", expr))
+            {
+                let rank = if *op == Op::Greatest { count - at } else { at } as i64;
+                let rank = Expr::constant(rank.into(), Type::Int4);
+                *expr = internal_call("_pg_tagged", [operands, &[rank]].concat())?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn untagged(&mut self, expr: Expr, like: Option<Expr>) -> Result<Expr> {
         let Some(like) = like else { return Ok(expr) };
         let text = self.function("_pg_untagged", vec![expr], &[])?;
@@ -257,7 +278,7 @@ pub(super) fn is_call_of(prefix: &str, expr: &Expr) -> bool {
     matches!(expr.as_apply(), Some((Op::Call(call), _)) if call.name().starts_with(prefix))
 }
 
-fn internal_call(function: &str, operands: Vec<Expr>) -> Result<Expr> {
+pub(super) fn internal_call(function: &str, operands: Vec<Expr>) -> Result<Expr> {
     let call = resolve_named(function, &Vec::from_iter(operands.iter().map(|it| it.ty)), &[])?;
     let (ty, location) = (call.result, operands[0].location);
     Ok(Expr::apply(Op::Call(call), operands, ty).at(location))

@@ -275,6 +275,9 @@ impl Binder<'_> {
             return Ok(Expr::apply(Op::Case, vec![compares, failure, first], ty));
         }
         let like = self.tag(&mut branches)?;
+        if like.is_some() {
+            self.rank_ties(&op, &mut branches)?;
+        }
         self.untagged(Expr::among(op, branches), like)
     }
 

@@ -125,6 +125,8 @@ pub struct Binder<'a> {
     format: Format,
     /// Where a bare call in an index's formula is looked for too (`overloaded_index`).
     overloading_schema: Option<Oid>,
+    /// See [`crate::catalog::Index::keeps_former_zones`].
+    has_former_zones: bool,
     writes: bool,
     declines_to_wait: bool,
     effects: bool,
@@ -255,6 +257,7 @@ impl<'a> Binder<'a> {
             mentions: None,
             usages: Vec::new(),
             overloading_schema: None,
+            has_former_zones: false,
             extension_operators: None,
             applied_extensions: Vec::new(),
             referents: None,

@@ -17,6 +17,7 @@ impl Binder<'_> {
     pub fn resolve_for(&mut self, table: &Table, index: &Index, in_force: Format) {
         self.overloading_schema =
             (in_force < Format::EIGHT && !index.is_verified).then_some(table.schema);
+        self.has_former_zones = in_force < Format::NINE && index.keeps_former_zones();
     }
 }
 

@@ -97,6 +97,16 @@ impl Index {
         if self.formulas().any(has_zone) { Format::NINE } else { Format::EIGHT }
     }
 
+    /// Whether writers give it the keys of the zones' former histories until format 9 is in force. It refuses rows by the
+    /// entries that it has, and nodes of an earlier build may still be adding to those.
+    pub(crate) fn keeps_former_zones(&self) -> bool {
+        (self.unique || self.exclusion.is_some()) && self.may_have_former_zones()
+    }
+
+    fn may_have_former_zones(&self) -> bool {
+        !self.is_verified && self.settled_in() > Format::EIGHT
+    }
+
     /// Nothing but a build shows that no two of its rows conflict.
     fn defers_exclusion(&self) -> bool {
         self.exclusion.is_some() && self.timing() != Timing::NotDeferrable
@@ -107,8 +117,8 @@ impl Index {
     }
 
     pub(crate) fn is_readable(&self, in_force: Format) -> bool {
-        // This build computes its keys otherwise from its start, before that can be verified.
-        let has_other_keys = !self.is_verified && self.settled_in() > Format::EIGHT;
+        // This build's queries compute its keys otherwise from its start, before that can be verified.
+        let has_other_keys = self.may_have_former_zones();
         let may_lack_entries =
             self.is_stale || has_other_keys || self.is_in_doubt(in_force) && self.is_intricate();
         self.is_complete() && self.has_entries() && !may_lack_entries

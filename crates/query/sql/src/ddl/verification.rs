@@ -109,10 +109,12 @@ impl Verification {
         let (table, format) =
             (table_of(editor.context, self.index)?, editor.context.session.format());
         let catalog = editor.context.catalog();
-        // A plan from before the upgrade may have written with an overload, behind the batches.
+        // A plan from before the upgrade may have written with an overload or a zone's former history, behind the batches.
         let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true })
-            && find(editor.context, self.index)
-                .is_some_and(|index| index.overloads(catalog, catalog.table(table)).is_empty());
+            && find(editor.context, self.index).is_some_and(|index| {
+                index.overloads(catalog, catalog.table(table)).is_empty()
+                    && !index.keeps_former_zones()
+            });
         let next = editor.change_table(table, |table| {
             // If two rows have one key, no entry says which of them it means.
             let spoils_all = !is_sound && self.entries == table.rows;

@@ -172,6 +172,31 @@ fn an_index_on_a_corrected_zone_is_not_read_before_the_upgrade_is_finished() {
 }
 
 #[test]
+fn a_unique_index_on_a_corrected_zone_refuses_twins_before_the_upgrade_and_after() {
+    let cluster = crate::formats::start_on_sample(Format::EIGHT);
+    let url = restore(&cluster, "historic", "historic");
+    let insert = |id, at| format!("INSERT INTO birth VALUES ({id}, '1960-07-01 {at}+00')");
+    let upsert = |id, at| {
+        let conflict = "ON CONFLICT ((at AT TIME ZONE 'Europe/Oslo')) DO UPDATE SET at = birth.at";
+        sql(&url, &format!("{} {conflict} RETURNING id", insert(id, at)))
+    };
+    let refuses_twins = || {
+        for (id, at) in [(0, "12:00"), (-1, "11:00")] {
+            let twin = try_sql(&url, &insert(-2, at)).unwrap_err();
+            assert_eq!(twin.code().unwrap().code(), "23505");
+            assert_eq!(upsert(-2, at), id.to_string());
+        }
+    };
+    // Its local time is what the former history made of the row of 12:00.
+    assert_eq!(upsert(-1, "11:00"), "-1");
+    refuses_twins();
+    cluster.run("fleet upgrade");
+    refuses_twins();
+    let found = "SELECT id FROM birth WHERE at AT TIME ZONE 'Europe/Oslo' = '1960-07-01 13:00'";
+    assert_eq!(sql(&url, found), "-1");
+}
+
+#[test]
 fn a_foreign_key_whose_rows_were_written_in_another_zone_stays_valid() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "visits", "local-key");

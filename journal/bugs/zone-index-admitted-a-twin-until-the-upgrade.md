@@ -1,0 +1,15 @@
+# A unique index on a zone's local time admitted a twin until `fleet upgrade`
+
+**Found by.** An independent test of the upgrade.
+
+**How it showed.** Between the roll and `fleet upgrade`, a unique index on `at AT TIME ZONE 'Europe/Oslo'` took a second row for an instant in 1960. An upsert of another instant overwrote the first.
+
+**Cause.** The new build [computed other keys](oslo-had-berlins-history.md) than those that the index held, and that nodes of the old build still wrote.
+
+**Fix.** Until format 9 is in force, writers give a unique or exclusion index the keys of the zones' former histories. So it refuses just what it refused before the roll. The first write after the upgrade builds it again, as before.
+Its comparison with the table no longer passes it, since a statement from before the upgrade may still be writing former keys.
+
+**Test.** `a_unique_index_on_a_corrected_zone_refuses_twins_before_the_upgrade_and_after`.
+
+**Cost.** After the upgrade, or a restore of an earlier backup, no query reads such an index until its table is written or reindexed.
+Two rows that only the corrected history makes equal are still admitted until the upgrade, as the earlier release admits them. The rebuild reports them.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/sql/corner_values.slt`, and `indexes_and_views_of_format_8_are_right_under_corrected_zones_and_defaults`.
 
-**Cost.** An earlier view whose `anyelement` default has another type than its arguments still runs, but must be corrected before it can be dumped.
+**Cost.** An earlier view whose `anyelement` default has another type than its arguments still runs, and [is dumped with that argument](old-view-stopped-a-dump.md).

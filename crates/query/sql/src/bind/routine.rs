@@ -5,12 +5,13 @@
 use std::sync::Arc;
 
 use rookery_function::{
-    Choice, Signature, Volatility, choose_named, extension, instantiate, signatures_named,
+    Choice, Signature, Volatility, choose_named, extension, instantiate, quote_identifier,
+    signatures_named,
 };
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{CallStmt, FuncCall};
 use rookery_value::cast::CastContext;
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
 
 use super::call::refuse_aggregate_syntax;
 use super::coerce::array_of;
@@ -33,6 +34,29 @@ impl AsRef<Signature> for Overload {
             Overload::Own(_, signature) => signature,
         }
     }
+}
+
+/// The defaults that a call takes, as further arguments. Once one has a name, the rest need theirs.
+fn omitted(routine: &Routine, choice: &Choice<'_, Overload>, by_name: bool) -> Option<Vec<String>> {
+    let parameters = routine.parameters.iter().filter(|it| routine.takes_argument(it));
+    let left_out = parameters.enumerate().filter(|(at, _)| !choice.positions.contains(at));
+    let spelled = left_out.map(|(_, parameter)| {
+        let ty = instantiate(parameter.ty.pattern(), Type::Unknown, choice.element).ok()?;
+        let mut text = parameter.default.clone()?;
+        if parameter.ty.is_polymorphic() {
+            text = format!("({text})::{}", ty.format(Typmod::NONE));
+        }
+        if by_name {
+            let name = Some(&*parameter.name).filter(|it| !it.is_empty())?;
+            text = format!("{} => {text}", quote_identifier(name));
+        }
+        Some(if parameter.mode == ParameterMode::Variadic {
+            format!("VARIADIC {text}")
+        } else {
+            text
+        })
+    });
+    spelled.collect()
 }
 
 impl Binder<'_> {
@@ -76,7 +100,9 @@ impl Binder<'_> {
                     .map_err(|_| error)
             })
         };
-        let choice = self.reconcile(choose(&overloads[..]), choose(&without_defaults[..]))?;
+        let present = choose(&overloads[..]);
+        let converts_defaults = present.is_err();
+        let choice = self.reconcile(present, choose(&without_defaults[..]))?;
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
         refuse_aggregate_syntax(&name, node)?;
         if routine.is_procedure != is_procedure {
@@ -94,6 +120,9 @@ impl Binder<'_> {
         let casts =
             types.iter().zip(&choice.arguments).map(|(from, &to)| (*from != to).then_some(to));
         self.note_usage(node.location, || Usage::Call(routine.oid, casts.collect()));
+        if converts_defaults && let Some(omitted) = omitted(routine, &choice, !names.is_empty()) {
+            self.note_usage(node.location, || Usage::ConvertedDefaults(omitted));
+        }
         self.rely_on(routine.uses());
         let is_volatile = routine.volatility == Volatility::Volatile;
         self.effects |= is_volatile;

@@ -55,7 +55,10 @@ pub enum Usage {
     BuiltInCall(String),
     /// Of one of the tenant's own functions, with the type of each argument that had to be converted.
     Call(Oid, Vec<Option<Type>>),
-    /// The same of an extension's function.
+    /// A call that binds only because it is stored, since a default is not of the type that its arguments give. With the
+    /// arguments that would say so.
+    ConvertedDefaults(Vec<String>),
+    /// As `Call`, of an extension's function.
     ExtensionCall(String, Vec<Option<Type>>),
     /// A cast to one of the tenant's own types that is written as a call.
     CastCall(Type),

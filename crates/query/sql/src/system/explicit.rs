@@ -17,8 +17,12 @@ use crate::expr::Kind;
 
 /// The result is still stored SQL of that form, with the same meaning.
 pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> String {
-    let text = [form.prefix(), sql].concat();
-    let (survey, mut edits) = (Survey::of(names.catalog, form, &text), Edits::to(&text));
+    let mut text = [form.prefix(), sql].concat();
+    let mut survey = Survey::of(names.catalog, form, &text);
+    if let Some(completed) = with_converted_defaults(&text, &survey) {
+        (survey, text) = (Survey::of(names.catalog, form, &completed), completed);
+    }
+    let mut edits = Edits::to(&text);
     let mut former_names = BTreeSet::new();
     for (start, usage) in survey.located() {
         match usage {
@@ -70,6 +74,18 @@ pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> Stri
     unqualify_operators(names, &mut edits);
     qualify_collations(names, &text, &mut edits);
     edits.apply().split_off(form.prefix().len())
+}
+
+/// `None` if it has no call that needs them.
+fn with_converted_defaults(text: &str, survey: &Survey) -> Option<String> {
+    let mut edits = None;
+    for (start, usage) in survey.located() {
+        let Usage::ConvertedDefaults(omitted) = usage else { continue };
+        let edits = edits.get_or_insert_with(|| Edits::to(text));
+        let end = edits.arguments(start).last()?.end;
+        edits.insert(end, String::from_iter(omitted.iter().map(|it| format!(", {it}"))));
+    }
+    edits.map(Edits::apply)
 }
 
 fn has_namesake(names: Names<'_, '_>, routine: &Routine) -> bool {

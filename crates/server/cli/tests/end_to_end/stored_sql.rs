@@ -450,6 +450,19 @@ fn indexes_and_views_of_format_8_are_right_under_corrected_zones_and_defaults() 
 }
 
 #[test]
+fn an_earlier_view_that_leaves_out_a_default_of_another_type_is_dumped_with_it() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "mismatched");
+    let url = cluster.run(&format!("db restore old --from {}", backup.display()));
+    let (copy, archive) = (cluster.create("copy"), cluster.dir.path().join("archive"));
+    success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+    success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+    assert_eq!(sql(&copy, "SELECT nz FROM amount"), "1.5");
+    let definition = sql(&copy, "SELECT pg_get_viewdef('amount')");
+    assert!(definition.contains("nz(1.5, 0::numeric)"), "{definition}");
+}
+
+#[test]
 fn a_restored_index_that_compares_citext_is_still_an_arbiter() {
     const KEY: &str =
         "NULLIF(a, ''), (a IS DISTINCT FROM 'b'), (CASE a WHEN 'b' THEN 1 ELSE 2 END)";

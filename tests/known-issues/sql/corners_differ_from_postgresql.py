@@ -12,11 +12,9 @@ from cluster import *
 CASES = [
     "SELECT CASE WHEN n > 1 THEN 1/0 ELSE 0 END FROM generate_series(1, 1) n",
     """SELECT '$ ? (@ like_regex "(a")'::jsonpath""",
-    "SELECT 'a:1dc'::tsvector",
     "SELECT count(*) > 0 FROM pg_amop",
     "SELECT to_tsvector('french', 'égoïste')",
     "SELECT ts_headline('alpha beta gamma delta epsilon', 'beta & beta'::tsquery, 'MinWords=3, MaxWords=5')",
-    "SELECT 'ago 1 day'::interval",
     "SELECT '10:00 2020-01-01'::timestamp",
     "SELECT day > now() FROM unnest('{5000000-01-01}'::date[]) day",
 ]

@@ -47,9 +47,16 @@ impl Vector {
                     .ok()
                     .filter(|&place| place > 0)
                     .ok_or_else(malformed)?;
-                let weight = scanner.peek().and_then(|letter| weight_named(letter.into()));
-                weight.inspect(|_| _ = scanner.take_char());
-                positions.push(Position::new(place, weight.unwrap_or(0)));
+                // The lightest counts as none, so another may follow it. Digits there mean nothing.
+                let mut weight = 0;
+                while weight == 0
+                    && let Some(named) = scanner.peek().and_then(|it| weight_named(it.into()))
+                {
+                    weight = named;
+                    scanner.take_char();
+                    scanner.digits();
+                }
+                positions.push(Position::new(place, weight));
                 has_more = scanner.eat(b',');
                 if !has_more && !scanner.peek().is_none_or(is_space) {
                     return Err(malformed());

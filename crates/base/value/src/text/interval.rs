@@ -115,7 +115,7 @@ impl Sum {
     fn scan_words(&mut self, text: &str, fields: i32, style: IntervalStyle) -> Result<(), Fault> {
         let text = text.trim_matches(|c: char| c.is_ascii() && is_separator(c as u8));
         let ago_at = text.len().saturating_sub(3);
-        let ago = text.get(ago_at..).is_some_and(|end| end.eq_ignore_ascii_case("ago"));
+        let mut ago = text.get(ago_at..).is_some_and(|end| end.eq_ignore_ascii_case("ago"));
         let mut scanner = Scanner::new(if ago { &text[..ago_at] } else { text });
         let all_negative = style == IntervalStyle::SqlStandard && has_one_leading_minus(text);
         let mut awaiting_hours = false;
@@ -123,6 +123,15 @@ impl Sum {
             scanner.take_while(is_separator);
             if scanner.is_done() {
                 break;
+            }
+            // It may stand before any field, and negates them all.
+            match scanner.letters() {
+                "" => {}
+                word if word.eq_ignore_ascii_case("ago") && !awaiting_hours => {
+                    ago = true;
+                    continue;
+                }
+                _ => return Err(Fault::Syntax),
             }
             let negative = scanner.sign() || all_negative;
             scanner.skip_spaces();

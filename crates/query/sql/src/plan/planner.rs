@@ -175,11 +175,12 @@ impl<'a> Planner<'a> {
             stage = Stage::Group(Grouping { keys: keys.clone(), calls: Vec::new() });
         }
         let defined = input.defines();
-        let (early, late): (Vec<_>, Vec<_>) = above
+        let (mut early, late): (Vec<_>, Vec<_>) = above
             .conditions
             .iter()
             .map(|test| stage.expose_indexed(test, &input))
             .partition(|test| stage.lets_through(test, &defined));
+        early.extend(late.iter().find_map(|test| self.refutation(&stage, test)));
         let mut needed = above.needed;
         late.iter().for_each(|condition| condition.add_slots(&mut needed));
         stage.prune(&needed);

@@ -26,8 +26,7 @@ impl Planner<'_> {
         if let Kind::Constant(value) = &test.kind {
             return Some(matches!(value, Value::Bool(true)));
         }
-        if !test.is_pure() || test.volatility() != Volatility::Immutable || !test.slots().is_empty()
-        {
+        if !is_fixed(test) {
             return None;
         }
         let doubts = &mut *self.doubts.borrow_mut();
@@ -114,6 +113,19 @@ impl Planner<'_> {
         [terms, derived].concat()
     }
 
+    /// FALSE, if `test` is so for the constants that `stage` computes. As in PostgreSQL, the rows beneath are then not read.
+    pub(super) fn refutation(&self, stage: &Stage, test: &Expr) -> Option<Expr> {
+        let (Stage::Compute(values), true) = (stage, test.is_pure()) else { return None };
+        let read = test.slots();
+        let constants =
+            values.iter().filter(|(slot, value)| read.contains(slot) && is_fixed(value));
+        let pairs = Vec::from_iter(constants.map(|(slot, it)| (it.in_slot(*slot), it.clone())));
+        if pairs.is_empty() {
+            return None;
+        }
+        self.terms(&test.replacing(&pairs)).into_iter().find(is_never)
+    }
+
     /// What must all be true for `condition` to be.
     fn terms(&self, condition: &Expr) -> Vec<Expr> {
         match (self.truth(condition), condition.as_apply()) {
@@ -173,6 +185,11 @@ impl Stage {
         }
         if pairs.is_empty() { expr.clone() } else { expr.replacing(&pairs) }
     }
+}
+
+/// Whether it depends on parameters alone.
+fn is_fixed(expr: &Expr) -> bool {
+    expr.is_pure() && expr.volatility() == Volatility::Immutable && expr.slots().is_empty()
 }
 
 fn never() -> Expr {

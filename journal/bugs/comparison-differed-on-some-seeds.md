@@ -19,5 +19,11 @@ The comparison lifts the policies while PostgreSQL checks a key, and counts 42P2
 
 **Cost.** None.
 
-**Seeds that still differ.** 23 is a false 42P22. In 35, PostgreSQL 15 seems to be at fault: with `WHERE c = 1 GROUP BY CUBE (c) ORDER BY c DESC LIMIT 1` it gives 1 and not NULL.
-An independent reader found two of the excuses above wider than they need be: nothing checks that a row was hidden, and 42P22 is excused beyond writes.
+**Seed 35 was PostgreSQL 15's fault.** `SELECT c FROM t WHERE c = 1 GROUP BY CUBE (c) ORDER BY c DESC LIMIT 1` gives 1 on 15.18, whose plan has no sort, and NULL on 18.6 and here.
+The seed's `UPDATE` changes 3 rows on 15.18 and none on 18.6. It changes none on 15.18 too if the column is written `coalesce(c)`.
+So PostgreSQL is now asked for the outputs of grouping sets in that way. Rookery gets the statement as before, and no answer is excused.
+
+**Two excuses were too wide,** as an independent reader found. A run now ends at an upsert only if PostgreSQL shows, in a trial that is rolled back, that it meets a hidden row.
+42P22 stands for another error only in a write that may have several rows.
+
+**Seed 73 had two right answers.** `DISTINCT` chose between `A` with and without padding, which were both among the rows. Padding is now left out where rows are merged and PostgreSQL says that the column has no fixed width.

@@ -54,6 +54,8 @@ pub struct Wire {
     outgoing: BytesMut,
     /// As of the last answer.
     pub block: Block,
+    /// Those of the types of the last columns that were described.
+    pub modifiers: Vec<i32>,
 }
 
 impl Answer {
@@ -71,7 +73,7 @@ impl Wire {
         stream.set_write_timeout(Some(PATIENCE))?;
         stream.set_nodelay(true)?;
         let (incoming, outgoing) = Default::default();
-        Ok(Wire { stream, incoming, outgoing, block: Block::Outside })
+        Ok(Wire { stream, incoming, outgoing, block: Block::Outside, modifiers: Vec::new() })
     }
 
     pub fn connect(database: &Database) -> io::Result<Wire> {
@@ -150,6 +152,7 @@ impl Wire {
                 Message::RowDescription(body) => {
                     let fields = body.fields().map(|it| Ok((it.name().to_owned(), it.type_oid())));
                     columns = Some(fields.collect()?);
+                    self.modifiers = body.fields().map(|it| Ok(it.type_modifier())).collect()?;
                 }
                 Message::DataRow(body) => rows.push(cells(&body)?),
                 Message::CopyInResponse(_) => {

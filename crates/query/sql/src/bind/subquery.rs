@@ -124,6 +124,8 @@ impl Binder<'_> {
         let is_test = matches!(yields, Yield::Exists | Yield::Set { .. });
         let is_steady = !inner.volatile && !inner.relation.is_volatile();
         let relation = (is_test && is_steady).then(|| inner.relation.clone());
+        let lacks_collation =
+            inner.relation.lacks_collation() || output.is_some_and(Expr::lacks_collation);
         let (plan, free) = self.plan_for(inner.relation, output, output.is_none());
         // As in PostgreSQL, one that is not correlated runs once, whatever it calls.
         let volatile = inner.volatile && !free.is_empty();
@@ -134,7 +136,8 @@ impl Binder<'_> {
             None => cache,
         };
         let collation = output.map(|output| output.collation).unwrap_or_default();
-        let subquery = Subquery { plan, yields, free, volatile, cache, original, relation };
+        let subquery =
+            Subquery { plan, yields, free, volatile, lacks_collation, cache, original, relation };
         Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty).collated(collation)
     }
 

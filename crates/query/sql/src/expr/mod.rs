@@ -62,6 +62,7 @@ pub struct Application {
     pub operands: Vec<Expr>,
     volatility: Volatility,
     pure: bool,
+    lacks_collation: bool,
     /// Its nodes, with the shared ones counted as often as they are computed.
     size: u32,
 }
@@ -96,8 +97,9 @@ impl Expr {
         let pure = op.is_pure() && operands.iter().all(Expr::is_pure);
         let size = operands.iter().map(Expr::size).fold(1, u32::saturating_add);
         let collation = Collation::of_result(&operands, ty);
-        Expr::new(Kind::Apply(Arc::new(Application { op, operands, volatility, pure, size })), ty)
-            .collated(collation)
+        let lacks_collation = op.lacks_collation() || operands.iter().any(Expr::lacks_collation);
+        let application = Application { op, operands, volatility, pure, lacks_collation, size };
+        Expr::new(Kind::Apply(Arc::new(application)), ty).collated(collation)
     }
 
     /// That of an identity column needs no privilege. It says so by a second argument, which no SQL can give.
@@ -248,6 +250,11 @@ impl Expr {
     #[inline]
     pub fn is_pure(&self) -> bool {
         self.application().is_none_or(|application| application.pure)
+    }
+
+    /// Whether it may come to compare texts whose collations conflict, and so fail.
+    pub fn lacks_collation(&self) -> bool {
+        self.application().is_some_and(|application| application.lacks_collation)
     }
 
     pub fn has_subquery(&self) -> bool {

@@ -110,6 +110,8 @@ pub struct Subquery {
     pub free: Vec<Slot>,
     /// Whether to run it again even when none of them has changed.
     pub volatile: bool,
+    /// See [`Expr::lacks_collation`].
+    pub lacks_collation: bool,
     pub cache: CacheId,
     /// The `cache` of the first subquery that means the same, which may be this one.
     pub original: CacheId,
@@ -163,6 +165,14 @@ impl Op {
                 self,
                 Op::Compare(_) | Op::Not | Op::IsNull | Op::IsNotNull | Op::InSorted { .. }
             ),
+        }
+    }
+
+    pub(super) fn lacks_collation(&self) -> bool {
+        match self {
+            Op::Call(call) => call.name().starts_with("_pg_uncollated"),
+            Op::Subquery(subquery) => subquery.lacks_collation,
+            _ => false,
         }
     }
 

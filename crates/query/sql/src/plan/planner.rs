@@ -130,6 +130,14 @@ impl<'a> Planner<'a> {
 
     pub(super) fn meet(&mut self, relation: Relation, mut demand: Demand) -> Planned {
         match relation {
+            // Tested last, it fails only on a row that PostgreSQL's plan must test too, whatever that is.
+            Relation::Filter(input, conditions) if conditions.iter().any(Expr::lacks_collation) => {
+                let (mut last, others): (Vec<_>, _) =
+                    conditions.into_iter().partition(Expr::lacks_collation);
+                last.append(&mut demand.conditions);
+                demand.conditions = last;
+                self.stage(Relation::Filter(input, others), Stage::Compute(Vec::new()), demand)
+            }
             Relation::Filter(input, mut conditions) => {
                 let count = conditions.len();
                 conditions.append(&mut demand.conditions);

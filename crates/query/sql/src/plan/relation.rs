@@ -247,6 +247,13 @@ impl Relation {
             }
     }
 
+    /// See [`Expr::lacks_collation`]. What is already planned does not count.
+    pub fn lacks_collation(&self) -> bool {
+        let mut lacks = false;
+        self.walk(&mut |part| lacks |= part.own_exprs().into_iter().any(Expr::lacks_collation));
+        lacks
+    }
+
     /// Whether running it twice could give other rows.
     pub fn is_volatile(&self) -> bool {
         let mut volatile = false;

@@ -142,7 +142,16 @@ impl Subquery {
         relation: Option<Relation>,
     ) -> Subquery {
         let free = free.into_iter().collect();
-        Subquery { plan, yields, free, volatile: false, cache, original: cache, relation }
+        Subquery {
+            plan,
+            yields,
+            free,
+            volatile: false,
+            lacks_collation: false,
+            cache,
+            original: cache,
+            relation,
+        }
     }
 
     fn into_expr(self, ty: Type) -> Expr {

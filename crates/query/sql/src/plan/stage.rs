@@ -254,6 +254,7 @@ impl Stage {
     pub(super) fn lets_through(&self, condition: &Expr, input: &SlotSet) -> bool {
         let keys = match self {
             _ if condition.is_volatile() || condition.reads_any(&self.defines()) => return false,
+            Stage::Compute(_) if condition.lacks_collation() => return false,
             Stage::Compute(_) | Stage::Expand(_) | Stage::Sort(_) | Stage::Lock(_) => return true,
             Stage::Limit(_) => return false,
             Stage::Barrier { .. } => return condition.is_leakproof(input),

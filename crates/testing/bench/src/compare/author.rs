@@ -39,6 +39,8 @@ pub struct Author {
     pub large_tables: BTreeMap<String, usize>,
     /// The views and WITH queries that may be selected from.
     pub views: Vec<(String, Vec<Kind>)>,
+    /// Whether the statement is a write that names just one.
+    pub writes_one_row: bool,
     names: usize,
     combinations: usize,
     subqueries_left: usize,
@@ -54,6 +56,7 @@ impl Author {
             schema,
             large_tables,
             views,
+            writes_one_row: false,
             names: 0,
             combinations: 1,
             subqueries_left: 0,
@@ -61,7 +64,7 @@ impl Author {
     }
 
     pub fn begin_statement(&mut self, may_nest: bool) {
-        self.combinations = 1;
+        (self.combinations, self.writes_one_row) = (1, false);
         self.subqueries_left = if may_nest { self.below(SUBQUERIES_MAX + 1) } else { 0 };
     }
 

@@ -12,6 +12,7 @@ mod definition;
 mod expression;
 mod idiom;
 mod query;
+mod reference;
 mod script;
 mod sketch;
 mod verdict;

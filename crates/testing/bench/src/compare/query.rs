@@ -2,6 +2,7 @@
 
 use super::author::{Author, scope_of};
 use super::expression::{Kind, Scope};
+use super::reference::GROUPED;
 
 const JOINS: [&str; 6] = ["join", "join", "left join", "left join", "right join", "full join"];
 pub const SET_OPERATIONS: [&str; 6] =
@@ -239,11 +240,15 @@ impl Author {
             true => self.column(kind, &keys),
             false => self.aggregate(kind, own, ""),
         };
-        let outputs = kinds.iter().map(|&kind| output(kind)).collect();
+        let mut outputs = Vec::from_iter(kinds.iter().map(|&kind| output(kind)));
         let mut tail = String::new();
         if !keys.is_empty() {
             let list = self.each(&keys, |_, key| key.0.clone());
-            tail = format!(" group by {}", self.pick(&GROUPINGS).replace('#', &list));
+            let grouping = *self.pick(&GROUPINGS);
+            tail = format!(" group by {}", grouping.replace('#', &list));
+            if grouping != "#" {
+                outputs.iter_mut().for_each(|it| *it = format!("{GROUPED}({it})"));
+            }
         }
         let having = self.maybe(0.25, |author| {
             let (tested, test) = (author.aggregate(Kind::INTEGER, own, ""), author.comparison());

@@ -3,7 +3,8 @@
 use std::io;
 
 use super::author::Author;
-use super::verdict::{Expected, Strictness};
+use super::reference;
+use super::verdict::{Expected, Strictness, is_refusal_of_a_hidden_row};
 use crate::schema::Schema;
 use crate::wire::{Answer, Block, Protocol, Wire};
 
@@ -60,11 +61,11 @@ impl Writer<'_> {
             }
             if has_large && known.tables.is_empty() {
                 let load = self.author.load_many(&table, LARGE_TABLE_ROWS);
-                self.say(load, Strictness::AnyViolation)?;
+                self.say(load, Strictness::AnyRowsError)?;
             }
             for _ in 0..8 {
                 let load = self.author.load(&table, 4);
-                self.say(load, Strictness::AnyViolation)?;
+                self.say(load, Strictness::AnyRowsError)?;
             }
         }
         if self.author.features.policies {
@@ -114,7 +115,10 @@ impl Writer<'_> {
             4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),
             50..55 => (self.author.locking_query(), Strictness::Ordered),
             55..60 => (self.author.law(), Strictness::Exact),
-            10..50 => (self.author.write(), Strictness::AnyViolation),
+            10..50 => match (self.author.write(), self.author.writes_one_row) {
+                (sql, true) => (sql, Strictness::AnyViolation),
+                (sql, false) => (sql, Strictness::AnyRowsError),
+            },
             _ => match self.author.query() {
                 (sql, true) => (sql, Strictness::Ordered),
                 (sql, false) => (sql, Strictness::Exact),
@@ -180,6 +184,20 @@ impl Writer<'_> {
         Ok(answer)
     }
 
+    /// Whether an upsert's WHERE would be shown a row that policies hide. It leaves nothing changed.
+    fn tests_a_hidden_row(&mut self, sql: &str) -> io::Result<bool> {
+        let Some(probe) = reference::taking_hidden_rows(sql) else { return Ok(false) };
+        let (begin, undo) = match self.reference.block {
+            Block::Outside => ("begin", "rollback"),
+            Block::Open => ("savepoint probe", "rollback to probe; release probe"),
+            Block::Failed => return Ok(false),
+        };
+        self.reference.rows(begin)?;
+        let answer = self.reference.ask(&probe, Protocol::Simple)?;
+        self.reference.rows(undo)?;
+        Ok(is_refusal_of_a_hidden_row(&answer))
+    }
+
     fn say(&mut self, sql: String, strictness: Strictness) -> io::Result<()> {
         let protocol = *self.author.pick(&[Protocol::Simple, Protocol::Extended]);
         let is_control =
@@ -190,10 +208,12 @@ impl Writer<'_> {
         }
         let checks_keys = sql.starts_with("alter table")
             && (sql.contains(" foreign key ") || sql.contains(" type "));
+        let tests_a_hidden_row = self.author.features.policies && self.tests_a_hidden_row(&sql)?;
         let answer = match checks_keys && self.reference.block != Block::Failed {
             true => self.ask_without_policies(&sql, protocol)?,
-            false => self.reference.ask(&sql, protocol)?,
+            false => self.reference.ask(&reference::spelling(&sql), protocol)?,
         };
+        let modifiers = self.reference.modifiers.clone();
         if !is_fair(&sql, &answer) {
             return if is_guarded {
                 self.reference.rows("rollback to guard").map(drop)
@@ -217,7 +237,14 @@ impl Writer<'_> {
             }
             _ => {}
         }
-        let expected = |sql| Expected { sql, protocol, strictness, answer: answer.clone() };
+        let expected = |sql| Expected {
+            sql,
+            protocol,
+            strictness,
+            tests_a_hidden_row,
+            modifiers: modifiers.clone(),
+            answer: answer.clone(),
+        };
         self.statements.extend(texts.into_iter().map(expected));
         if self.reference.block == Block::Outside {
             let (statements, schema) =

@@ -5,11 +5,18 @@ use tokio_postgres::types::Type;
 use crate::wire::{Answer, Protocol, Row};
 
 const ROWS_SHOWN_MAX: usize = 6;
+/// These make one row of equal ones.
+const MERGING: [&str; 5] =
+    ["select distinct ", " group by ", " union (", " intersect ", " except "];
 
 pub struct Expected {
     pub sql: String,
     pub protocol: Protocol,
     pub strictness: Strictness,
+    /// PostgreSQL has shown the WHERE of its DO UPDATE a row that policies hide, which gives its values away. Rookery refuses first.
+    pub tests_a_hidden_row: bool,
+    /// Those of the types of the answer's columns.
+    pub modifiers: Vec<i32>,
     pub answer: Answer,
 }
 
@@ -19,8 +26,10 @@ pub enum Strictness {
     Exact,
     /// And the rows in the same order.
     Ordered,
-    /// As `Exact`, but it may write several rows, and which of them fails first is not promised.
+    /// As `Exact`, but it may break several rules, and which of them it meets first is not promised.
     AnyViolation,
+    /// And it may write several rows, so it may first meet one whose texts have no collation in common.
+    AnyRowsError,
 }
 
 pub enum Verdict {
@@ -32,9 +41,12 @@ pub enum Verdict {
 
 impl Expected {
     pub fn judge(&self, given: &Answer) -> Verdict {
-        let is_lenient = self.strictness == Strictness::AnyViolation;
+        let has_rows = self.strictness == Strictness::AnyRowsError;
+        let is_lenient = has_rows || self.strictness == Strictness::AnyViolation;
         let is_violation = |state: &str| {
-            ["21", "22", "23"].contains(&&state[..2]) || ["42501", "42P22"].contains(&state)
+            ["21", "22", "23"].contains(&&state[..2])
+                || state == "42501"
+                || has_rows && state == "42P22"
         };
         match (self.answer.state(), given.state()) {
             (Some(expected), Some(given)) if expected == given => return Verdict::Same,
@@ -45,7 +57,9 @@ impl Expected {
             (Some("23505"), None) | (None, Some("23505")) if self.may_shuffle_keys(given) => {
                 return Verdict::Parted;
             }
-            (_, Some("42501")) if self.would_test_a_hidden_row(given) => return Verdict::Parted,
+            _ if self.tests_a_hidden_row && is_refusal_of_a_hidden_row(given) => {
+                return Verdict::Parted;
+            }
             _ => {}
         }
         let [expected, given] = [&self.answer, given].map(|answer| self.lines(answer));
@@ -63,17 +77,6 @@ impl Expected {
         ))
     }
 
-    /// PostgreSQL shows the WHERE of a DO UPDATE a row that policies hide, which gives its values away. Rookery refuses first.
-    fn would_test_a_hidden_row(&self, given: &Answer) -> bool {
-        let Answer::Failed { message, .. } = given else { return false };
-        let table =
-            message.split_once("(USING expression) for table ").map(|it| it.1.trim_matches('"'));
-        let filter =
-            self.sql.split_once(" do update set ").and_then(|it| it.1.split_once(" where "));
-        let filter = filter.and_then(|it| it.1.split(" returning ").next());
-        table.zip(filter).is_some_and(|(table, filter)| filter.contains(&format!("{table}.")))
-    }
-
     fn may_shuffle_keys(&self, given: &Answer) -> bool {
         let wrote_one = |answer: &Answer| matches!(answer, Answer::Done { tag, .. } if tag.ends_with(" 1") || tag.ends_with(" 0"));
         self.sql.contains("update t") && !wrote_one(&self.answer) && !wrote_one(given)
@@ -86,23 +89,84 @@ impl Expected {
                 (tag, columns.as_deref().unwrap_or_default(), rows)
             }
         };
-        let mut lines: Vec<_> = rows.iter().map(|row| line(row, columns)).collect();
+        let mut lines: Vec<_> = rows.iter().map(|row| self.line(row, columns)).collect();
         if self.strictness != Strictness::Ordered {
             lines.sort();
         }
         lines.insert(0, format!("{tag} {columns:?}"));
         lines
     }
+
+    /// Of equal numbers, any may stand for a group, so they are all spelled alike. So are those of a `char` of no fixed width.
+    fn line(&self, row: &Row, columns: &[(String, u32)]) -> String {
+        let may_vary = |at| {
+            self.modifiers.get(at) == Some(&-1) && MERGING.iter().any(|it| self.sql.contains(it))
+        };
+        let cells = row.iter().zip(columns).enumerate().map(|(at, (cell, (_, ty)))| {
+            match cell.as_deref() {
+                None => "NULL",
+                Some(text) if *ty == Type::NUMERIC.oid() && text.contains('.') => {
+                    text.trim_end_matches('0').trim_end_matches('.')
+                }
+                Some(text) if *ty == Type::BPCHAR.oid() && may_vary(at) => {
+                    text.trim_end_matches(' ')
+                }
+                Some(text) => text,
+            }
+        });
+        cells.collect::<Vec<_>>().join("|")
+    }
 }
 
-/// Of equal numbers, any may stand for a group, so they are all spelled alike.
-fn line(row: &Row, columns: &[(String, u32)]) -> String {
-    let cells = row.iter().zip(columns).map(|(cell, (_, ty))| match cell.as_deref() {
-        None => "NULL",
-        Some(text) if *ty == Type::NUMERIC.oid() && text.contains('.') => {
-            text.trim_end_matches('0').trim_end_matches('.')
-        }
-        Some(text) => text,
-    });
-    cells.collect::<Vec<_>>().join("|")
+pub fn is_refusal_of_a_hidden_row(answer: &Answer) -> bool {
+    matches!(answer, Answer::Failed { state, message } if state == "42501" && message.contains("(USING expression)"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn failed(state: &str) -> Answer {
+        let message = "new row violates row-level security policy (USING expression)".into();
+        Answer::Failed { state: state.into(), message }
+    }
+
+    fn expecting(answer: Answer, strictness: Strictness, tests_a_hidden_row: bool) -> Expected {
+        let (sql, protocol) = (String::new(), Protocol::Simple);
+        Expected { sql, protocol, strictness, tests_a_hidden_row, modifiers: Vec::new(), answer }
+    }
+
+    #[test]
+    fn a_refusal_is_excused_only_if_a_row_was_hidden() {
+        let done = Answer::Done { tag: "INSERT 0 0".into(), columns: None, rows: Vec::new() };
+        let judge = |is_hidden| {
+            expecting(done.clone(), Strictness::AnyRowsError, is_hidden).judge(&failed("42501"))
+        };
+        assert!(matches!(judge(true), Verdict::Parted));
+        assert!(matches!(judge(false), Verdict::Different(_)));
+    }
+
+    #[test]
+    fn padding_is_compared_unless_either_spelling_may_stand_for_a_group() {
+        let answer = |cell: &str| Answer::Done {
+            tag: "SELECT 1".into(),
+            columns: Some(vec![("c".into(), Type::BPCHAR.oid())]),
+            rows: vec![vec![Some(cell.into())]],
+        };
+        let is_same = |sql: &str, modifier| {
+            let usual = expecting(answer("A"), Strictness::Exact, false);
+            let expected = Expected { sql: sql.into(), modifiers: vec![modifier], ..usual };
+            matches!(expected.judge(&answer("A  ")), Verdict::Same)
+        };
+        assert!(is_same("select distinct c from t", -1));
+        assert!(!is_same("select distinct c from t", 7));
+        assert!(!is_same("select c from t", -1));
+    }
+
+    #[test]
+    fn a_conflict_of_collations_is_excused_only_among_the_errors_of_several_rows() {
+        let judge = |how| expecting(failed("23505"), how, false).judge(&failed("42P22"));
+        assert!(matches!(judge(Strictness::AnyRowsError), Verdict::Same));
+        assert!(matches!(judge(Strictness::AnyViolation), Verdict::Different(_)));
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::author::{Author, scope_of};
 use super::expression::{Kind, Scope};
+use super::reference::TESTED_ROW;
 use crate::schema::{Column, Table};
 
 /// Above every id that a script chooses. Those drawn are 15 apart, so alike in all remainders taken.
@@ -54,6 +55,7 @@ impl Author {
     }
 
     fn values(&mut self, table: &Table, columns: &[Column], rows: usize) -> String {
+        self.writes_one_row = rows == 1;
         let rows = self.list(rows, ", ", |author| {
             let parent = author.below(8);
             format!("({})", author.each(columns, |it, column| it.cell(table, column, parent)))
@@ -128,7 +130,13 @@ impl Author {
             0 => " on conflict do nothing".to_owned(),
             1 => format!(" on conflict ({key}) do nothing"),
             _ => {
-                let filter = self.maybe(0.3, |it| format!(" where {}", it.condition(&scope)));
+                let filter = self.maybe(0.3, |it| {
+                    let (name, test) = (&table.name, it.condition(&scope));
+                    match test.contains(&format!("{name}.")) {
+                        true => format!(" where {TESTED_ROW}{name}*/{test}"),
+                        false => format!(" where {test}"),
+                    }
+                });
                 format!(
                     " on conflict ({key}) do update set {}{filter}",
                     self.assignments(table, &scope)
@@ -167,6 +175,7 @@ impl Author {
             0..3 if !table.keys.is_empty() => {
                 let (name, key) = (&table.name, self.pick(&table.keys).join(", "));
                 let offset = self.below(10);
+                self.writes_one_row = true;
                 format!(
                     " where ({key}) = (select {key} from {name} order by {key} offset {offset} limit 1)"
                 )

@@ -27,3 +27,6 @@ So PostgreSQL is now asked for the outputs of grouping sets in that way. Rookery
 42P22 stands for another error only in a write that may have several rows.
 
 **Seed 73 had two right answers.** `DISTINCT` chose between `A` with and without padding, which were both among the rows. Padding is now left out where rows are merged and PostgreSQL says that the column has no fixed width.
+
+**Seed 23 has a view that PostgreSQL itself cannot read,** for a conflict of collations. Beyond [one needless error](constant-column-did-not-spare-a-comparison.md), a query of it succeeds there only if the order of joins never gets to it.
+A run now ends at a 42P22 if the statement names a view that gives the same error on PostgreSQL at that moment.

@@ -17,6 +17,7 @@ CASES = [
     "SELECT ts_headline('alpha beta gamma delta epsilon', 'beta & beta'::tsquery, 'MinWords=3, MaxWords=5')",
     "SELECT '10:00 2020-01-01'::timestamp",
     "SELECT day > now() FROM unnest('{5000000-01-01}'::date[]) day",
+    """DO $$ BEGIN ASSERT octet_length(least('a'::char(3) COLLATE "en-x-icu", 'a'::char(1))) = 3; END $$""",
 ]
 
 

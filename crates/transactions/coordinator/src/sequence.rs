@@ -5,7 +5,7 @@
 //! the order of their draws. Only a sequence with a CACHE is drawn ahead, that many for each anchor.
 //!
 //! A statement that keeps drawing takes ever more values at a time, and gives the rest back when it
-//! ends. So a bulk insert costs few round trips, and leaves a gap only if others drew meanwhile.
+//! ends or reads on. So a bulk insert costs few round trips, and leaves a gap only if others drew meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -154,17 +154,28 @@ impl Coordinator {
 /// One statement's spare values, with how many it has used. A later one must not get them: it
 /// would seem to have drawn before statements that had ended when it began.
 #[derive(Default)]
-pub(crate) struct Spares(BTreeMap<SequenceId, (Drawn, u32)>);
+pub(crate) struct Spares {
+    values: BTreeMap<SequenceId, (Drawn, u32)>,
+    are_stale: bool,
+}
 
 impl Spares {
+    /// The statement has seen something that another may have committed after drawing a later value.
+    pub fn outdate(&mut self) {
+        self.are_stale = true;
+    }
+
     pub async fn draw(
         &mut self,
         (coordinator, anchor): (&Arc<Coordinator>, &Arc<CoordinatorState>),
         id: SequenceId,
         rule: &SequenceRule,
     ) -> Outcome {
+        if std::mem::take(&mut self.are_stale) {
+            self.give_back(coordinator, anchor.leader.layout().home()).await;
+        }
         let mut used = 0;
-        if let Some((drawn, count)) = self.0.get_mut(&id) {
+        if let Some((drawn, count)) = self.values.get_mut(&id) {
             *count = count.saturating_add(1);
             if let Some(drawn) = next_spare(drawn, rule) {
                 return Ok(Some(drawn));
@@ -173,20 +184,20 @@ impl Spares {
         }
         let spare = if used < SINGLE_DRAWS { 0 } else { used.min(SPARE_VALUES_MAX) };
         let drawn = coordinator.draw(anchor, Draw { id, rule: *rule, spare }).await?;
-        self.0.extend(drawn.map(|drawn| (id, (drawn, used))));
+        self.values.extend(drawn.map(|drawn| (id, (drawn, used))));
         Ok(drawn)
     }
 
     /// Makes a spare of the one value that was drawn, which nobody will hear of.
     pub fn take_back(&mut self, id: SequenceId, drawn: Drawn) {
         if let Some(value) = drawn.value.checked_sub(drawn.rule.increment) {
-            self.0.insert(id, (Drawn { value, spare: drawn.spare + 1, ..drawn }, 0));
+            self.values.insert(id, (Drawn { value, spare: drawn.spare + 1, ..drawn }, 0));
         }
     }
 
     /// If this fails, the sequence skips them.
     pub async fn give_back(&mut self, coordinator: &Coordinator, home: PartitionId) {
-        for (id, (drawn, _)) in std::mem::take(&mut self.0) {
+        for (id, (drawn, _)) in std::mem::take(&mut self.values) {
             if drawn.spare > 0 {
                 coordinator.ask::<()>(home, &Request::SequenceGiveBack(id, drawn)).await.ok();
             }

@@ -374,6 +374,7 @@ impl SplitTransaction {
         if scan.range.is_empty() {
             return Ok(Vec::new());
         }
+        self.spares.outdate();
         self.give_way_before(scan).await?;
         let (mut branches, router) = self.enter().await?;
         let Scan { index, access, sees, .. } = *scan;
@@ -573,6 +574,12 @@ impl Transaction for SplitTransaction {
         }
         if !access.writes().is_empty() {
             self.borrowed = Borrowed::of(branches, index, key)?;
+        } else {
+            drop(branches);
+        }
+        // The checks of a new row's keys show its statement nothing, unless they fail.
+        if access != Access::REFERENCE && (found.is_some() || sees != Sees::Everything) {
+            self.spares.outdate();
         }
         Ok(found.map(|(_, row)| row))
     }
@@ -588,6 +595,9 @@ impl Transaction for SplitTransaction {
             let claim = lookup(index, key, access, Sees::Everything);
             let found = router.claim_new(&mut branches, claim).await?;
             self.borrowed = Borrowed::of(branches, index, key)?;
+            if found.is_some() {
+                self.spares.outdate();
+            }
             Ok(found.map(|(_, row)| row))
         })
     }
@@ -645,6 +655,7 @@ impl Transaction for SplitTransaction {
         if index != IndexId::ADVISORY_LOCKS {
             return self.lock_key(index, key, access, wait).await;
         }
+        self.spares.outdate();
         let only_locks =
             self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
         self.intend_to_write().await?;
@@ -1006,6 +1017,7 @@ impl Spread for SplitTransaction {
         fragment: &[u8],
         rests: &mut Vec<(u64, KeyRange)>,
     ) -> kv::Result<Vec<Pair>> {
+        self.spares.outdate();
         // The first call locks the whole range at each partition, so no row can move from one that
         // has counted it to one that has not.
         assert!(scan.limit.is_none() && scan.access.writes().is_empty());

@@ -89,6 +89,44 @@ fn no_value_is_drawn_twice_while_spare_ones_are_given_back_and_leaders_move() {
     });
 }
 
+/// The statement has spare values by the time that it waits for its last row.
+#[test]
+fn a_value_that_is_drawn_after_a_row_was_read_is_later_than_that_rows() {
+    const BATCHES: [&str; 4] = [
+        "UPDATE doc SET version = nextval('plain') WHERE id IN (#)",
+        "UPDATE doc SET version = nextval('plain') FROM unnest(ARRAY[#]) it WHERE id = it",
+        "INSERT INTO doc SELECT unnest(ARRAY[#]) ON CONFLICT (id) DO UPDATE SET version = nextval('plain')",
+        "WITH drawn AS (SELECT it, pg_advisory_xact_lock(it)::text, nextval('plain') FROM unnest(ARRAY[#]) it)
+        UPDATE doc SET version = nextval FROM drawn WHERE id = it",
+    ];
+    play(0, async |it| {
+        let (client, other) = (begin(&it).await, it.connect().await);
+        let script = "CREATE TABLE doc (id int PRIMARY KEY, version bigint);
+            INSERT INTO doc SELECT generate_series(0, 99), 0";
+        ask(&client, script).await.unwrap();
+        it.rearrange("3").await;
+        for (batch, first) in BATCHES.iter().flat_map(|it| (0..8).map(move |n| (it, n * 10))) {
+            let (ids, last) =
+                (Vec::from_iter((first..first + 7).map(|it| it.to_string())), first + 6);
+            let hold = format!(
+                "BEGIN; SELECT pg_advisory_xact_lock({last}) FROM doc WHERE id = {last} FOR UPDATE"
+            );
+            ask(&other, &hold).await.unwrap();
+            let overtake = async {
+                it.wait(500).await;
+                let update = format!("UPDATE doc SET version = nextval('plain') WHERE id = {last}");
+                number(&other, &format!("{update} RETURNING version; COMMIT")).await
+            };
+            let batch = batch.replace('#', &ids.join(","));
+            let (answer, before) = join(ask(&client, &batch), overtake).await;
+            answer.unwrap();
+            let after =
+                number(&client, &format!("SELECT version FROM doc WHERE id = {last}")).await;
+            assert!(after > before, "{batch}: from {before} to {after}");
+        }
+    });
+}
+
 /// An index is computed without waiting, and ids come from the home's present leader.
 #[test]
 fn an_index_may_ask_for_the_id_of_its_transaction_wherever_that_runs() {

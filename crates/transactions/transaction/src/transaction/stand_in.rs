@@ -190,7 +190,13 @@ impl Leader {
             return self.detach(owner).await.map(ReturnedKind::Moved);
         }
         let answer = match &**call {
-            Call::End => return Some(ReturnedKind::Answered(Ok(Answer::Done), self.news())),
+            Call::End => {
+                // FORWARD-4. It may have a stand-in of its own.
+                let ended = self.await_stand_in(owner, crate::Until::Ended);
+                drop(stand_in);
+                ended.await;
+                return Some(ReturnedKind::Answered(Ok(Answer::Done), self.news()));
+            }
             Call::Commit(commit) => {
                 let answer = stand_in.commit(commit).await.map(|()| Answer::Done);
                 return Some(ReturnedKind::Answered(answer, self.news()));

@@ -224,7 +224,7 @@ fn an_advisory_lock_is_free_once_the_end_of_its_transaction_is_answered() {
     const ENDS: [&str; 4] =
         ["COMMIT", "ROLLBACK", "SELECT 1 / 0", "DELETE FROM t WHERE id = #; COMMIT"];
     let steady = [("", ""), ("", "m"), ("4", ""), ("4", "m")];
-    for (before, between) in steady.into_iter().chain([("", "3"), ("", "3m"), ("", "m3")]) {
+    for (before, between) in steady.into_iter().chain(REARRANGEMENTS) {
         play(0, async move |it| {
             let (rival, holders) = begin(&it, before, 16).await;
             for (id, holder) in holders.iter().enumerate() {

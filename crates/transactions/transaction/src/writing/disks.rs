@@ -16,7 +16,8 @@
 //!         So the anchor of a transaction that adds much to several also judges the sum of its parts.
 //! DISK-8. Growth does not take a disk half into its reserve, but another program may. Such a disk refuses nothing
 //!         while every other voter's has plenty of room. Its replica sheds what it is sent, and falls behind. If that
-//!         leads, it hands over first.
+//!         leads, it hands over first. It may erase itself for a snapshot that then does not fit, again and again. So
+//!         for a minute after, such a disk refuses no small write either.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -45,6 +46,9 @@ const SMALL_DELETE_BYTES_MAX: u64 = 16 << 10;
 /// A file's blocks are freed a little after its name has gone, so each compaction ends with a dip in
 /// the room that is measured. Small partitions are judged by the best of so many ticks.
 const RECENT_TICKS: usize = 10;
+/// DISK-8.
+const LATELY_OVERRUN_TICKS: u32 = 600;
+const RESERVE_BYTES_PER_SMALL_WRITE_BYTE: u64 = 4;
 /// DISK-6. The restores of all nodes together take one in so many bytes of the room before they hear of it again.
 const SPARE_BYTES_PER_RESTORED_BYTE: i64 = 4;
 
@@ -65,6 +69,8 @@ type Known = BTreeMap<NodeId, Disk>;
 struct Disk {
     room: Room,
     recent_spare_bytes: VecDeque<i64>,
+    /// For so many more it counts as lately overrun.
+    overrun_ticks: u32,
     /// Admitted here so lately that `room` may not show it.
     pledged_bytes: i64,
     /// The part of that which small partitions wrote.
@@ -122,8 +128,14 @@ impl Disks {
     pub fn hear(&self, node: NodeId, room: Room) {
         let (recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes) =
             Default::default();
-        let new =
-            Disk { room, recent_spare_bytes, pledged_bytes, small_pledged_bytes, restored_bytes };
+        let new = Disk {
+            room,
+            recent_spare_bytes,
+            overrun_ticks: 0,
+            pledged_bytes,
+            small_pledged_bytes,
+            restored_bytes,
+        };
         self.known.lock().entry(node).or_insert(new).room = room;
         self.least_spare_bytes.fetch_min(room.spare_bytes, Relaxed);
     }
@@ -138,6 +150,10 @@ impl Disks {
             disk.restored_bytes /= 2;
             disk.recent_spare_bytes.push_front(disk.room.spare_bytes);
             disk.recent_spare_bytes.truncate(RECENT_TICKS);
+            disk.overrun_ticks = match disk.is_overrun() {
+                true => LATELY_OVERRUN_TICKS,
+                false => disk.overrun_ticks.saturating_sub(1),
+            };
         }
         let least = known.values().map(|disk| disk.room.spare_bytes).min().unwrap_or(i64::MAX);
         self.least_spare_bytes.store(least, Relaxed);
@@ -262,7 +278,10 @@ impl Disks {
 
 /// DISK-8.
 fn can_do_without(known: &Known, node: NodeId, voters: &[NodeId], bytes: u64) -> bool {
-    known.get(&node).is_some_and(Disk::is_overrun) && others_have_plenty(known, node, voters, bytes)
+    let is_small =
+        |disk: &Disk| bytes <= disk.room.reserve_bytes / RESERVE_BYTES_PER_SMALL_WRITE_BYTE;
+    known.get(&node).is_some_and(|it| it.is_overrun() || it.overrun_ticks > 0 && is_small(it))
+        && others_have_plenty(known, node, voters, bytes)
 }
 
 fn others_have_plenty(known: &Known, node: NodeId, voters: &[NodeId], bytes: u64) -> bool {

@@ -325,6 +325,27 @@ fn one_full_disk_among_roomy_ones_stops_no_write_and_takes_little() {
     }
 }
 
+/// As when its replica is erased for a snapshot that does not fit.
+#[test]
+fn a_full_disk_that_swings_about_half_of_its_reserve_stops_no_small_write() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        scene.stack.settled(&scene.fleet, 1).await.unwrap();
+        crate::story::reshape(&scene.fleet, scene.fleet.stack.partitions(1)[0], &[0, 1, 2]).await;
+        session.run_script(&add(200)).await.unwrap();
+        for machine in [0, 2] {
+            scene.set_room(machine, 20 * RESERVE_BYTES).await;
+        }
+        for eighths in [5, 1, 3, 6, 0, 3] {
+            scene.set_room(1, -RESERVE_BYTES / 8 * eighths).await;
+            assert_eq!(session.state_after(&add(10)).await, "ok", "{eighths}");
+        }
+        assert_eq!(session.state_after(&add(1000)).await, "53100");
+        scene.fleet.outside.sleep(30 * REST).await;
+        assert_eq!(session.state_after(&add(10)).await, "53100");
+    });
+}
+
 #[test]
 fn a_disk_that_was_passed_over_is_not_filled_when_a_majority_needs_it() {
     play(async |scene| {

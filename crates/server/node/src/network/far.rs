@@ -1,8 +1,9 @@
 //! Links to the nodes of other cells.
 //!
 //! A call to one dials it first, and waits for that unless the last attempt has just failed: a dead
-//! machine may take a second to say nothing, and the caller has other replicas to try. A node that
-//! is *kept* is dialled whenever its link is down, like one of this cell.
+//! machine may take a second to say nothing, and the caller has other replicas to try. The attempts
+//! that nobody waits for go on to try a detour. A node that is *kept* is dialled whenever its link is
+//! down, like one of this cell.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,10 +16,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::TcpNetwork;
 use super::discovery::REDIAL_PAUSE_MAX;
+use super::handshake::HANDSHAKE_TIMEOUT;
 use super::peer::Peer;
 
 const CONTACTS_MAX: usize = 4096;
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+/// Enough for the direct way to time out, and for a detour after it. It is less than `DISTRUST`.
+const DETOUR_PATIENCE: Duration = HANDSHAKE_TIMEOUT.saturating_mul(3);
 /// For so long after a failure, calls do not wait for the next attempt.
 const DISTRUST: Duration = Duration::from_secs(10);
 
@@ -70,11 +74,11 @@ impl TcpNetwork {
         let contact = self.far.contacts.lock().get(&node).cloned()?;
         if !contact.has_failed_within(DISTRUST) {
             let _alone = contact.dialling.lock().await;
-            self.try_contact(&contact).await;
+            self.try_contact(&contact, DIAL_PATIENCE).await;
         } else if let Ok(alone) = contact.dialling.clone().try_lock_owned() {
             let network = self.clone();
             self.env.spawn(async move {
-                network.try_contact(&contact).await;
+                network.try_contact(&contact, DETOUR_PATIENCE).await;
                 drop(alone);
             });
         }
@@ -97,10 +101,14 @@ impl TcpNetwork {
         join_all(self.absent_seeds().iter().map(&find)).await.into_iter().flatten().collect()
     }
 
-    async fn try_contact(self: &Arc<Self>, contact: &Contact) {
+    async fn try_contact(self: &Arc<Self>, contact: &Contact, patience: Duration) {
         let NodeInfo { id, address, .. } = &contact.info;
         if self.peer(*id).is_none() && !contact.has_failed_within(REDIAL_PAUSE_MAX) {
-            let found = timeout(DIAL_PATIENCE, self.dial(address)).await;
+            // So that no call begins to wait for a long attempt.
+            if contact.has_failed_within(DISTRUST) {
+                *contact.failed_at.lock() = Some(Instant::now());
+            }
+            let found = timeout(patience, self.dial(address)).await;
             let is_there = matches!(found, Ok(Ok(node)) if node == *id);
             *contact.failed_at.lock() = (!is_there).then(Instant::now);
         }

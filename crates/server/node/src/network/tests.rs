@@ -676,6 +676,33 @@ fn a_node_of_another_cell_is_dialled_when_called_and_is_near_only_while_kept() {
     other.await_links(&[2, 3]);
 }
 
+/// The way to it passes nothing, but for the first connection after each that the helper has taken.
+#[test]
+fn a_node_of_another_cell_is_reached_by_a_detour_if_the_direct_way_is_silent() {
+    let (one, helper, far) = (Node::start(1, &[]), Node::start(2, &[]), Node::start(3, &[]));
+    one.network.settle(CellId(1), &[]);
+    helper.network.settle(CellId(2), &[]);
+    far.network.settle(CellId(3), &[]);
+    let is_open = Arc::new(Mutex::new(false));
+    for (node, is_helper) in [(&helper, true), (&far, false)] {
+        let listener = node.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (to, is_open) = (node.address(), is_open.clone());
+        node.network.info.write().address = listener.local_addr().unwrap().to_string();
+        node.runtime.spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                let passes = std::mem::replace(&mut *is_open.lock(), is_helper) || is_helper;
+                let bytes = if passes { u64::MAX } else { 0 };
+                tokio::spawn(relay(caller, to.clone(), bytes, bytes));
+            }
+        });
+        one.network.introduce(&node.network.info.read().clone());
+    }
+    let call = |to| one.runtime.block_on(one.network.call(NodeId(to), Backend, "hello".into()));
+    eventually(|| call(2).is_ok());
+    *is_open.lock() = false;
+    eventually(|| call(2).is_ok() && call(3).is_ok());
+}
+
 #[test]
 fn the_node_that_has_taken_the_address_of_another_cells_contact_is_found() {
     let (one, other) = (Node::start(1, &[]), Node::start(3, &[]));

@@ -29,6 +29,8 @@ pub struct Listening {
     deliveries: mpsc::Receiver<Vec<Delivery>>,
     /// Before the client's next message, if both are there.
     pub goes_first: bool,
+    /// It has been told that it may have missed one.
+    pub is_cut_off: bool,
 }
 
 enum Change {
@@ -39,6 +41,7 @@ enum Change {
 impl Listening {
     pub fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<Delivery>>> {
         let lost = || {
+            self.is_cut_off = true;
             let message = "terminating connection because it may have missed a notification";
             Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect and LISTEN again.")
         };
@@ -123,6 +126,7 @@ impl Session {
                 changes,
                 deliveries,
                 goes_first: true,
+                is_cut_off: false,
             })
         });
         let channels = listening.subscribed.iter().cloned().chain([channel.to_owned()]).collect();

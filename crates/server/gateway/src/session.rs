@@ -249,6 +249,15 @@ impl Session {
         if self.temporary_schema.is_some() {
             Box::pin(self.clean_up()).await;
         }
+        // The reason stands behind notifications that the client did not ask for, so it may be sending.
+        if self.listening.take().is_some_and(|it| it.is_cut_off) {
+            tokio::select! {
+                biased;
+                () = self.seat.signal.terminated() => {}
+                () = poll_fn(|context| self.seat.signal.poll_closed(context)) => {}
+                () = Box::pin(self.client.linger(&*self.gateway.env)) => {}
+            }
+        }
     }
 
     /// Whoever stole a password must not outstay it, nor a login that raced with a suspension.

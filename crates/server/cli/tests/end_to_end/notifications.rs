@@ -105,6 +105,28 @@ fn a_listener_that_may_have_missed_something_loses_its_connection() {
     assert_eq!(heard(&mut listener), ["again"]);
 }
 
+/// A reset would take along what a slower one has yet to read, and so the reason.
+#[test]
+fn a_listener_that_is_cut_off_is_not_reset_if_it_goes_on_sending() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let url = cluster.create("own");
+    let mut behind = Wire::open(&url);
+    behind.query("LISTEN a; COMMIT; BEGIN");
+    for _ in 0..8 {
+        sql(
+            &url,
+            "SELECT count(pg_notify('a', n || repeat('x', 7900))) FROM generate_series(1, 1000) n",
+        );
+    }
+    behind.query("ROLLBACK");
+    assert!(behind.hear().ends_with("FATAL 57P01 | closed"));
+    // After a reset, the next of these fails.
+    for _ in 0..20 {
+        std::io::Write::write_all(&mut behind.socket, b"H\0\0\0\x04").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
 #[test]
 fn a_payload_that_the_listeners_encoding_lacks_ends_its_session() {
     let cluster = Cluster::start();

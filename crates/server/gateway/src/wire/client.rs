@@ -36,6 +36,7 @@ const READ_BYTES: usize = 1 << 10;
 /// A buffer that has held more than this is not kept for an idle connection.
 const IDLE_BYTES_MAX: usize = 32 << 10;
 const PARTING_LIMIT: Duration = Duration::from_secs(5);
+const LINGERING_LIMIT: Duration = Duration::from_secs(10);
 const HEADER_BYTES: usize = 5;
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -291,6 +292,14 @@ impl Client {
         };
         // Whether or not the client listens, it is over.
         let _ = env.timeout(PARTING_LIMIT, farewell).await;
+    }
+
+    /// After [`Client::part`], waits for the client to hang up too. Once the socket is closed, anything that it
+    /// sends resets the connection, and takes along what has yet to reach it.
+    pub async fn linger(&mut self, env: &dyn Env) {
+        self.output = BytesMut::new();
+        let mut rest = (&mut self.stream).take(AHEAD_BYTES_MAX as u64);
+        _ = env.timeout(LINGERING_LIMIT, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await;
     }
 }
 

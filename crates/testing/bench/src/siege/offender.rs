@@ -139,7 +139,7 @@ impl Offender {
 
     fn judge(&self, failure: &Failure) {
         let (state, is_clear) = match failure {
-            Failure::Lost(_) => ("lost", self.attack.allowed.contains(&"lost")),
+            Failure::Lost(_) => ("lost", false),
             Failure::Refused { state, message, .. } => {
                 let mut allowed = CLEAR_REFUSALS.iter().chain(&self.attack.allowed);
                 let is_allowed = allowed.any(|start| state.starts_with(start));

@@ -8,6 +8,6 @@
 
 **Fix.** The request is put to the next leader, as is that for a declared layout. A leader that finds a move in its sixteenth round begins with the fence that aborts old writers.
 
-**Test.** `the_workload_is_examined_whenever_its_leader_moves`, `a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences`.
+**Test.** `the_workload_is_examined_whenever_its_leader_moves`, `the_workload_is_examined_for_requests_that_wait_while_its_leader_moves`, `a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences`.
 
 **Cost.** None.

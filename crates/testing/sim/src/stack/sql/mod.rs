@@ -184,6 +184,16 @@ fn secret() -> Secret {
     Secret::from_key([7; 32])
 }
 
+/// A few, or with `SEEDS=100..200` those.
+#[cfg(test)]
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let Ok(given) = std::env::var("SEEDS") else { return 0..usual };
+    let (from, to) = given.split_once("..").expect("SEEDS is a range, such as 100..200");
+    let seeds = from.parse().unwrap()..to.parse().unwrap();
+    assert!(!seeds.is_empty(), "SEEDS names no seed");
+    seeds
+}
+
 fn name(tenant: usize) -> String {
     format!("tenant{tenant}")
 }

@@ -1535,6 +1535,8 @@ fn a_root_issues_tokens_while_any_node_of_another_cell_answers_and_once_all_are_
         scene.issue_token_at(root[0]).await.unwrap();
 
         fleet.crash(third[0]);
+        let refusal = scene.obeys(root[0], &token).await.unwrap_err();
+        assert!(refusal.to_string().contains("`rookery fleet forget`"), "{refusal}");
         let refusal = scene.issue_token_at(root[0]).await.unwrap_err();
         assert!(refusal.to_string().contains("`rookery fleet forget`"), "{refusal}");
         for &machine in second.iter().chain(&third) {

@@ -38,8 +38,7 @@ pub(super) fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
 ) {
-    // `SEEDS=N` plays that many instead.
-    for seed in 0..std::env::var("SEEDS").map_or(SEEDS, |count| count.parse().unwrap()) {
+    for seed in super::seeds(SEEDS) {
         println!("seed {seed}");
         let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
         let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));

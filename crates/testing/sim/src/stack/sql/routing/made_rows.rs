@@ -97,14 +97,12 @@ async fn headers(it: Story) {
     }
     told_is_stored(&it, &client).await;
     ask(&client, "SELECT setval('posting_id_seq', 499)").await.unwrap();
-    // A key map has proved the ids that were chosen above, and gives way to ceilings only after a run of drawn ones.
-    pay_and_post(&client, 500..540).await;
-    assert_eq!(it.crossing(pay_and_post(&client, 540..580)).await, 0.0);
+    assert_eq!(it.crossing(pay_and_post(&client, 500..540)).await, 0.0);
     it.split(Cut::Hash).await;
-    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467 + 80);
+    assert_eq!(number(&client, "SELECT count(*) FROM posting").await, 467 + 40);
 }
 
 #[test]
 fn a_header_is_committed_as_its_client_was_told_wherever_its_entries_are() {
-    play(0, headers);
+    super::seeds(1).for_each(|seed| play(seed, headers));
 }

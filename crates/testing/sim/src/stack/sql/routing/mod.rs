@@ -26,7 +26,7 @@ use rookery_control::api::{Cut, SplitDatabase};
 use rookery_layout::{Declaration, DeclaredPlacement};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use super::{SqlStack, name};
+use super::{SqlStack, name, seeds};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::world::{Process, World};
@@ -165,10 +165,4 @@ fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
         tell(story).await;
     });
     run::end(&fleet);
-}
-
-/// A few, or with `SEEDS=100..200` those.
-fn seeds(usual: u64) -> std::ops::Range<u64> {
-    let given = std::env::var("SEEDS").unwrap_or_default();
-    given.split_once("..").map_or(0..usual, |(from, to)| from.parse().unwrap()..to.parse().unwrap())
 }

@@ -9,7 +9,7 @@ use rookery_control::api::Cut;
 use rookery_kv::{Access, IndexId, Sees, Transaction, cells};
 use rookery_transaction::MovePriority;
 
-use super::{Story, ask, name, number, play};
+use super::{Story, ask, name, number, play, seeds};
 use crate::stack::Stack;
 
 /// As rolling restarts do. An operator could order no move during a split.
@@ -49,17 +49,38 @@ fn a_split_ends_behind_an_idle_writer_though_no_leader_stays_for_eight_fences() 
     });
 }
 
-/// A node makes one cut at a time, so some requests are still waiting when it hands over.
 #[test]
 fn the_workload_is_examined_whenever_its_leader_moves() {
+    seeds(2).for_each(|seed| {
+        play(seed, async |it| {
+            let client = begin(&it).await;
+            for delay in 0..40 {
+                number(&client, "UPDATE t SET n = n + 1 WHERE id = 0 RETURNING n").await;
+                let explain = async {
+                    it.wait(20 + delay).await;
+                    explain(&it).await;
+                };
+                join(it.move_leaders(), explain).await;
+            }
+        });
+    });
+}
+
+async fn explain(it: &Story) {
+    let explained = it
+        .stack
+        .about(&it.fleet, name(0), |it, name| async move { it.explain_database(&name).await });
+    explained.await.unwrap().unwrap();
+}
+
+/// A node makes one cut at a time, so some requests are still waiting when it hands over.
+#[test]
+fn the_workload_is_examined_for_requests_that_wait_while_its_leader_moves() {
     play(0, async |it| {
         begin(&it).await;
         let explain = async |_: usize| {
             for _ in 0..100 {
-                let explained = it.stack.about(&it.fleet, super::name(0), |it, name| async move {
-                    it.explain_database(&name).await
-                });
-                explained.await.unwrap().unwrap();
+                explain(&it).await;
             }
         };
         select(join_all((0..8).map(&explain)).boxed(), keep_moving(&it, 200).boxed()).await;

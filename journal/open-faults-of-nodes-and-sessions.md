@@ -18,7 +18,21 @@ from their row, so a piece without a row is no proof that it is dead. A mistake 
 **Large loads with different leaders.** In the simulator three leaders each admit a load that fits alone, at one instant. A fix needs the disk's own node to grant its room, which is one more round trip
 before a large commit, and a claim that outlives its leader. It was not built. Real disks did not show it (below).
 
+**A `DELETE` beside a full disk and a lost follower.** Deletes are always admitted (DISK-4). If the only follower left is behind and has no room to catch up, the commit waits until it has, or the other is back, and keeps its locks.
+`statement_timeout` ends no commit that has begun, as in PostgreSQL with a synchronous standby. Refusing such a delete was weighed. The leader admits by the disks' room, and does not know how far a follower has come.
+By room alone it would also refuse the deletes that free a follower which is not behind. And a commit that is under way when the node is lost would still wait.
+
+**A disk without a free byte stops its node,** at the first write to the log or the store that fails. What such a write has left is not known, so the node does not go on. The others do, and it is `up` again once it is started with some room.
+A node whose disk fails every read stops too: it finds the damage, hands over, and then cannot read its own identity to start over. In one run no statement failed, and it came back once reads worked.
+
+**A hole in the unflushed end of the store's manifest** is taken for damage if a sound record follows it. A script makes that state by hand, and two nodes then halt. It looks the same as a lost sector among flushed records.
+If the manifest were cut there, RocksDB would delete the files that the later records name before the log could say that they are needed. So it is left.
+
 ## What did not show
+**`fleet forget` says "there is no node" when it is repeated.** That is true by then: the first call has taken the node out of the fleet. One that has come back and is lost again can be forgotten again.
+
+**Readers that are aborted though their leader stays.** [A script](../tests/known-issues/replicas/reader_is_aborted_though_its_leader_stays.py) has ten short readers and two writers go through splits, merges and moves, at first without faults and then with pauses. It cuts no links.
+
 **Large writes with different anchors.** Three databases with three leaders, and then eighteen, each loaded 2 to 18 MB and committed at the same instant, eight times over, on disks of 100 and 300 MB. No disk had less free
 than its reserve, and no node ended. Rows are staged before they commit, and count twice in the room that is reported, up to 1 GiB. By that arithmetic three such commits would each need some 2 GB to overrun a disk, which was not tried.
 

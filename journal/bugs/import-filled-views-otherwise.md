@@ -15,6 +15,4 @@ A view that meets an unfilled one is put off.
 
 **Cost.** None.
 
-**Still open.** An independent test of the fix found that settings of the server or the URL were left out, which is fixed. It also found that a function
-which catches every error hides that it met an unfilled view. Filling views again until none changes is left to try:
-`tests/known-issues/import/view_is_filled_before_one_that_its_function_reads.py`.
+An independent test of the fix found that settings of the server or the URL were left out, which is fixed, and [a function that hides an unfilled view](import-filled-a-view-too-early.md).

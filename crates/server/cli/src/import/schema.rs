@@ -19,6 +19,9 @@ use crate::output::spinner;
 const HEADING: &str = "\n--\n-- Name: ";
 /// Stands for the end of a line within quotes, so that what follows is not taken for a line of `pg_dump`'s own.
 const QUOTED_BREAK: &str = "\0";
+/// A function cannot get past an unfilled view without one of these.
+const FORGIVING_WORDS: [&str; 4] =
+    ["others", "55000", "object_not_in_prerequisite_state", "ispopulated"];
 
 pub struct Schema {
     objects: Vec<Object>,
@@ -52,6 +55,15 @@ impl Object {
 
     fn fills(&self) -> bool {
         self.sql.starts_with("REFRESH ") && !self.sql.ends_with(" WITH NO DATA")
+    }
+
+    /// Of the rows of the view that it fills, in any order.
+    fn digest(&self, target: &mut Client) -> Result<Option<String>> {
+        let name = self.sql.strip_prefix("REFRESH MATERIALIZED VIEW ").expect("it fills one");
+        let query = format!(
+            "SELECT pg_catalog.sum(('x' || pg_catalog.md5(ROW(v.*)::text))::bit(64)::bigint)::text FROM {name} v"
+        );
+        Ok(target.query_one(&query, &[]).with_context(|| self.title.clone())?.get(0))
     }
 
     fn refresh(name: &str) -> Object {
@@ -134,6 +146,23 @@ fn attempt_all<'a>(
         }
     }
     Ok(failures)
+}
+
+/// A view may have been filled before one that it reads, and have shown no error. Each round mends at least one
+/// more, so what still changes after the last is left to chance by its own definition.
+fn fill_until_settled(views: &[Object], target: &mut Client) -> Result<()> {
+    let mut digests: Vec<_> = views.iter().map(|it| it.digest(target)).collect::<Result<_>>()?;
+    for _ in 1..views.len() {
+        let before = digests.clone();
+        for (view, digest) in views.iter().zip(&mut digests) {
+            target.batch_execute(&view.sql).with_context(|| view.title.clone())?;
+            *digest = view.digest(target)?;
+        }
+        if digests == before {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn hide_quoted_breaks(dump: &str) -> Result<String> {
@@ -227,9 +256,16 @@ impl Schema {
                 target.batch_execute(&only.sql).with_context(|| only.title.clone())?;
             } else if let Some((view, error)) = attempt_all(run, target)?.into_iter().next() {
                 return Err(error.context(view.title.clone()));
+            } else if self.may_forgive_unfilled_views() {
+                fill_until_settled(run, target)?;
             }
         }
         Ok(())
+    }
+
+    fn may_forgive_unfilled_views(&self) -> bool {
+        let mut texts = self.objects.iter().map(|it| it.sql.to_lowercase());
+        texts.any(|text| FORGIVING_WORDS.iter().any(|word| text.contains(word)))
     }
 
     /// Those that are not there yet, each in a transaction of its own.

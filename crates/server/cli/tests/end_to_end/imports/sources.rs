@@ -180,6 +180,23 @@ fn views_are_filled_under_the_sources_own_settings_and_after_those_that_their_fu
     assert_eq!(sql(&cluster.run(&format!("{import} --finish")), "TABLE a"), sql(&old, "TABLE a"));
 }
 
+/// They are dumped in the worst order, and one never settles.
+#[test]
+fn views_are_filled_after_those_that_their_functions_read_though_these_catch_every_error() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE MATERIALIZED VIEW z AS SELECT 1 AS n;
+         CREATE FUNCTION f(name text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+             EXECUTE 'SELECT n + 1 FROM public.' || name INTO n; RETURN n; EXCEPTION WHEN OTHERS THEN RETURN -9; END$$;
+         CREATE MATERIALIZED VIEW c AS SELECT f('z') AS n;
+         CREATE MATERIALIZED VIEW b AS SELECT f('c') AS n, '{}'::json AS v;
+         CREATE MATERIALIZED VIEW a AS SELECT f('b') AS n;
+         CREATE MATERIALIZED VIEW \"Empty one\" AS SELECT WHERE false;
+         CREATE MATERIALIZED VIEW dice AS SELECT random()",
+    );
+    let (new, all) = (cluster.run(&format!("{import} --finish")), "SELECT * FROM a, b, c, z");
+    assert_eq!(sql(&new, all), sql(&old, all));
+}
+
 /// The second is New York's.
 #[test]
 fn a_zone_that_is_only_a_file_of_the_source_fills_views_as_it_does_there() {

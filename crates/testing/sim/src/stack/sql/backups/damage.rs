@@ -330,14 +330,22 @@ fn a_place_that_refuses_removals_is_sorted_no_further_until_it_allows_them() {
         for _ in 0..5 {
             bank.pay().await;
             bank.wait(130).await;
-            counts.push(bank.archived_files().len());
+            let unsorted = bank.files().into_iter().filter_map(|it| {
+                Some(it.split_once("/incoming/")?.1.split('-').nth(1)?.to_owned())
+            });
+            counts.push((
+                std::collections::BTreeSet::from_iter(unsorted).len(),
+                bank.archived_files().len(),
+            ));
         }
-        // Each node finds out by sorting once, and a follower's turn may come in the second round.
-        assert_eq!(counts[1..], [counts[1]; 4]);
+        // Each node that has uploaded finds out by sorting once, into a file of entries and one of marks.
+        // Its turn may come in the second round.
+        assert!(counts.iter().all(|&(nodes, files)| files <= 2 * nodes), "{counts:?}");
+        assert!(counts[1..].iter().all(|it| it.1 == counts[1].1), "{counts:?}");
         bank.stack.listing.files.forbids_removals.store(false, Relaxed);
         bank.wait(130).await;
         assert!(bank.files().iter().all(|it| !it.contains("/incoming/")));
         lose(&bank)
     };
-    assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(5));
+    assert_eq!(recovered(play(super::clocks::seed(), story, |_, _| {}), false), Ok(5));
 }

@@ -18,13 +18,7 @@ them. The timestamp of a snapshot does (SNAPSHOT-2). Three ways were weighed, an
 - **Compare the leaders' clocks that often, and take such a *clean cut* only if they differ.** A difference that one round trip cannot show is about
   as small as a commit takes anyway. A moment is restored as the clean cut just before it, by the cell's time, so it is still right to a second.
 
-**Still open.** A clean cut needs every partition, so none is taken while one has no leader. Where leaders cannot reach each other for seconds,
-nothing can know the order of their commits, and either the order or the precision must go. A cut of just the partitions that answer would mend the
-case in which the others are really down, but cannot tell that from the first. Refusing would take these moments from clusters whose clocks agree.
-See `tests/known-issues/archive/moment_reorders_sessions_while_a_partition_is_down.py`.
-
-An independent test of the fix also found that clean cuts wait for the place only in memory, so restarts forget them (`restart_forgets_clean_cuts.py`).
-Putting them in the home's log is left to try.
+That left [faults during which no clean cut is taken or kept](moment-was-reordered-in-a-fault.md).
 
 **Test.** `a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began`.
 

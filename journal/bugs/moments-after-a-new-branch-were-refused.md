@@ -13,5 +13,4 @@ side of it.
 
 **Cost.** None.
 
-**Still open.** An independent test of the fix began two branches before the next backup. Those moments are still refused. No fix was tried:
-`tests/known-issues/archive/two_branches_hide_moments.py`.
+That left [several branches in a row](moments-of-several-branches-were-refused.md).

@@ -13,5 +13,4 @@ password only if both agree. If the archive cannot tell, no role keeps one.
 
 **Cost.** Such a rewind reads the home's log since the last backup once more.
 
-**Still open.** An independent test of the fix brought all disks back as copies. They begin a branch, are not known to be old, and keep their logins.
-No fix was tried: `tests/known-issues/archive/rewind_on_copied_disks_keeps_their_passwords.py`.
+That left [disks that begin a branch, and the time before an upgrade](rewind-kept-passwords-of-copied-disks.md).

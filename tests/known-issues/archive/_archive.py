@@ -10,13 +10,6 @@ GREMLIN = TESTS.parent / "target/quick/librookery_gremlin_preload.so"
 PANEL_BYTES, CLOCK_ERROR_AT = 840 + 256 * 16, 8
 
 
-def attempt(url, statement):
-    try:
-        return sql(url, statement)
-    except psycopg.Error as error:
-        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
-
-
 def moment(seconds=None):
     return datetime.datetime.fromtimestamp(seconds or time.time(), datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
@@ -27,10 +20,6 @@ def until(condition, seconds=60):
         assert time.time() < end, "waited in vain"
         time.sleep(0.3)
     return outcome
-
-
-def await_backup(c, name, count=1):
-    until(lambda: len(c.json("db", "backups", name)) >= count)
 
 
 def refused(answer):
@@ -98,21 +87,9 @@ def clock_of(c, node):
     return lambda seconds: struct.pack_into("q", panel, CLOCK_ERROR_AT, seconds)
 
 
-def restart_all(c, *steps):
-    """Meanwhile it calls each of `steps` with each data directory."""
+def restart_all(c):
     c.kill(0, 1, 2), until(lambda: not any(it["pid"] for it in c.status()["nodes"]))
-    for node in c.status()["nodes"]:
-        for step in steps:
-            step(node["data_dir"])
     c.start(0, 1, 2)
-
-
-def copy_disk(disk):
-    subprocess.run(["cp", "-a", disk, disk + ".copy"], check=True)
-
-
-def swap_for_copy(disk):
-    shutil.rmtree(disk), os.rename(disk + ".copy", disk)
 
 
 TABLE = "CREATE TABLE t (id serial PRIMARY KEY, v text)"

@@ -35,6 +35,10 @@ impl Logins {
         Ok(Logins(own.map(|it| terms(it.1.clone())).collect()))
     }
 
+    pub fn has_passwords(&self) -> bool {
+        self.0.values().any(|it| it.password.is_some())
+    }
+
     pub fn shared_with(mut self, other: &Logins) -> Logins {
         self.0.retain(|name, terms| other.0.get(name) == Some(terms));
         self

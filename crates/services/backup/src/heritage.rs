@@ -12,53 +12,101 @@ use rookery_sql::Logins;
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::archive_of;
 use crate::service::Task;
-use crate::{Backups, Entry, Error, Moment, Placed, Result, Series};
+use crate::{Backups, Entry, Error, Manifest, Moment, Placed, Replay, Result, Series, Source};
 
 /// From format 9 on.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Heritage {
+#[derive(Default, Serialize, Deserialize)]
+pub struct Heritage {
     logins: Logins,
     last_id: u64,
 }
 
+impl Heritage {
+    /// Of two histories, either of which may have ended a login since they parted.
+    fn shared_with(self, other: &Heritage) -> Heritage {
+        let last_id = self.last_id.max(other.last_id);
+        Heritage { logins: self.logins.shared_with(&other.logins), last_id }
+    }
+}
+
 impl Backups {
     /// Between two tenants' homes, once the `former` is fenced and before the `heir` is served.
-    pub async fn hand_down(&self, former: &Placed, heir: &Placed, account: Account) -> Result<()> {
+    /// `rival` is from [`Backups::rival_heritage`].
+    pub async fn hand_down(
+        &self,
+        former: &Placed,
+        rival: Option<Heritage>,
+        (heir, account): (&Placed, Account),
+    ) -> Result<()> {
         let heritage = self.assign(former, &Task::Bequeath).await?;
+        let heritage = rival.iter().fold(heritage, Heritage::shared_with);
         self.assign(heir, &Task::Inherit(account, heritage)).await
     }
 
     /// The same for a former state whose disks are lost or old, so that only its archive knows what it came to.
-    /// If the heir may be what those old disks had, either may have ended a login since they parted.
+    /// The heir may be what those old disks had.
     pub async fn hand_down_archived(
         &self,
         former: &Series,
         (heir, account): (&Placed, Account),
         may_be_of_disks: bool,
     ) -> Result<()> {
-        self.read_marker(&former.root).await?;
-        let mut backups =
-            self.list(&former.folder(), Some(&former.writer), |it| former.has(it)).await?;
+        let mut backups = self.backups_in(former).await?;
         // WITNESS-1: the archive continues no backup of old disks.
         let is_continued = |it: &Entry| it.manifest.as_ref().is_ok_and(|it| it.log_start.is_some());
         let is_of_disks = may_be_of_disks && !backups.first().is_some_and(is_continued);
         backups.retain(|it| !is_of_disks || is_continued(it));
-        let mut heritage = match self.archived_heritage(&backups).await {
+        let mut heritage = self.last_heritage(&backups).await?;
+        if is_of_disks {
+            heritage = heritage.shared_with(&self.assign(heir, &Task::Bequeath).await?);
+        }
+        self.assign(heir, &Task::Inherit(account, heritage)).await
+    }
+
+    /// What the branch of `source` came to, if `former` has gone on from older disks in another.
+    pub async fn rival_heritage(
+        &self,
+        former: &Series,
+        home: &Placed,
+        source: &Source,
+    ) -> Result<Option<Heritage>> {
+        let own = former.writer.archive(&former.root);
+        let earlier = archive_of(&source.address).filter(|_| former.has(source.address.name()));
+        let Some(earlier) = earlier.filter(|it| *it != own) else { return Ok(None) };
+        match self.has_parted_from(&earlier, home, &own).await {
+            Ok(false) => return Ok(None),
+            Ok(true) | Err(Error::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let mut backups = self.backups_in(former).await?;
+        backups.retain(|it| archive_of(&it.address).as_ref() == Some(&earlier));
+        self.last_heritage(&backups).await.map(Some)
+    }
+
+    /// Whether a role would have a password, were that restored.
+    pub async fn has_passwords(&self, source: &Source, replay: Option<Replay>) -> Result<bool> {
+        let heritage = self.heritage_of(source, self.reopen(source).await?, replay).await?;
+        Ok(heritage.logins.has_passwords())
+    }
+
+    async fn backups_in(&self, series: &Series) -> Result<Vec<Entry>> {
+        self.read_marker(&series.root).await?;
+        self.list(&series.folder(), Some(&series.writer), |it| series.has(it)).await
+    }
+
+    async fn last_heritage(&self, backups: &[Entry]) -> Result<Heritage> {
+        match self.archived_heritage(backups).await {
             Err(Error::Refused(reason)) => {
                 tracing::warn!(
                     reason,
                     "a rewound database's roles lose their passwords, since the last ones are unknown"
                 );
-                Heritage { logins: Logins::default(), last_id: 0 }
+                Ok(Heritage::default())
             }
-            heritage => heritage?,
-        };
-        if is_of_disks {
-            let own: Heritage = self.assign(heir, &Task::Bequeath).await?;
-            heritage.logins = heritage.logins.shared_with(&own.logins);
+            heritage => heritage,
         }
-        self.assign(heir, &Task::Inherit(account, heritage)).await
     }
 
     async fn archived_heritage(&self, backups: &[Entry]) -> Result<Heritage> {
@@ -67,9 +115,18 @@ impl Backups {
             plan => plan?,
         };
         let (source, manifest) = self.find(&backup, None, None).await?;
-        let (catalog, last_id) = match replay.or_else(|| manifest.own_replay(&backup)) {
-            Some(replay) => self.replay_catalog(&source, manifest, &replay).await?,
-            None => (self.catalog(&source, &manifest).await?, manifest.last_id),
+        self.heritage_of(&source, manifest, replay).await
+    }
+
+    async fn heritage_of(
+        &self,
+        source: &Source,
+        manifest: Manifest,
+        replay: Option<Replay>,
+    ) -> Result<Heritage> {
+        let (catalog, last_id) = match replay.or_else(|| manifest.own_replay(&source.address)) {
+            Some(replay) => self.replay_catalog(source, manifest, &replay).await?,
+            None => (self.catalog(source, &manifest).await?, manifest.last_id),
         };
         let logins = Logins::of(&catalog).map_err(|it| Error::Refused(it.message.to_string()))?;
         Ok(Heritage { logins, last_id })

@@ -54,6 +54,7 @@ pub use archive::{
 };
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};
+pub use heritage::Heritage;
 pub use hold::Hold;
 pub use manifest::Manifest;
 pub use restore::Source;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use rookery_backup::Backups;
+use rookery_backup::{Backups, Heritage};
 use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
 use rookery_runtime::format::Format;
@@ -74,6 +74,7 @@ impl Withdrawer<'_> {
         &self,
         backups: &Backups,
         former: &TenantRecord,
+        rival: Option<Heritage>,
         heir: &TenantRecord,
     ) -> Result<()> {
         let cluster = &self.agent.cluster;
@@ -85,7 +86,7 @@ impl Withdrawer<'_> {
         }
         heir.visitors().iter().for_each(|node| cluster.network().introduce(node));
         let [from, to] = [former, heir].map(|it| it.home().placed());
-        Ok(backups.hand_down(&from, &to, heir.account()).await?)
+        Ok(backups.hand_down(&from, rival, (&to, heir.account())).await?)
     }
 
     pub async fn are_all_living(&self, record: &TenantRecord) -> bool {

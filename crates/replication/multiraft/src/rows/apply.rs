@@ -73,7 +73,7 @@ impl Applier<'_> {
                 self.commit(&commit)?;
                 self.state.timestamp = self.state.timestamp.max(timestamp);
             }
-            Command::Checksum(_) => {}
+            Command::Checksum(_) | Command::Remark(_) => {}
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);

@@ -35,6 +35,8 @@ pub enum Command<'a> {
         index: IndexId,
         end: Option<&'a serde_bytes::Bytes>,
     },
+    /// From format 11. It changes nothing, and is for whoever archives the log.
+    Remark(&'a serde_bytes::Bytes),
 }
 
 /// What an encoded [`Command::Fold`] starts with.
@@ -77,7 +79,7 @@ impl<'a> Command<'a> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) | Command::Fold { .. } => &[],
+            Command::Checksum(_) | Command::Fold { .. } | Command::Remark(_) => &[],
         }
     }
 

@@ -8,10 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::thread;
 
+use rookery_runtime::format::Format;
 use tempfile::TempDir;
 
 use crate::catalog::{assert_same, load, script};
+use crate::cells::{forget_all, nodes_in, through};
 use crate::dumps::{ROWS, contents};
+use crate::formats::start_on_sample;
 use crate::harness::{Cluster, connect, copy_dir, eventually, sql, success, text, try_sql};
 use crate::machines::Machines;
 use crate::splits::Stop;
@@ -486,4 +489,106 @@ fn a_database_goes_back_to_a_moment_at_its_url_and_outlives_its_cluster() {
     };
     let new = eventually("the last commit to be archived", restored);
     assert_eq!(text(&new.json(&hers("db show shop"))["customer"]), "ann");
+}
+
+#[test]
+fn the_databases_of_a_cell_that_was_given_up_do_not_come_back_with_the_fleet() {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    for (cell, name) in ["kept", "ended"].into_iter().enumerate() {
+        sql(&cluster.create(name), "CREATE TABLE t AS SELECT 1");
+        cluster.run(&format!("db move {name} --cell {cell} --wait"));
+        cluster.run(&format!("db backup {name}"));
+    }
+    let restores = |names: &[&str]| {
+        let new = Cluster::start_with("--nodes 1");
+        _ = new.command(&format!("fleet restore --from {}", place.address)).output();
+        let all = new.json("db list");
+        all.as_array()
+            .unwrap()
+            .iter()
+            .map(|it| text(&it["name"]))
+            .eq(names.iter().copied())
+            .then_some(())
+    };
+    eventually("both to be archived", || restores(&["ended", "kept"]));
+    let (lost, survivor) = (nodes_in(&cluster, 1), nodes_in(&cluster, 0)[0]);
+    lost.iter().for_each(|&node| cluster.kill(node));
+    eventually("its name to be free", || {
+        forget_all(&cluster, survivor, &lost);
+        let mut restore = through(
+            &cluster,
+            survivor,
+            &format!("db restore ended --from {}/ended", place.address),
+        );
+        restore.output().unwrap().status.success().then_some(())
+    });
+    success(&mut through(&cluster, survivor, "db drop ended"));
+    eventually("the drop to be archived", || restores(&["kept"]));
+}
+
+#[test]
+fn until_the_upgrade_a_rewind_is_refused_if_it_could_bring_a_password_back() {
+    let (cluster, place) = (start_on_sample(Format::EIGHT), Place::new());
+    cluster.run(&format!("fleet backups --to {} --every 1d", place.address));
+    let url = cluster.create("shop");
+    cluster.run("db backup shop");
+    cluster.run("db rewind shop --to latest");
+    let run = |statement| eventually(statement, || try_sql(&url, statement).ok());
+    run("CREATE USER ann PASSWORD 'old'");
+    cluster.run("db backup shop");
+    let moment = jiff::Timestamp::now();
+    thread::sleep(std::time::Duration::from_secs(2));
+    run("ALTER ROLE ann PASSWORD 'new'");
+    let rewind = format!("db rewind shop --to {moment}");
+    cluster.refuses(&rewind, "former passwords");
+    cluster.run("fleet upgrade");
+    cluster.run(&rewind);
+    let login = |password| {
+        let url = format!("postgres://ann:{password}@{}", url.split_once('@').unwrap().1);
+        try_sql(&url, "SELECT 1").ok()
+    };
+    eventually("the present password", || login("new"));
+    assert_eq!(login("old"), None);
+}
+
+#[test]
+fn the_fleet_comes_back_with_the_roots_tokens_though_a_cell_that_missed_a_revocation_has_saved_last()
+ {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 9 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    let (rest, far) = ([0, 1].map(|it| nodes_in(&cluster, it)).concat(), nodes_in(&cluster, 2));
+    let at_root = |words: &str| success(&mut through(&cluster, rest[0], words));
+    let leaked = cluster.json("token create --operator");
+    let restores = |tokens: &[(&str, bool)]| {
+        let new = Cluster::start_with("--nodes 1");
+        new.command(&format!("fleet restore --from {}", place.address)).output().unwrap();
+        let works = |token| {
+            new.command(&format!("db list --token {token}")).output().unwrap().status.success()
+        };
+        tokens.iter().all(|&(token, should)| works(token) == should).then_some(())
+    };
+    let saved_at = || {
+        let archive = fs::read_dir(place.files.path())
+            .ok()?
+            .flatten()
+            .find(|it| it.path().join("directory").exists())?;
+        let lists = fs::read_dir(archive.path().join("directory")).ok()?.flatten();
+        let lists = lists.filter(|it| it.file_name().to_string_lossy().starts_with("2-"));
+        lists.filter_map(|it| it.metadata().ok()?.modified().ok()).max()
+    };
+    eventually("the far cell's list", saved_at);
+    far.iter().for_each(|&node| cluster.kill(node));
+    let before = saved_at();
+    at_root(&format!("token revoke {}", text(&leaked["id"])));
+    let (leaked, fresh) = (text(&leaked["token"]), at_root("token create --operator"));
+    let tokens = [(&*leaked, false), (&*fresh, true)];
+    eventually("the revocation to be archived", || restores(&tokens));
+    rest.iter().for_each(|&node| cluster.kill(node));
+    far.iter().for_each(|&node| cluster.restart(node));
+    eventually("the far cell to save its list again", || (saved_at() > before).then_some(()));
+    far.iter().for_each(|&node| cluster.kill(node));
+    assert_eq!(restores(&tokens), Some(()));
 }

@@ -217,7 +217,7 @@ fn a_suspension_stops_a_statement_that_came_through_another_cell() {
 }
 
 /// All at once, through `node`.
-fn forget_all(cluster: &Cluster, node: usize, lost: &[usize]) {
+pub fn forget_all(cluster: &Cluster, node: usize, lost: &[usize]) {
     let commands = lost.iter().map(|it| through(cluster, node, &format!("fleet forget {it}")));
     thread::scope(|scope| {
         for mut command in Vec::from_iter(commands) {

@@ -3,26 +3,30 @@
 //! Only the clocks order commits that share neither a partition nor a session (TIME-5). So while a split tenant
 //! commits, its home *surveys* the leaders' clocks a few times a second. If they differ by more than a message
 //! takes, it runs the rounds of a snapshot, whose timestamp is a *clean cut*. Those are archived, and a moment
-//! near one is restored as that. All this is from format 10 on.
+//! near one is restored as that. All this is from format 10 on. From format 11 on they are in the home's log
+//! too, and so outlast a restart as the commits do.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use parking_lot::Mutex;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_runtime::format::Format;
+use rookery_runtime::format::{self, Format};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_transaction::{Leader, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::doubts::Doubt;
 use super::resolved::Request;
 use crate::service::Task;
-use crate::{Backups, Error, Placed, Result};
+use crate::{Backups, Error, Result};
 
-/// A commit is surveyed within twice this.
-const SURVEY_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const SURVEY_PAUSE: Duration = Duration::from_millis(250);
+/// A commit is surveyed within this, unless a partition is down.
+pub(super) const UNSURVEYED_MAX: Duration = SURVEY_PAUSE.saturating_mul(2);
 /// With clocks within this, a commit's timestamp says well enough when it was made.
 pub(super) const SMALL_ERROR: Duration = Duration::from_millis(200);
 /// Of those that one node keeps while the place is away.
@@ -39,6 +43,21 @@ pub(super) struct CleanCut {
     pub home_index: u64,
 }
 
+/// What a leader has its log keep for the archive. From format 11 on.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Remark {
+    CleanCut(CleanCut),
+    Doubt(Doubt),
+}
+
+/// Of one leader's clocks, and whether they agree with this node's.
+pub(super) struct Reading {
+    partition: PartitionId,
+    pub wall: UnixMicros,
+    pub logical: Timestamp,
+    pub agrees: bool,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ClockSurvey {
     /// It came after each partition's commits up to these.
@@ -52,6 +71,8 @@ pub(super) struct ClockSurvey {
 pub(super) struct Surveys {
     /// The last timestamp that one came after. It is locked while the next is asked for.
     covered: Arc<tokio::sync::Mutex<Timestamp>>,
+    /// How far apart it found the clocks, unless they agreed.
+    pub spread: Option<Duration>,
     /// These two are at the home.
     turn: Arc<tokio::sync::Mutex<()>>,
     latest: Option<(Moment, ClockSurvey)>,
@@ -60,6 +81,12 @@ pub(super) struct Surveys {
 /// Each node that hears of one archives it, since the home's may crash first.
 #[derive(Default)]
 pub(super) struct UnsentCuts(Mutex<BTreeMap<(TenantId, Timestamp), CleanCut>>);
+
+impl Remark {
+    pub async fn log_at(&self, leader: &Leader) -> Result<()> {
+        Ok(leader.remark(&format::encode_in(Format::ELEVEN, self)).await?)
+    }
+}
 
 impl Surveys {
     pub fn latest_cut(&self) -> Option<Timestamp> {
@@ -91,7 +118,7 @@ impl Backups {
         let (env, archiver) = (self.cluster.env(), &self.archiver);
         while self.is_archiving() {
             for leader in self.cluster.leaders() {
-                let Some((home, true)) = archiver.policy.home_of(leader.partition()) else {
+                let Some(((home, _), true)) = archiver.policy.home_of(leader.partition()) else {
                     continue;
                 };
                 let covered = self.surveys(&leader, |it| it.covered.clone());
@@ -99,10 +126,13 @@ impl Backups {
                     && *covered < leader.state().timestamp
                     && self.needs_surveys(&leader)
                 {
-                    let (backups, partition) = (self.clone(), leader.partition());
+                    let backups = self.clone();
                     env.spawn(async move {
-                        *covered =
-                            backups.ask_for_survey(&home, partition).await.unwrap_or(*covered);
+                        let survey = pin!(backups.await_survey(&leader));
+                        let doubts = backups.keep_doubting(&leader, TenantId(home.0), *covered);
+                        if let Either::Left((Some(clock), _)) = select(survey, pin!(doubts)).await {
+                            *covered = clock;
+                        }
                     });
                 }
             }
@@ -120,10 +150,20 @@ impl Backups {
         look(&mut self.archiver.tracks.lock().entry(of.partition()).or_default().surveys)
     }
 
-    async fn ask_for_survey(&self, home: &Placed, partition: PartitionId) -> Option<Timestamp> {
-        let survey = self.assign(home, &Task::Archive(Request::Survey)).await.ok()?;
-        self.archiver.unsent_cuts.add(&survey);
-        survey.clocks.iter().find(|it| it.0 == partition).map(|it| it.1)
+    /// Returns the last of this leader's timestamps that it came after, unless none is needed any more.
+    async fn await_survey(&self, leader: &Leader) -> Option<Timestamp> {
+        while self.is_archiving() && !leader.is_deposed() && self.needs_surveys(leader) {
+            let (home, _) = self.archiver.policy.home_of(leader.partition()).filter(|it| it.1)?;
+            if let Ok(survey) = self.assign(&home, &Task::Archive(Request::Survey)).await {
+                self.archiver.unsent_cuts.add(&survey);
+                let spread = |it: CleanCut| it.timestamp.0.saturating_sub(it.slowest.0 as u64);
+                let spread = survey.cut.map(spread).map(Duration::from_micros);
+                self.surveys(leader, |it| it.spread = spread);
+                return survey.clocks.iter().find(|it| it.0 == leader.partition()).map(|it| it.1);
+            }
+            self.cluster.env().sleep(SURVEY_PAUSE).await;
+        }
+        None
     }
 
     /// The tenant's leaders share one that is recent, unless a fresh one is needed.
@@ -140,20 +180,22 @@ impl Backups {
         Ok(survey)
     }
 
-    async fn take_survey(&self, home: &Arc<Leader>) -> Result<ClockSurvey> {
+    pub(super) async fn read_clocks(&self, partition: PartitionId) -> Result<Reading> {
         let env = self.cluster.env();
-        let read = |partition| async move {
-            let (before, task) = (env.wall_clock(), Task::Archive(Request::Clocks));
-            let (wall, logical): (UnixMicros, Timestamp) =
-                self.assign(&(partition, Vec::new()), &task).await?;
-            // A logical clock that was taken far ahead only counts commits.
-            let agrees = (before..=env.wall_clock()).contains(&wall)
-                && logical <= Timestamp::from(wall) + SMALL_ERROR;
-            Result::Ok(((partition, logical), wall, agrees))
-        };
-        let readings = try_join_all(home.layout().partitions().into_iter().map(read)).await?;
-        let clocks = readings.iter().map(|it| it.0);
-        if readings.iter().all(|it| it.2) {
+        let (before, task) = (env.wall_clock(), Task::Archive(Request::Clocks));
+        let (wall, logical): (UnixMicros, Timestamp) =
+            self.assign(&(partition, Vec::new()), &task).await?;
+        // A logical clock that was taken far ahead only counts commits.
+        let agrees = (before..=env.wall_clock()).contains(&wall)
+            && logical <= Timestamp::from(wall) + SMALL_ERROR;
+        Ok(Reading { partition, wall, logical, agrees })
+    }
+
+    async fn take_survey(&self, home: &Arc<Leader>) -> Result<ClockSurvey> {
+        let (env, all) = (self.cluster.env(), home.layout().partitions());
+        let readings = try_join_all(all.into_iter().map(|it| self.read_clocks(it))).await?;
+        let clocks = readings.iter().map(|it| (it.partition, it.logical));
+        if readings.iter().all(|it| it.agrees) {
             return Ok(ClockSurvey { clocks: clocks.collect(), cut: None });
         }
         let taken = self.coordinator.cut_cleanly(home).await?;
@@ -163,9 +205,13 @@ impl Backups {
             tenant: TenantId(home.partition().0),
             timestamp,
             time: self.now().await - (env.now() - during.end) - (during.end - during.start) / 2,
-            slowest: readings.iter().map(|it| it.1).min().expect("a tenant has a partition"),
+            slowest: readings.iter().map(|it| it.wall).min().expect("a tenant has a partition"),
             home_index: home.state().applied.index,
         };
+        if self.cluster.format() >= Format::ELEVEN {
+            // If the home is handing over, the cut is still as good, and the nodes' memory has it.
+            _ = Remark::CleanCut(cut).log_at(home).await;
+        }
         // The cut has advanced them itself, which must not call for another.
         let clocks = clocks.map(|(partition, clock)| (partition, clock.max(timestamp))).collect();
         Ok(ClockSurvey { clocks, cut: Some(cut) })

@@ -1,22 +1,30 @@
 //! Each cell's list of tenants and customers, from which a cluster that was lost is made again. What it
 //! says is the control plane's business.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_layout::TenantId;
 use rookery_runtime::CellId;
 
 use crate::manifest::checksum;
 use crate::series::Name;
-use crate::{Address, Backups, Entry, Error, Result};
+use crate::{Address, Backups, Entry, Error, Listing, Result};
 
 pub(super) const FOLDER: &str = "directory";
 /// Of an empty file after a cell's id, which shows that the cell's directory should be there.
 const CELL_SUFFIX: &str = ".cell";
+/// Of another, which shows that the cell was given up, so that its databases have ended as after a drop.
+const GIVEN_UP_SUFFIX: &str = ".forgotten";
 
 fn parse(name: &str) -> Option<(CellId, u64)> {
     let (cell, version) = name.split_once('-')?;
     Some((CellId(cell.parse().ok()?), u64::from_str_radix(version, 16).ok()?))
+}
+
+fn cells_among(Listing { files, .. }: &Listing) -> BTreeSet<CellId> {
+    let signed = files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
+    let cells = signed.map(CellId).chain(files.keys().filter_map(|name| Some(parse(name)?.0)));
+    cells.filter(|cell| !files.contains_key(&format!("{cell}{GIVEN_UP_SUFFIX}"))).collect()
 }
 
 impl Backups {
@@ -58,6 +66,17 @@ impl Backups {
         Ok(files.keys().filter_map(|name| parse(name)).any(|it| it.0 == cell))
     }
 
+    /// Those that have saved a directory there, and are not known there to be given up.
+    pub async fn archived_cells(&self, archive: &Address) -> Result<BTreeSet<CellId>> {
+        Ok(cells_among(&self.backup_store.list(&archive.join(FOLDER)).await?))
+    }
+
+    /// Its directory stays, but is no longer read.
+    pub async fn note_given_up(&self, archive: &Address, cell: CellId) -> Result<()> {
+        let sign = archive.join(FOLDER).join(&format!("{cell}{GIVEN_UP_SUFFIX}"));
+        self.backup_store.put(&sign, Default::default()).await
+    }
+
     /// Whether it would show the loss of its last files (ARCHIVE-6). No build before format 8 wrote marks, or signs of cells.
     pub async fn shows_its_end(&self, archive: &Address) -> Result<bool> {
         let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
@@ -70,12 +89,11 @@ impl Backups {
         archive: &Address,
     ) -> Result<Vec<std::result::Result<Vec<u8>, String>>> {
         let folder = archive.join(FOLDER);
-        let files = self.backup_store.list(&folder).await?.files;
-        let latest = BTreeMap::from_iter(
-            files.keys().filter_map(|name| Some((parse(name)?.0, folder.join(name)))),
-        );
-        let cells = files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
-        let missing = cells.map(CellId).filter(|it| !latest.contains_key(it));
+        let listing = self.backup_store.list(&folder).await?;
+        let cells = cells_among(&listing);
+        let all = listing.files.keys().filter_map(|name| Some((parse(name)?.0, folder.join(name))));
+        let latest = BTreeMap::from_iter(all.filter(|it| cells.contains(&it.0)));
+        let missing = cells.iter().filter(|it| !latest.contains_key(it));
         let mut all = Vec::from_iter(
             missing.map(|it| Err(format!("{folder} lacks the list of the databases of cell {it}"))),
         );

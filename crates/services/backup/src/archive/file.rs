@@ -18,17 +18,28 @@ use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::clean_cuts::CleanCut;
+use super::doubts::Doubt;
 use super::resolved::Cut;
 use crate::manifest::{Checksum, checksum};
 
 const SUFFIX: &str = ".log";
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct FileHead {
+pub(super) struct Contents {
     pub sections: Vec<Section>,
     pub resolved: Vec<(TenantId, Cut)>,
     /// From format 10 on.
     pub clean_cuts: Vec<CleanCut>,
+    /// From format 11 on.
+    pub doubts: Vec<Doubt>,
+}
+
+/// [`Contents`] that have no doubts.
+#[derive(Serialize, Deserialize)]
+struct FileHead {
+    sections: Vec<Section>,
+    resolved: Vec<(TenantId, Cut)>,
+    clean_cuts: Vec<CleanCut>,
 }
 
 /// A [`FileHead`] that has no clean cuts.
@@ -65,7 +76,7 @@ pub(super) struct LoggedLayout {
 /// A file that is being put together.
 #[derive(Default)]
 pub(super) struct Draft {
-    pub head: FileHead,
+    pub head: Contents,
     bodies: Vec<u8>,
 }
 
@@ -89,12 +100,16 @@ impl<const N: usize> Name<N> {
     }
 
     /// From the start of the file. `None` if that is damaged.
-    pub fn head(&self, file: &[u8]) -> Option<FileHead> {
+    pub fn head(&self, file: &[u8]) -> Option<Contents> {
         let head = file.get(..self.head_bytes as usize)?;
         let head = Some(head).filter(|it| short_checksum(it) == self.checksum)?;
         format::decode(head).ok().or_else(|| {
-            let ArchiveHead { sections, resolved } = format::decode(head).ok()?;
-            Some(FileHead { sections, resolved, clean_cuts: Vec::new() })
+            let FileHead { sections, resolved, clean_cuts } =
+                format::decode(head).ok().or_else(|| {
+                    let ArchiveHead { sections, resolved } = format::decode(head).ok()?;
+                    Some(FileHead { sections, resolved, clean_cuts: Vec::new() })
+                })?;
+            Some(Contents { sections, resolved, clean_cuts, doubts: Vec::new() })
         })
     }
 
@@ -170,13 +185,15 @@ impl Draft {
         self.head.sections.is_empty()
             && self.head.resolved.is_empty()
             && self.head.clean_cuts.is_empty()
+            && self.head.doubts.is_empty()
     }
 
     /// Its name, which begins with `numbers`, and its bytes.
     pub fn seal(&self, numbers: &[u64]) -> (String, Bytes) {
-        // Earlier builds pass over the clean cuts, and would take a later format for damage.
+        // Earlier builds pass over the last two lists, and would take a later format for damage.
         let mut head = format::encode_in(Format::SIX, &self.head);
-        head.pop_if(|_| self.head.clean_cuts.is_empty());
+        head.pop_if(|_| self.head.doubts.is_empty());
+        head.pop_if(|_| self.head.doubts.is_empty() && self.head.clean_cuts.is_empty());
         let fields = numbers.iter().copied().chain([short_checksum(&head), head.len() as u64]);
         let name = Vec::from_iter(fields.map(|it| format!("{it:x}"))).join("-") + SUFFIX;
         (name, [&head[..], &self.bodies].concat().into())

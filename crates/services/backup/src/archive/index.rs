@@ -9,7 +9,8 @@ use rookery_layout::{LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 
 use super::clean_cuts::CleanCut;
-use super::file::{FileHead, LoggedLayout, Name, Section};
+use super::doubts::Doubt;
+use super::file::{Contents, LoggedLayout, Name, Section};
 use super::resolved::Cut;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
 use crate::{Address, Backups, Result};
@@ -20,6 +21,7 @@ pub(super) struct Index {
     pub resolved: Vec<Cut>,
     /// In order of time.
     pub clean_cuts: Vec<CleanCut>,
+    pub doubts: Vec<Doubt>,
     /// The tenant's files whose heads cannot be read, each with its partition and its last entry.
     pub damaged: Vec<(PartitionId, u64, Address)>,
     /// As in [`Incoming`].
@@ -31,13 +33,13 @@ pub(super) struct Index {
 /// The heads of the files that have not been sorted by tenant.
 #[derive(Clone, Default)]
 pub struct Incoming {
-    heads: BTreeMap<Address, Arc<FileHead>>,
+    heads: BTreeMap<Address, Arc<Contents>>,
     /// The latest whose head cannot be read, and when it was written. It may be any tenant's.
     damaged: Option<(UnixMicros, Address)>,
 }
 
 pub(super) enum Head {
-    Sound(FileHead),
+    Sound(Contents),
     Damaged,
     Gone,
 }
@@ -100,6 +102,7 @@ impl Index {
         }
         self.resolved.extend(earlier.resolved);
         self.clean_cuts.extend(earlier.clean_cuts);
+        self.doubts.extend(earlier.doubts);
         self.arrange();
     }
 
@@ -109,7 +112,7 @@ impl Index {
     }
 
     /// Takes in what a file has of the tenant.
-    fn add<const N: usize>(&mut self, file: &Address, head: &FileHead, tenant: TenantId) {
+    fn add<const N: usize>(&mut self, file: &Address, head: &Contents, tenant: TenantId) {
         let name = Name::<N>::parse(file.name()).expect("its head was read");
         for (section, range) in name.locate(&head.sections).filter(|it| it.0.tenant == tenant) {
             let log = self.logs.entry(section.partition).or_default();
@@ -118,11 +121,12 @@ impl Index {
         self.resolved
             .extend(head.resolved.iter().filter(|it| it.0 == tenant).map(|it| it.1.clone()));
         self.clean_cuts.extend(head.clean_cuts.iter().filter(|it| it.tenant == tenant));
+        self.doubts.extend(head.doubts.iter().filter(|it| it.tenant == tenant));
     }
 }
 
 impl Head {
-    pub fn sound(self) -> Option<FileHead> {
+    pub fn sound(self) -> Option<Contents> {
         if let Head::Sound(head) = self { Some(head) } else { None }
     }
 }

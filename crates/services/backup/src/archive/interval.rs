@@ -7,12 +7,13 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 use rookery_transaction::Timestamp;
 
+use super::file::Section;
 use super::index::Index;
 use super::plan::{Base, Moment, Plan, index_of, replay_to};
 use super::reader::Commits;
 use super::resolved::Cut;
 use crate::series::Name;
-use crate::{Address, Backups, Replay, Result};
+use crate::{Address, Backups, Placed, Replay, Result};
 
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -48,6 +49,19 @@ impl Backups {
             return Ok(Some(last));
         }
         let mut later = self.read_index(&next.archive, tenant, |_, _| true).await?;
+        for archive in self.archives_between(&base.archive, &next.archive).iter().rev() {
+            let between = self.read_index(archive, tenant, |_, _| true).await?;
+            let is_lost = |it: &Section| {
+                it.timestamp > Timestamp::ZERO
+                    && index_of(&next.start.after, it.partition) < Some(it.last.index)
+            };
+            if between.all_sections().any(is_lost)
+                || !self.goes_on_from(archive, tenant, &later).await?
+            {
+                return Ok(None);
+            }
+            later.join(between);
+        }
         if !self.goes_on_from(&base.archive, tenant, &later).await? {
             return Ok(None);
         }
@@ -70,6 +84,33 @@ impl Backups {
             replay = Some(latest);
         }
         Ok(replay.map(|it| (last.0, Some(Replay { archive: next.archive.clone(), ..it }))))
+    }
+
+    /// Those of this cluster's branches that ended before they had a backup. Earlier builds do not replay them.
+    pub(super) fn archives_between(&self, first: &Address, last: &Address) -> Vec<Address> {
+        let all = self.archiver.policy.branch_folders();
+        let [first, last] = [first, last].map(|one| all.iter().position(|it| it == one));
+        let between = first.zip(last).and_then(|(first, last)| all.get(first + 1..last));
+        between.filter(|_| self.cluster.format() >= Format::ELEVEN).unwrap_or_default().to_vec()
+    }
+
+    /// Whether a home that archives at `own` shows that its disks lack commits of an `earlier` branch's archive.
+    pub(crate) async fn has_parted_from(
+        &self,
+        earlier: &Address,
+        home: &Placed,
+        own: &Address,
+    ) -> Result<bool> {
+        let (partition, tenant, end) = (home.0, TenantId(home.0.0), self.archive_home(home).await?);
+        let is_beyond = |it, entries: Range<u64>| it == partition && entries.end > end;
+        let beyond = self.read_index(earlier, tenant, is_beyond).await?;
+        let mut beyond = beyond.sections(partition).iter().map(|it| &it.0);
+        if beyond.any(|it| it.last.index > end && it.timestamp > Timestamp::ZERO) {
+            return Ok(true);
+        }
+        let mut later = self.read_index(own, tenant, |it, _| it == partition).await?;
+        later.logs.retain(|&it, _| it == partition);
+        Ok(!self.goes_on_from(earlier, tenant, &later).await?)
     }
 
     /// After the start of `times`, up to and including its end.

@@ -16,7 +16,7 @@
 //! ARCHIVE-3. A file's name holds its checksum, so none is ever overwritten with anything else.
 //! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
 //!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1, `timing`).
-//!            While its leaders' clocks differ, it chooses among `clean_cuts`.
+//!            While its leaders' clocks differ, it chooses among `clean_cuts`, and where there are none it has `doubts`.
 //! ARCHIVE-5. Each branch of a cluster has an archive of its own, which continues only that branch's backups.
 //! ARCHIVE-6. A partition's last commits are followed by a *mark* in a later file. So the archive itself shows
 //!            whether it has lost them, or has long lacked a cut for them. `latest` is then refused (`reach`).
@@ -28,6 +28,7 @@ mod bodies;
 mod clean_cuts;
 mod departure;
 mod directory;
+mod doubts;
 mod file;
 mod index;
 mod interval;
@@ -47,6 +48,7 @@ use rookery_layout::{PartitionId, TenantId};
 
 pub use attestation::Rest;
 pub use index::Incoming;
+pub(crate) use plan::archive_of;
 pub use plan::{Moment, Plan, Reachable, Replay};
 pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
@@ -77,6 +79,9 @@ pub trait ArchivePolicy: Send + Sync + 'static {
     /// `None` until this node knows which branch is its cluster's.
     async fn folder(&self) -> Option<Address>;
 
+    /// The archives of its cluster's branches, the latest last.
+    fn branch_folders(&self) -> Vec<Address>;
+
     /// For a partition that this node holds: its tenant's home, and whether the tenant has others.
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)>;
 
@@ -91,6 +96,11 @@ impl Writer {
     /// Where it archives its logs (ARCHIVE-5).
     pub fn archive(&self, root: &Address) -> Address {
         folder_of(root, self.cluster, self.branches.last())
+    }
+
+    /// Those of all its branches, the latest last.
+    pub fn archives(&self, root: &Address) -> Vec<Address> {
+        self.branches.all().map(|it| folder_of(root, self.cluster, it)).collect()
     }
 }
 

@@ -135,7 +135,7 @@ pub(super) fn written(time: UnixMicros, is_rounded_up: bool) -> jiff::Timestamp 
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
 }
 
-pub(super) fn archive_of(backup: &Address) -> Option<Address> {
+pub(crate) fn archive_of(backup: &Address) -> Option<Address> {
     Some(Name::parse(backup.name())?.archive(&backup.parent()?.parent()?))
 }
 
@@ -295,7 +295,8 @@ impl Backups {
         let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
         match moment {
             Moment::At(time) => {
-                self.drop_needless_cuts(&mut index, time, base.start.timestamp).await
+                self.drop_needless_cuts(&mut index, time, base.start.timestamp).await;
+                index.check_order(time, base.start.timestamp)?;
             }
             Moment::LastWhole => _ = Verifier::new(self).weed(&mut index, |_| true).await?,
             Moment::Latest => {}

@@ -70,7 +70,7 @@ impl Backups {
         self.outline_across(manifest, replay, None, archive).await
     }
 
-    /// A replay may begin in the archive of its backup, and end in the next branch's.
+    /// A replay may begin in the archive of its backup, and end in a later branch's.
     async fn outline_of(
         &self,
         source: &Source,
@@ -96,7 +96,9 @@ impl Backups {
         let is_wanted = |it, entries| start.needs(it, &entries);
         let mut index = self.read_index(archive, tenant, is_wanted).await?;
         if let Some(earlier) = earlier {
-            index.join(self.read_index(&earlier, tenant, is_wanted).await?);
+            for earlier in self.archives_between(&earlier, archive).into_iter().chain([earlier]) {
+                index.join(self.read_index(&earlier, tenant, is_wanted).await?);
+            }
         }
         let (mut start, mut cut) = (start.clone(), replay.cut.clone());
         // A backup's own cut may lie beyond a handover, but its snapshots do not. So its log ends there.

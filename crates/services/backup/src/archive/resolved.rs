@@ -107,6 +107,15 @@ impl Backups {
         self.assign(home, &Task::Archive(Request::Present)).await
     }
 
+    /// How far the home's log goes, once the archive has that, if logs are archived.
+    pub(super) async fn archive_home(&self, home: &Placed) -> Result<u64> {
+        let LogEnd { applied, .. } = self.assign(home, &Task::Archive(Request::End)).await?;
+        if self.is_archiving() {
+            self.assign::<()>(home, &Task::Archive(Request::AwaitUpload(applied))).await?;
+        }
+        Ok(applied)
+    }
+
     async fn present_at_home(&self, home: &Arc<Leader>) -> Result<Cut> {
         let ends: Vec<LogEnd> = self.ask_each(&home.layout().partitions(), Request::End).await?;
         let latest = ends.iter().map(|it| it.timestamp).max().unwrap_or_default();

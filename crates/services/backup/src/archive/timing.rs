@@ -1,17 +1,21 @@
 //! Which timestamp stands for a time of day.
 
+use std::iter::successors;
 use std::time::Duration;
 
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Timestamp;
 
-use super::clean_cuts::{CleanCut, SMALL_ERROR};
+use super::clean_cuts::{CleanCut, SMALL_ERROR, UNSURVEYED_MAX};
 use super::index::Index;
 use super::reader::Commits;
-use crate::Backups;
+use crate::{Backups, Error};
 
 /// A moment is right to a second, and clocks may be 100 ms off.
 const NEAR: Duration = Duration::from_millis(650);
+/// The search for a timestamp or a moment that is not in doubt goes on by this.
+const STEP: Duration = Duration::from_millis(100);
+const SEARCH_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl CleanCut {
     fn is_near(&self, time: UnixMicros) -> bool {
@@ -20,17 +24,49 @@ impl CleanCut {
 }
 
 impl Index {
-    /// The best comes first.
+    /// The best comes first. There is none if the moment is in doubt.
     pub(super) fn timestamps_at(&self, time: UnixMicros, least: Timestamp) -> Vec<Timestamp> {
         let (before, after) = self.clean_cuts_around(time);
         let near = before.iter().rev().chain(after).filter(|it| it.is_near(time));
         let past = self.surely_by(time).max(least);
-        let own = past.max(time.into());
+        // The commits just after a clean cut have no other if their leaders then crashed.
+        let has_tail = |it: &&CleanCut| {
+            it.timestamp == past && Timestamp::from(time) < it.timestamp + UNSURVEYED_MAX
+        };
+        let own = before.last().filter(has_tail).map_or(past.max(time.into()), |it| it.timestamp);
+        // A timestamp that is ahead of the time of day may be followed by hours of commits within a step.
+        let slack = if own == time.into() { NEAR } else { Duration::ZERO };
+        let soon = (0..).map(|it| STEP * it).take_while(|&it| it <= slack);
+        let own = soon.map(|it| own + it).find(|&it| !self.is_in_doubt(it));
         // A slow clock gives early timestamps to later commits.
         let has_later =
             |it: &CleanCut| it.slowest < it.time - SMALL_ERROR && it.slowest - NEAR <= time;
-        let far = after.first().is_some_and(has_later).then_some(past).into_iter();
-        near.map(|it| it.timestamp).filter(|&it| it >= least).chain(far).chain([own]).collect()
+        let far = Some(past).filter(|_| after.first().is_some_and(has_later));
+        let plain = match far {
+            Some(past) if self.is_in_doubt(past) => [None; 2],
+            _ => [far, own],
+        };
+        let near = near.map(|it| it.timestamp).filter(|&it| it >= least);
+        near.chain(plain.into_iter().flatten()).collect()
+    }
+
+    /// Fails for a moment that is in doubt, and names one on each side that is not.
+    pub(super) fn check_order(&self, time: UnixMicros, least: Timestamp) -> crate::Result<()> {
+        let is_clear = |it: &UnixMicros| !self.timestamps_at(*it, least).is_empty();
+        if is_clear(&time) {
+            return Ok(());
+        }
+        let nearest = |sign: i64| {
+            let distances = successors(Some(STEP), |&it| Some(it + STEP.max(it / 16)));
+            let distances = distances.take_while(|&it| it < SEARCH_MAX);
+            let mut moments = distances.map(|it| UnixMicros(time.0 + sign * it.as_micros() as i64));
+            Some(jiff::Timestamp::from_microsecond(moments.find(is_clear)?.0).ok()?.to_string())
+        };
+        Err(Error::Refused(format!(
+            "the order of its commits at that moment is not known, since its leaders' clocks differed and \
+             not all of them answered; choose another, such as {}",
+            Vec::from_iter([-1, 1].into_iter().filter_map(nearest)).join(" or ")
+        )))
     }
 
     /// No commit up to this began after `time`. A clock that is ahead takes it beyond that.
@@ -73,6 +109,9 @@ impl Backups {
                 return;
             }
         }
-        index.clean_cuts.retain(|it| it.time <= time);
+        let later = index.clean_cuts.split_off(index.clean_cuts_around(time).0.len());
+        if index.timestamps_at(time, least).is_empty() {
+            index.clean_cuts.extend(later);
+        }
     }
 }

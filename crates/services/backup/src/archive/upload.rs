@@ -24,7 +24,7 @@ use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
-use super::clean_cuts::{Surveys, UnsentCuts};
+use super::clean_cuts::{Remark, Surveys, UnsentCuts};
 use super::file::{Draft, LoggedLayout, Section, pack};
 use super::reach::LOSS_MAX;
 use super::resolved::Cut;
@@ -193,6 +193,13 @@ impl Due {
                 }));
                 timestamp = timestamp.max(own);
                 records.push(record);
+            } else if let Some(remark) = LogRecord::remark_of(entry)? {
+                match format::decode(remark)
+                    .map_err(|it| rookery_kv::Error::Disk(it.to_string()))?
+                {
+                    Remark::CleanCut(cut) => draft.head.clean_cuts.push(cut),
+                    Remark::Doubt(doubt) => draft.head.doubts.push(doubt),
+                }
             }
             if self.format >= Format::NINE {
                 records.extend(LogRecord::outcome_of(entry)?);
@@ -312,7 +319,7 @@ impl Backups {
             ((draft, backlogs), due) = self.cluster.env().offload(read).await?;
             backlogs.into_iter().for_each(|it| self.start_backlog(folder, it, applied_by));
             draft.head.resolved = std::mem::take(&mut resolved);
-            draft.head.clean_cuts = std::mem::take(&mut clean);
+            draft.head.clean_cuts.append(&mut clean);
             for (tenant, partition, last) in unmarked.drain(..) {
                 let (mark, body) = Section::mark(tenant, partition, last, applied_by);
                 draft.push(mark, &body);

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format::Format;
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
@@ -47,7 +47,7 @@ impl Control {
         if self.format_in_force().await? < Format::EIGHT {
             return Err(Error::Refused("this cluster needs `rookery fleet upgrade` first".into()));
         }
-        let (archive, cells) = self
+        let (archive, mut cells) = self
             .find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?, moment)
             .await?;
         if moment == Moment::Latest
@@ -67,6 +67,7 @@ impl Control {
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
             self.restore_customers(&cells[cells.len() - 1]).await?;
         }
+        cells.sort_by_key(|it| it.saved_at);
         let tenants = cells.into_iter().flat_map(|it| it.tenants);
         let tenants = BTreeMap::from_iter(tenants.map(|it| (Some(it.name.clone()), it)));
         let count = tenants.len();
@@ -108,7 +109,7 @@ impl Control {
         Ok(())
     }
 
-    /// With the directories of its cells, the latest last. This cluster's own archive is not meant.
+    /// With the directories of its cells, the one with the fleet's latest records last. This cluster's own archive is not meant.
     async fn find_archive(
         &self,
         at: &Address,
@@ -116,7 +117,7 @@ impl Control {
     ) -> Result<(Address, Vec<ArchivedDirectory>)> {
         let (own, mut found) = (self.archive().await?.map(|it| it.folder()), Vec::new());
         for archive in self.backups.archives_at(at).await? {
-            let mut cells = Vec::<ArchivedDirectory>::new();
+            let mut cells = Vec::new();
             if Some(&archive) != own.as_ref() {
                 for bytes in self.backups.read_directories(&archive).await? {
                     let bytes = match bytes {
@@ -131,10 +132,11 @@ impl Control {
                     };
                     let unreadable =
                         |error| Error::Refused(format!("cannot read {archive}: {error}"));
-                    cells.push(format::decode(&bytes).map_err(unreadable)?);
+                    cells.push(ArchivedDirectory::decode(&bytes).map_err(unreadable)?);
                 }
             }
-            cells.sort_by_key(|it| it.saved_at);
+            cells.sort_by_key(|(it, edition)| (*edition, it.saved_at));
+            let cells = Vec::from_iter(cells.into_iter().map(|it| it.0));
             found.extend((!cells.is_empty()).then_some((archive, cells)));
         }
         if found.len() > 1 {

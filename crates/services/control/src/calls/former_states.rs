@@ -63,7 +63,7 @@ impl Control {
         let present = withdrawer.ask_root(from).await?;
         let is_suspended = present.suspension.is_in_force;
         withdrawer.fence(from, present).await?; // WITHDRAW-3
-        withdrawer.hand_down(&self.backups, from, heir).await?;
+        withdrawer.hand_down(&self.backups, from, None, heir).await?;
         self.change_fleet_wide::<()>(&Request::Suspend { tenant: heir.id, is_suspended }).await?;
         let (wanted, held) = (passwords(from), passwords(heir));
         let known = Vec::from_iter(heir.inherited(Inheritance::History).chain([heir.id]));

@@ -4,15 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::hash;
+use rookery_backup::Address;
 use rookery_layout::{Quota, TenantId};
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
+use super::root_sync::Edition;
+use super::rows::Rows;
 use super::{Archive, DirectoryLeader};
+use crate::Result;
 use crate::api::{RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
+use crate::node::node_sync::PATIENCE;
 use crate::record::{TenantRecord, TokenRecord};
 
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
@@ -23,6 +28,7 @@ const LINEAGES_MAX: usize = 128;
 const DEPARTURE_POLL: Duration = Duration::from_secs(1);
 const DEPARTURE_RETRY_PAUSE: Duration = Duration::from_secs(8);
 
+/// From format 11 on, in a fleet of several cells, its file goes on with an [`Edition`].
 #[derive(Serialize, Deserialize)]
 pub struct ArchivedDirectory {
     /// The cell's own, but for those that are dropped or being restored.
@@ -56,6 +62,11 @@ fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
 }
 
 impl ArchivedDirectory {
+    /// With how far its copies of the fleet's records reach. A cell that is cut off may save old ones late.
+    pub fn decode(bytes: &[u8]) -> std::result::Result<(ArchivedDirectory, Edition), FormatError> {
+        format::decode(bytes).or_else(|_| Ok((format::decode(bytes)?, Edition::default())))
+    }
+
     fn of(mirror: &Mirror) -> ArchivedDirectory {
         let is_in_force = mirror.read().fleet_settings.format >= Format::EIGHT;
         let archive = Archive::of(&mirror.read()).filter(|_| is_in_force);
@@ -104,8 +115,31 @@ impl DirectoryLeader {
         }
     }
 
+    /// The databases of a cell that was given up have ended, and its last list must not bring them back.
+    async fn note_cells_given_up(&self, archive: &Address) -> Result<()> {
+        for cell in self.directory.backups.archived_cells(archive).await? {
+            if self.agent().is_given_up(cell).await? {
+                self.directory.backups.note_given_up(archive, cell).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The mirror has all of it. `known` is an earlier answer.
+    async fn archived_edition(&self, known: Option<Edition>) -> Result<Option<Edition>> {
+        if self.agent().is_alone() || self.cluster().format() < Format::ELEVEN {
+            return Ok(None);
+        }
+        let edition = Some(self.edition(&mut Rows::snapshot(&self.leader)?).await?);
+        if edition != known {
+            self.agent().mirror.catch_up(PATIENCE).await?;
+        }
+        Ok(edition)
+    }
+
     /// Runs until the term ends.
     pub(super) async fn keep_archived(&self) {
+        let (mut noted, mut edition) = (None, None);
         let (mirror, mut seen, mut saved) = (&self.agent().mirror, None, None);
         for round in (0..ROUNDS_PER_LOOK).cycle() {
             self.cluster().env().sleep(SAVE_PAUSE).await;
@@ -113,6 +147,11 @@ impl DirectoryLeader {
                 && self.directory.backups.has_directory(folder, self.cell()).await == Ok(false)
             {
                 (seen, saved) = (None, None);
+            }
+            if mirror.read().fleet_settings.backups.is_some() {
+                let Ok(now) = Box::pin(self.archived_edition(edition)).await else { continue };
+                seen.take_if(|_| now != edition);
+                edition = now;
             }
             let (generation, version) = (mirror.generation(), mirror.cursor());
             let settings = mirror.read().fleet_settings.clone();
@@ -124,11 +163,17 @@ impl DirectoryLeader {
             }
             let (mut directory, folder) =
                 (ArchivedDirectory::of(mirror), Archive::of(&mirror.read()).map(|it| it.folder()));
-            let digest =
-                Some((hash(&format::encode(&directory)), folder, settings.archives_logs()));
+            let digest = Some((
+                hash(&format::encode(&(&directory, edition))),
+                folder,
+                settings.archives_logs(),
+            ));
             if digest != saved {
                 directory.saved_at = self.agent().cell_time().await;
-                let bytes = format::encode_in(Format::SIX, &directory);
+                let bytes = match edition {
+                    Some(edition) => format::encode_in(Format::SIX, &(directory, edition)),
+                    None => format::encode_in(Format::SIX, &directory),
+                };
                 if let Err(error) =
                     self.directory.backups.save_directory(self.cell(), version.0, bytes).await
                 {
@@ -136,7 +181,17 @@ impl DirectoryLeader {
                     continue;
                 }
             }
-            (seen, saved) = (Some(generation), digest);
+            saved = digest;
+            let fleet = Archive::of(&mirror.read()).map(|it| it.folder());
+            if let Some(fleet) = fleet.map(|folder| (folder, self.agent().cells()))
+                && noted.as_ref() != Some(&fleet)
+            {
+                if Box::pin(self.note_cells_given_up(&fleet.0)).await.is_err() {
+                    continue;
+                }
+                noted = Some(fleet);
+            }
+            seen = Some(generation);
         }
     }
 }

@@ -346,7 +346,11 @@ impl DirectoryLeader {
         fill: impl FnOnce(Vec<Placed>) -> F,
     ) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
-        let failure = match fill(placed(&record)).await {
+        let filled = match Box::pin(self.check_passwords(seen)).await {
+            Ok(()) => fill(placed(&record)).await,
+            refusal => refusal,
+        };
+        let failure = match filled {
             Ok(()) => self.discard_leftovers(&record).await.map(|()| None)?,
             Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
@@ -358,9 +362,9 @@ impl DirectoryLeader {
             return self.conclude_chore(seen, failure).await;
         }
         if let Some(&BackupJob::RestoreAt { replaces: Some(id), .. }) = seen.backup_job.as_deref() {
-            Box::pin(self.prepare_to_replace(&record, id)).await?;
+            let rival = Box::pin(self.prepare_to_replace(&record, id)).await?;
             let Some((rows, record)) = self.still(seen).await? else { return Ok(()) };
-            return self.replace(rows, record, id).await;
+            return self.replace(rows, record, id, rival).await;
         }
         self.restore_suspension(seen).await?;
         let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };

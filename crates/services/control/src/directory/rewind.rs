@@ -9,9 +9,12 @@
 //!           While one of its partitions cannot be reached, the rewind waits.
 //! REWIND-5. A purge of the database also erases what its rewind has restored.
 //! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
-//!           If the former's disks are lost or old, it takes them from the archive, beforehand.
+//!           If the former's disks are lost or old, it takes them from the archive, beforehand. Old disks that have
+//!           begun a branch are a rival history, and a password stays only if both have it. Before format 9 nothing
+//!           is taken over, so a moment that has a role's password is refused.
 //! REWIND-7. An order that is repeated, even after that commit, rewinds only once.
 
+use rookery_backup::{self as backup, Heritage};
 use rookery_layout::TenantId;
 use rookery_runtime::format::Format;
 
@@ -59,28 +62,48 @@ impl DirectoryLeader {
         Withdrawer { agent: self.agent(), coordinator: &self.directory.coordinator }
     }
 
-    /// REWIND-4. It holds no lock, so a rewind that waits here can be called off.
+    /// REWIND-6, before a tenant is filled.
+    pub(super) async fn check_passwords(&self, restored: &TenantRecord) -> backup::Result<()> {
+        if let Some(BackupJob::RestoreAt { source, replay, replaces: Some(_), .. }) =
+            restored.backup_job.as_deref()
+            && self.cluster().format() < Format::NINE
+            && self.directory.backups.has_passwords(source, replay.clone()).await?
+        {
+            return Err(backup::Error::Refused(
+                "that would bring its roles' former passwords back; run `rookery fleet upgrade` first, \
+                 or restore that moment as a new database"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// REWIND-4. It holds no lock, so a rewind that waits here can be called off. It returns any rival (REWIND-6).
     pub(super) async fn prepare_to_replace(
         &self,
         restored: &TenantRecord,
         id: TenantId,
-    ) -> Result<()> {
+    ) -> Result<Option<Heritage>> {
         let (name, mirror) =
             (restored.name.strip_suffix(SUFFIX).expect("REWIND-1"), &self.agent().mirror);
-        let Some(former) = mirror.tenant(name).filter(|it| it.id == id) else { return Ok(()) };
+        let Some(former) = mirror.tenant(name).filter(|it| it.id == id) else { return Ok(None) };
         self.withdrawer().check_fenceable(&former).await?;
-        if self.cluster().format() < Format::NINE || self.withdrawer().knows_present(&former).await
-        {
-            return Ok(());
+        if self.cluster().format() < Format::NINE {
+            return Ok(None);
         }
+        let Some(BackupJob::RestoreAt { source, replay, .. }) = restored.backup_job.as_deref()
+        else {
+            return Ok(None);
+        };
         let series = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?.series(&former);
-        let may_be_of_disks = former.lacks_archived_commits()
-            && matches!(
-                restored.backup_job.as_deref(),
-                Some(BackupJob::RestoreAt { replay: None, .. })
-            );
+        let backups = &self.directory.backups;
+        if self.withdrawer().knows_present(&former).await {
+            return Ok(backups.rival_heritage(&series, &former.home().placed(), source).await?);
+        }
+        let may_be_of_disks = former.lacks_archived_commits() && replay.is_none();
         let heir = (&restored.home().placed(), restored.account());
-        Ok(self.directory.backups.hand_down_archived(&series, heir, may_be_of_disks).await?) // REWIND-6
+        backups.hand_down_archived(&series, heir, may_be_of_disks).await?;
+        Ok(None)
     }
 
     /// REWIND-5, before the tenant with this id, which has or had that name, is purged.
@@ -106,6 +129,7 @@ impl DirectoryLeader {
         mut rows: Rows,
         mut restored: TenantRecord,
         id: TenantId,
+        rival: Option<Heritage>,
     ) -> Result<()> {
         let (feed, own_name) = (&self.directory.feed, restored.name.clone());
         let name = own_name.strip_suffix(SUFFIX).expect("REWIND-1");
@@ -126,7 +150,7 @@ impl DirectoryLeader {
             return Err(Error::busy(name));
         }
         self.withdrawer().fence(&former, present).await?; // REWIND-4
-        self.withdrawer().hand_down(&self.directory.backups, &former, &restored).await?;
+        self.withdrawer().hand_down(&self.directory.backups, &former, rival, &restored).await?;
         let order = restored.hold().filter(|_| self.cluster().format() >= Format::TEN);
         let order =
             order.map(|it| former.verifier.noting(Inheritance::Rewind, TenantId(it.order())));

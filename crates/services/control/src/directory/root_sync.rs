@@ -150,7 +150,7 @@ impl DirectoryLeader {
         join_all(cells.into_iter().map(&ask)).await
     }
 
-    async fn edition(&self, rows: &mut Rows) -> Result<Edition> {
+    pub(super) async fn edition(&self, rows: &mut Rows) -> Result<Edition> {
         let succession = rows.succession().await?;
         let single =
             if succession.root == self.cell() { Single::FleetWide } else { Single::Copied };

@@ -56,6 +56,11 @@ impl ArchivePolicy for Archiving {
         Archive::of(&self.agent.mirror.read()).map(|it| it.folder())
     }
 
+    fn branch_folders(&self) -> Vec<Address> {
+        let archive = Archive::of(&self.agent.mirror.read());
+        archive.map(|it| it.writer.archives(&it.policy.root)).unwrap_or_default()
+    }
+
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)> {
         let record = self.agent.mirror.read().own.get(&partition)?.clone();
         Some((record.home().placed(), record.partitions.len() > 1))

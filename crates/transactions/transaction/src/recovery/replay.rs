@@ -10,14 +10,14 @@ use rookery_kv::{
 };
 use rookery_layout::Layout;
 use rookery_multiraft::{Change, Command, RunId, Timestamp, Write};
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format};
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::commit::outcome::{TRANSACTIONS, decode};
 use crate::commit::prepared::layout_written;
-use crate::leader::COUNT_BITS;
+use crate::leader::{COUNT_BITS, OnApply};
 use crate::reading::read::Reader;
 use crate::recovery::restore::{PAGES, RESTORED};
 use crate::writing::buffer::Pending;
@@ -104,6 +104,14 @@ impl LogRecord {
         }))
     }
 
+    /// What [`Leader::remark`] has put into an entry, if it has.
+    pub fn remark_of(entry: &Entry) -> kv::Result<Option<&[u8]>> {
+        Ok(match Command::of(entry).map_err(malformed)? {
+            Some(Command::Remark(remark)) => Some(remark),
+            _ => None,
+        })
+    }
+
     /// Zero for one that only stages.
     pub fn timestamp(&self) -> Timestamp {
         match self.effect {
@@ -151,6 +159,17 @@ fn size_of_row(key: &[u8], row: Option<&[u8]>) -> IndexSize {
 }
 
 impl Leader {
+    /// Has the log keep this until it is archived. It needs format 11, and keeps no handover waiting.
+    pub async fn remark(&self, remark: &[u8]) -> kv::Result<()> {
+        if self.is_draining() {
+            return Err(kv::Error::LeaderLost);
+        }
+        let command = Command::Remark(serde_bytes::Bytes::new(remark));
+        let command = format::encode_in(Format::ELEVEN, &command);
+        let applied = self.propose_locked(&mut *self.lock()?, command, OnApply::Nothing);
+        applied.await.map_err(|_| kv::Error::LeaderLost)
+    }
+
     /// Commits a batch, and takes [`Leader::pages_loaded`] from the start of `progress` to its end. The rows may
     /// be later than the batch, so a patch of one that is not there does nothing.
     pub async fn replay(

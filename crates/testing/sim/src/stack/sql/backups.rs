@@ -4,6 +4,7 @@
 //! account, all the money, and every transfer that was acknowledged before the backup was asked for.
 //! `make test` tries a sample, and `make crash-points` every step and many seeds.
 
+mod clocks;
 mod damage;
 mod former_lives;
 mod moments;

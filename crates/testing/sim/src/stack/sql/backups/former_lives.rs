@@ -76,6 +76,37 @@ fn each_moment_between_a_new_branch_and_its_first_backup_is_restored() {
     }
 }
 
+/// The place takes logs throughout, but no backup.
+#[test]
+fn each_moment_of_branches_that_ended_before_their_first_backup_is_restored() {
+    let story = async |bank: Arc<Bank>, partitions| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        *bank.stack.listing.files.closed_place.lock() = Some(format!("/vault/{}/", name(0)).leak());
+        let mut moments = Vec::new();
+        for place in ["", "second", "third", "fourth"] {
+            if !place.is_empty() {
+                bank.move_to(place, bank.fleet.machines().collect()).await;
+            }
+            for _ in 0..2 {
+                bank.pay().await;
+                moments.push(bank.quiet_moment().await);
+            }
+            // The nodes let go of their logs.
+            bank.wait(100).await;
+        }
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.back_up_anew().await;
+        bank.wait(10).await;
+        for (entries, moment) in (1..).zip(moments) {
+            assert_eq!(bank.entries_at(&moment).await, entries);
+        }
+    };
+    for partitions in [1, 3] {
+        play(super::clocks::seed(), |bank| story(bank, partitions), |_, _| {});
+    }
+}
+
 #[test]
 fn a_lost_cluster_has_its_idle_moments_but_not_those_at_which_its_place_was_away() {
     let first_life = async |bank: Arc<Bank>, partitions| {

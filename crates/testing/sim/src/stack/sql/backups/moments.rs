@@ -33,7 +33,7 @@ const DIGEST: &str = "SELECT
     (SELECT count(*) FROM entry),
     (SELECT string_agg(tablename, ',' ORDER BY tablename) FROM pg_tables WHERE schemaname = 'public')";
 
-fn written(micros: i64) -> String {
+pub(super) fn written(micros: i64) -> String {
     Timestamp::from_microsecond(micros).unwrap().to_string()
 }
 

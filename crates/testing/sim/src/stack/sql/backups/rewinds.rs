@@ -18,6 +18,16 @@ impl Bank {
         self.fleet.on(machine, |_| call(control)).await.unwrap()
     }
 
+    async fn passwords_that_open(&self) -> Vec<bool> {
+        let mut opens = Vec::new();
+        for (role, password) in [("kept", "old"), ("changed", "old"), ("changed", "new")] {
+            let mut login = self.stack.listing.credentials(0);
+            let login = login.user(role).password(password);
+            opens.push(self.stack.listing.log_in(&self.fleet, login, 0).await.is_ok());
+        }
+        opens
+    }
+
     /// It gets no rows until `withholds_rows` is cleared.
     async fn order_slow_rewind(&self) {
         self.stack.listing.files.withholds_rows.store(true, Relaxed);
@@ -320,13 +330,7 @@ fn a_rewind_from_old_disks_brings_back_no_password_that_the_archive_knows_to_be_
         bank.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
         bank.fleet.insist("be stopped", async || bank.show(0).await.failure).await;
         bank.rewind(to.unwrap_or(&moment)).await;
-        let mut opens = Vec::new();
-        for (role, password) in [("kept", "old"), ("changed", "old"), ("changed", "new")] {
-            let mut login = bank.stack.listing.credentials(0);
-            let login = login.user(role).password(password);
-            opens.push(bank.stack.listing.log_in(&bank.fleet, login, 0).await.is_ok());
-        }
-        opens
+        bank.passwords_that_open().await
     };
     for to in [None, Some("latest"), Some("present")] {
         assert_eq!(
@@ -334,6 +338,52 @@ fn a_rewind_from_old_disks_brings_back_no_password_that_the_archive_knows_to_be_
             [true, false, to != Some("present")],
             "{to:?}"
         );
+    }
+}
+
+/// The old disks' log may be the shorter or the longer. Disks that have only moved know the present.
+#[test]
+fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_former_branch_has_changed()
+ {
+    let story = async |bank: Arc<Bank>, are_old: bool, payments: usize| {
+        const CHANGE: &str = "ALTER ROLE changed PASSWORD 'new'";
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.run("CREATE USER kept PASSWORD 'old'; CREATE USER changed PASSWORD 'old'").await;
+        bank.wait(200).await;
+        let disks = Vec::from_iter(bank.fleet.machines().map(|it| bank.fleet.back_up(it)));
+        for _ in 0..10 {
+            bank.pay().await;
+        }
+        if are_old {
+            bank.run(CHANGE).await;
+        }
+        let moment = bank.quiet_moment().await;
+        bank.pay().await;
+        bank.wait(5).await;
+        if are_old {
+            *bank.stack.listing.place.lock() = "elsewhere";
+            bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
+            bank.fleet.machines().for_each(|it| bank.fleet.start(it));
+            bank.wait(5).await;
+            bank.fleet.machines().for_each(|it| bank.fleet.accept(bank.fleet.id(it)));
+        } else {
+            bank.move_to("elsewhere", bank.fleet.machines().collect()).await;
+            bank.fleet
+                .insist("change", async || bank.session(0).run_script(CHANGE).await.ok())
+                .await;
+        }
+        for _ in 0..payments {
+            bank.pay().await;
+        }
+        bank.back_up_anew().await;
+        bank.rewind(&moment).await;
+        assert_eq!(bank.entries(0).await, 10);
+        bank.passwords_that_open().await
+    };
+    for (are_old, payments) in [(true, 0), (true, 30), (false, 0), (false, 30)] {
+        let opens = play(super::clocks::seed(), |bank| story(bank, are_old, payments), |_, _| {});
+        assert_eq!(opens, [true, false, !are_old], "{are_old}, {payments}");
     }
 }
 

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""If nodes restart before they have archived their clean cuts, those moments are ordered by clocks that differ.
+"""Until `fleet upgrade`, if nodes restart before they have archived their clean cuts, those moments are ordered by clocks that differ.
 
-Cause: logs wait for the place on disk, and clean cuts only in memory (backup/src/archive/clean_cuts.rs).
+Cause: logs wait for the place on disk, and before format 11 clean cuts only in memory (backup/src/archive/clean_cuts.rs).
 """
 from _archive import *
 
-with Cluster(*SMALL) as c:
-    put_ahead, place, url = clock_of(c, 1), directory_place(c), c.create("app", tps=200, size="100MB")
+with Cluster.sample(10) as c:
+    put_ahead, place, url = clock_of(c, 1), directory_place(c, "--every", "1d"), c.create("app", tps=200, size="100MB")
     c("fleet", "autopilot", "off"), sql(url, "CREATE TABLE t (id int PRIMARY KEY)"), c.split("app", 2)
     for node, partition in enumerate(c.json("db", "show", "app")["partitions"]):
         c("db", "move", "app", "--partition", partition["id"], "--to", node, "--wait")

@@ -1,0 +1,177 @@
+//! The moments of a split database whose leaders' clocks differ, through faults and in idleness.
+
+use super::super::voters_of;
+use super::moments::written;
+use super::*;
+use crate::stack::Stack;
+
+const ROWS: usize = 24;
+const SECOND_MICROS: i64 = 1_000_000;
+
+pub(super) fn seed() -> u64 {
+    std::env::var("SEED").map_or(0, |it| it.parse().unwrap())
+}
+
+impl Bank {
+    /// Returns the machines that hold each partition.
+    async fn open_for_turns(&self, partitions: usize) -> Vec<Vec<usize>> {
+        self.fleet.world.make_punctual();
+        self.open_lightly(partitions).await;
+        self.run("CREATE TABLE turn (id int PRIMARY KEY, n int)").await;
+        self.run(&format!("INSERT INTO turn SELECT generate_series(1, {ROWS}), 0")).await;
+        let mut holders = Vec::new();
+        for partition in self.fleet.stack.partitions(0) {
+            let voters = self.fleet.insist("find voters", || voters_of(&self.fleet, partition));
+            holders.push(voters.await.iter().map(|&it| Fleet::machine_named_in(it)).collect());
+        }
+        holders
+    }
+
+    async fn lead_from(&self, place: usize, machine: usize) {
+        let (partition, to) = (self.fleet.stack.partitions(0)[place], self.fleet.id(machine));
+        let order = || self.stack.reshape(&self.fleet, partition, vec![to], None);
+        self.fleet.insist("move", order).await;
+    }
+
+    /// Sessions take turns at updating these rows. Returns when each was answered.
+    async fn take_turns(&self, ids: &[usize], turns: usize) -> Vec<i64> {
+        let mut times = Vec::new();
+        for (n, id) in (1..=turns).zip(ids.iter().cycle()) {
+            let update = format!("UPDATE turn SET n = {n} WHERE id = {id}");
+            self.fleet
+                .insist("update", async || self.session(0).run_script(&update).await.ok())
+                .await;
+            times.push(self.time());
+            self.fleet.outside.sleep(2 * PROBE_PAUSE).await;
+        }
+        times
+    }
+
+    /// The last turn that the moment has. It must have all before that.
+    async fn last_turn_at(&self, moment: &str, ids: &[usize]) -> Result<usize, String> {
+        let query = format!("SELECT min(n), max(n) FROM turn WHERE id = ANY (ARRAY{ids:?})");
+        let row = self.read(self.restore_at(moment).await?, &query).await.remove(0);
+        let [first, last] = [0, 1].map(|it| row[it].parse::<usize>().unwrap());
+        assert_eq!(first, last.saturating_sub(ids.len() - 1), "up to turn {last}, at {moment}");
+        Ok(last)
+    }
+}
+
+/// What has committed a second before a moment is in it, and nothing from a second after.
+fn assert_is_timely(last_turn: usize, moment: i64, times: &[i64]) {
+    let [least, most] =
+        [-1, 1].map(|it| times.partition_point(|&at| at < moment + it * SECOND_MICROS));
+    assert!(
+        (least..=most + 1).contains(&last_turn),
+        "{last_turn} is not within {least} and {most}"
+    );
+}
+
+#[test]
+fn clean_cuts_outlast_a_restart_while_the_place_is_away() {
+    let story = async |bank: Arc<Bank>| {
+        let ids = Vec::from_iter(1..=ROWS);
+        bank.open_for_turns(2).await;
+        for place in 0..2 {
+            bank.lead_from(place, place).await;
+        }
+        bank.archive().await;
+        *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+        bank.fleet.set_clock_error(1, SECOND_MICROS);
+        let times = bank.take_turns(&ids, 250).await;
+        bank.crash(bank.fleet.machines().collect());
+        bank.fleet.set_clock_error(1, 0);
+        bank.wait(10).await;
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.wait(10).await;
+        for &time in times[50..200].iter().step_by(30) {
+            assert_is_timely(bank.last_turn_at(&written(time), &ids).await.unwrap(), time, &times);
+        }
+        // The last commits may have no cut after them.
+        for tenths in (0..20).step_by(2) {
+            let time = times[249] + tenths * SECOND_MICROS / 10;
+            bank.last_turn_at(&written(time), &ids).await.unwrap();
+        }
+    };
+    play(seed(), story, |_, _| {});
+}
+
+#[test]
+fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_differ() {
+    let story = async |bank: Arc<Bank>, skew_micros: i64| {
+        let holders = bank.open_for_turns(3).await;
+        // Most of one partition, but not of the others, nor of the directory.
+        let choose = |(down, spared): (usize, usize)| {
+            let doomed =
+                Vec::from_iter((0..3).filter(|&it| it != spared).map(|it| holders[down][it]));
+            let left = |all: &[usize]| {
+                Vec::from_iter(all.iter().copied().filter(|it| !doomed.contains(it)))
+            };
+            let [home, other, directory] =
+                [&holders[0][..], &holders[3 - down], &[0, 1, 2]].map(left);
+            let is_fit = [&home, &other, &directory].iter().all(|it| it.len() > 1);
+            is_fit.then(|| (down, doomed, home[0], other[usize::from(other[0] == home[0])]))
+        };
+        let choices = (1..3).flat_map(|down| (0..3).map(move |spared| (down, spared)));
+        let (down, doomed, home, other) = { choices }.find_map(choose).unwrap();
+        bank.lead_from(0, home).await;
+        bank.lead_from(3 - down, other).await;
+        let (mut ids, down) = (Vec::new(), bank.fleet.stack.partitions(0)[down]);
+        for id in 1..=ROWS {
+            let revision = || bank.fleet.leader_of(down).unwrap().1.state().revision;
+            let before = revision();
+            bank.run(&format!(
+                "UPDATE turn SET n = 1 WHERE id = {id}; UPDATE turn SET n = 0 WHERE id = {id}"
+            ))
+            .await;
+            bank.wait(1).await;
+            ids.extend((revision() == before).then_some(id));
+        }
+        bank.archive().await;
+        doomed.iter().for_each(|&it| bank.fleet.crash(it));
+        bank.wait(10).await;
+        bank.fleet.set_clock_error(other, skew_micros);
+        let times = bank.take_turns(&ids, 250).await;
+        doomed.iter().for_each(|&it| bank.fleet.start(it));
+        bank.wait(20).await;
+        for &time in times[75..].iter().step_by(60) {
+            match bank.last_turn_at(&written(time), &ids).await {
+                Ok(last) => assert_is_timely(last, time, &times),
+                Err(refusal) => {
+                    assert_ne!(skew_micros, 0, "{refusal}");
+                    let (before, after) =
+                        refusal.split_once("such as ").unwrap().1.split_once(" or ").unwrap();
+                    bank.last_turn_at(before, &ids).await.unwrap();
+                    bank.last_turn_at(after, &ids).await.unwrap();
+                }
+            }
+        }
+        for moment in [bank.quiet_moment().await, "latest".into()] {
+            assert_eq!(bank.last_turn_at(&moment, &ids).await, Ok(250));
+        }
+    };
+    for skew_micros in [0, 80_000, SECOND_MICROS, -SECOND_MICROS] {
+        play_on(9, seed(), |bank| story(bank, skew_micros), |_, _| {});
+    }
+}
+
+/// A clean cut advances the leaders' clocks, which is no commit that needs another.
+#[test]
+fn an_idle_database_takes_no_clean_cuts_though_its_leaders_clocks_differ() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_for_turns(3).await;
+        for (place, skew_micros) in [0, 40_000, -40_000].into_iter().enumerate() {
+            bank.lead_from(place, place).await;
+            bank.fleet.set_clock_error(place, skew_micros);
+        }
+        bank.archive().await;
+        bank.take_turns(&Vec::from_iter(1..=ROWS), 50).await;
+        bank.wait(30).await;
+        let before = bank.files();
+        bank.wait(30).await;
+        let mut new = bank.files();
+        new.retain(|it| it.contains("/incoming/") && !before.contains(it));
+        assert_eq!(new, [""; 0]);
+    };
+    play(seed(), story, |_, _| {});
+}

@@ -1,0 +1,25 @@
+# A moment lacked an earlier commit while a partition was down, or after a restart
+
+**Found by.** An independent test of clean cuts.
+
+**How it showed.** One leader's clock was a second ahead. A restore had one session's commit and lacked another's earlier one, in silence. It took a partition
+without a leader, or a restart of the nodes before that time was archived.
+
+**Cause.** A clean cut needs every partition, and waited for the place only in memory. A moment with no clean cut near was taken for one at which the clocks had agreed.
+
+**Fix.** In format 11 the home puts each clean cut into its log, so it reaches the archive whenever the commits do. A leader that waits for a survey compares
+the clocks of the partitions that do answer. If they differ, or did at the last survey, it logs a *doubt* about its new commits. A moment in doubt is rounded
+by up to 0.6 s, or else refused with one on each side that can be had. The half second after a clean cut is restored as that cut, since a crash may have kept the next from being taken.
+
+Two other ways were weighed:
+
+- Archive every survey, and refuse a moment that has none. That is exact, but takes every failover's moments from clusters whose clocks agree.
+- Cut just the partitions that answer. The silent one's last commits may have later timestamps than that cut, so it is not clean.
+
+**Still open.** Nothing can be logged before format 11 is in force. Nothing is surveyed while backups have no schedule, though those commits may be archived
+later. And a leader that reaches no other cannot see that a clock has jumped meanwhile. See `tests/known-issues/archive/moment_reorders_sessions_until_the_upgrade.py`.
+
+**Test.** `clean_cuts_outlast_a_restart_while_the_place_is_away`, `while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_differ`.
+
+**Cost.** Format 11. While clocks differ and a split database commits, up to four small entries a second in its home's log. If a partition is down then, and the
+others go on committing, those moments are refused.

@@ -40,6 +40,19 @@ impl Place {
         place
     }
 
+    /// The files in which the cells list their databases.
+    fn lists(&self) -> Vec<PathBuf> {
+        let inside = |folder: PathBuf| {
+            fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path())
+        };
+        let files = inside(self.files.path().into()).flat_map(|it| inside(it.join("directory")));
+        let mut lists = Vec::from_iter(
+            files.filter(|it| it.extension().is_none() && !it.to_string_lossy().contains('#')),
+        );
+        lists.sort();
+        lists
+    }
+
     fn file(&self, backup: &str, name: &str) -> PathBuf {
         self.files.path().join(&backup[self.address.len() + 1..]).join(name)
     }
@@ -571,12 +584,10 @@ fn the_fleet_comes_back_with_the_roots_tokens_though_a_cell_that_missed_a_revoca
         tokens.iter().all(|&(token, should)| works(token) == should).then_some(())
     };
     let saved_at = || {
-        let archive = fs::read_dir(place.files.path())
-            .ok()?
-            .flatten()
-            .find(|it| it.path().join("directory").exists())?;
-        let lists = fs::read_dir(archive.path().join("directory")).ok()?.flatten();
-        let lists = lists.filter(|it| it.file_name().to_string_lossy().starts_with("2-"));
+        let lists = place
+            .lists()
+            .into_iter()
+            .filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("2-"));
         lists.filter_map(|it| it.metadata().ok()?.modified().ok()).max()
     };
     eventually("the far cell's list", saved_at);
@@ -591,4 +602,34 @@ fn the_fleet_comes_back_with_the_roots_tokens_though_a_cell_that_missed_a_revoca
     eventually("the far cell to save its list again", || (saved_at() > before).then_some(()));
     far.iter().for_each(|&node| cluster.kill(node));
     assert_eq!(restores(&tokens), Some(()));
+}
+
+/// A list is removed only after its successor is written, so one that is seen to lack it twice was saved without it.
+#[test]
+fn a_database_that_changes_cells_is_in_some_archived_list_throughout() {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    cluster.create("wanderer");
+    let lists =
+        || place.lists().into_iter().map(|it| fs::read(it).ok()).collect::<Option<Vec<_>>>();
+    let holders = |lists: &[Vec<u8>]| {
+        lists.iter().filter(|it| it.windows(8).any(|it| it == b"wanderer")).count()
+    };
+    eventually("its first list", || lists().filter(|it| holders(it) == 1));
+    for _ in 0..4 {
+        let to = 1 - cluster.show("wanderer")["cell"].as_u64().unwrap();
+        cluster.run(&format!("db move wanderer --cell {to}"));
+        let is_handed_on = |path: &PathBuf| {
+            let has_it = fs::read(path).is_ok_and(|it| holders(&[it]) == 1);
+            has_it == path.file_name().unwrap().to_string_lossy().starts_with(&format!("{to}-"))
+        };
+        eventually("the new cell's list to be the only one", || {
+            if let Some(seen) = lists().filter(|it| holders(it) == 0) {
+                assert_ne!(Some(seen), lists(), "no list has it");
+            }
+            place.lists().iter().all(is_handed_on).then_some(())
+        });
+        cluster.run(&format!("db move wanderer --cell {to} --wait"));
+    }
 }

@@ -21,6 +21,19 @@ fn parse(name: &str) -> Option<(CellId, u64)> {
     Some((CellId(cell.parse().ok()?), u64::from_str_radix(version, 16).ok()?))
 }
 
+fn name_of(cell: CellId, version: u64) -> String {
+    format!("{cell}-{version:016x}")
+}
+
+/// The latest comes last.
+fn versions_of(cell: CellId, files: &BTreeMap<String, u64>) -> impl Iterator<Item = u64> {
+    files.keys().filter_map(|name| parse(name)).filter(move |it| it.0 == cell).map(|it| it.1)
+}
+
+fn body_of(file: &[u8]) -> Option<Vec<u8>> {
+    file.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum).map(|it| it.0.to_vec())
+}
+
 fn cells_among(Listing { files, .. }: &Listing) -> BTreeSet<CellId> {
     let signed = files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
     let cells = signed.map(CellId).chain(files.keys().filter_map(|name| Some(parse(name)?.0)));
@@ -30,11 +43,15 @@ fn cells_among(Listing { files, .. }: &Listing) -> BTreeSet<CellId> {
 impl Backups {
     /// It takes the place of the cell's earlier versions. Without a schedule it only keeps an archive current
     /// that there is, so that a restore from there lacks no later database.
+    ///
+    /// A later version is a successor's, or is of a history that the cell has left for older disks. That goes too
+    /// if `is_present` says so, which is asked once the versions have been listed.
     pub async fn save_directory(
         &self,
         cell: CellId,
         version: u64,
         mut bytes: Vec<u8>,
+        is_present: impl Future<Output = bool>,
     ) -> Result<()> {
         let archive = self.archiver.policy.folder().await;
         let archive =
@@ -46,24 +63,38 @@ impl Backups {
             return Ok(());
         }
         bytes.extend(checksum(&bytes));
-        self.backup_store
-            .put(&folder.join(&format!("{cell}-{version:016x}")), bytes.into())
-            .await?;
+        self.backup_store.put(&folder.join(&name_of(cell, version)), bytes.into()).await?;
         let sign = format!("{cell}{CELL_SUFFIX}");
         if !earlier.contains_key(&sign) {
             self.backup_store.put(&folder.join(&sign), Default::default()).await?;
         }
-        for name in earlier.into_keys() {
-            if parse(&name).is_some_and(|it| it.0 == cell && it.1 < version) {
-                self.backup_store.remove(&folder.join(&name)).await?;
-            }
+        let mut others = Vec::from_iter(versions_of(cell, &earlier).filter(|&it| it != version));
+        if others.last().is_some_and(|&it| it > version) && !is_present.await {
+            others.retain(|&it| it < version);
+        }
+        for other in others.into_iter().rev() {
+            self.backup_store.remove(&folder.join(&name_of(cell, other))).await?;
         }
         Ok(())
     }
 
-    pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
+    pub async fn directory_versions(&self, archive: &Address, cell: CellId) -> Result<Vec<u64>> {
         let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
-        Ok(files.keys().filter_map(|name| parse(name)).any(|it| it.0 == cell))
+        Ok(versions_of(cell, &files).collect())
+    }
+
+    /// The cell's latest, unless it has none that is sound.
+    pub async fn read_directory(&self, archive: &Address, cell: CellId) -> Result<Option<Vec<u8>>> {
+        let Some(version) = self.directory_versions(archive, cell).await?.pop() else {
+            return Ok(None);
+        };
+        let bytes =
+            self.backup_store.get(&archive.join(FOLDER).join(&name_of(cell, version))).await?;
+        Ok(bytes.and_then(|it| body_of(&it)))
+    }
+
+    pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
+        Ok(!self.directory_versions(archive, cell).await?.is_empty())
     }
 
     /// Those that have saved a directory there, and are not known there to be given up.
@@ -100,11 +131,7 @@ impl Backups {
         for file in latest.into_values() {
             let bytes = self.backup_store.get(&file).await?;
             let bytes = bytes.ok_or_else(|| Error::Interrupted(format!("{file} was replaced")))?;
-            let body = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
-            all.push(
-                body.map(|it| it.0.to_vec())
-                    .ok_or_else(|| format!("{file} has the wrong checksum")),
-            );
+            all.push(body_of(&bytes).ok_or_else(|| format!("{file} has the wrong checksum")));
         }
         Ok(all)
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use rookery_auth::hash;
 use rookery_backup::Address;
 use rookery_layout::{Quota, TenantId};
-use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format, FormatError};
+use rookery_runtime::{CellId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 use super::root_sync::Edition;
@@ -31,7 +31,7 @@ const DEPARTURE_RETRY_PAUSE: Duration = Duration::from_secs(8);
 /// From format 11 on, in a fleet of several cells, its file goes on with an [`Edition`].
 #[derive(Serialize, Deserialize)]
 pub struct ArchivedDirectory {
-    /// The cell's own, but for those that are dropped or being restored.
+    /// The cell's own, but for those that are dropped or being restored. One that leaves stays until its new cell lists it.
     pub tenants: Vec<ArchivedTenant>,
     /// These two are the whole fleet's.
     pub tokens: Vec<TokenRecord>,
@@ -61,13 +61,41 @@ fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
     earlier.iter().map(|&it| record.verifier.noting(Inheritance::Lineage, it)).collect()
 }
 
+fn departures(mirror: &Mirror) -> impl Iterator<Item = Arc<TenantRecord>> {
+    let is_archived = mirror.read().fleet_settings.archives_logs();
+    mirror.departures().into_iter().filter(move |it| is_archived && !it.is_dropped())
+}
+
+/// What a directory's leader knows of its list in the archive.
+#[derive(Default)]
+struct Keeper {
+    /// The mirror's generation, unless something else calls for another look.
+    seen: Option<u64>,
+    saved: Option<Saved>,
+    /// The digest of the first list of this term, and whether a later one has differed.
+    first: Option<[u8; 32]>,
+    has_changed: bool,
+    edition: Option<Edition>,
+    handed_on: Vec<Arc<TenantRecord>>,
+    /// The cells that the fleet had when it last looked there for those that were given up.
+    noted: Option<(Address, Vec<CellId>)>,
+}
+
+struct Saved {
+    folder: Address,
+    version: u64,
+    /// The list's digest, its edition, and whether logs were archived.
+    contents: ([u8; 32], Option<Edition>, bool),
+}
+
 impl ArchivedDirectory {
     /// With how far its copies of the fleet's records reach. A cell that is cut off may save old ones late.
     pub fn decode(bytes: &[u8]) -> std::result::Result<(ArchivedDirectory, Edition), FormatError> {
         format::decode(bytes).or_else(|_| Ok((format::decode(bytes)?, Edition::default())))
     }
 
-    fn of(mirror: &Mirror) -> ArchivedDirectory {
+    /// `handed_on` are departures that their new cells list.
+    fn of(mirror: &Mirror, handed_on: &[Arc<TenantRecord>]) -> ArchivedDirectory {
         let is_in_force = mirror.read().fleet_settings.format >= Format::EIGHT;
         let archive = Archive::of(&mirror.read()).filter(|_| is_in_force);
         let describe = |it: Arc<TenantRecord>| {
@@ -87,8 +115,9 @@ impl ArchivedDirectory {
                 is_suspended: mirror.read().suspended.contains(&it.id),
             }
         };
-        let tenants =
-            mirror.served().into_iter().filter(|it| !it.is_restoring()).map(describe).collect();
+        let mut tenants = mirror.served();
+        tenants.extend(departures(mirror).filter(|it| !handed_on.contains(it)));
+        let tenants = tenants.into_iter().filter(|it| !it.is_restoring()).map(describe).collect();
         let state = mirror.read();
         let (tokens, quotas) =
             (state.tokens.values().cloned().collect(), Vec::from_iter(state.quotas.clone()));
@@ -137,61 +166,78 @@ impl DirectoryLeader {
         Ok(edition)
     }
 
+    /// Whether the cell that a tenant leaves for has it in its archived list, or logs are not archived.
+    pub(super) async fn is_archived_abroad(&self, record: &TenantRecord) -> Result<bool> {
+        let mirror = &self.agent().mirror;
+        let is_archived = mirror.read().fleet_settings.archives_logs();
+        let archive = Archive::of(&mirror.read()).filter(|_| is_archived);
+        let Some((archive, cell)) = archive.zip(record.leaving_for()) else { return Ok(true) };
+        let bytes = self.directory.backups.read_directory(&archive.folder(), cell).await?;
+        let list = bytes.and_then(|it| ArchivedDirectory::decode(&it).ok());
+        Ok(list.is_some_and(|it| it.0.tenants.iter().any(|it| *it.name == *record.name)))
+    }
+
     /// Runs until the term ends.
     pub(super) async fn keep_archived(&self) {
-        let (mut noted, mut edition) = (None, None);
-        let (mirror, mut seen, mut saved) = (&self.agent().mirror, None, None);
+        let (backups, mut keeper) = (&self.directory.backups, Keeper::default());
         for round in (0..ROUNDS_PER_LOOK).cycle() {
             self.cluster().env().sleep(SAVE_PAUSE).await;
-            if let (0, Some((_, Some(folder), true))) = (round, &saved)
-                && self.directory.backups.has_directory(folder, self.cell()).await == Ok(false)
+            if let (0, Some(Saved { folder, version, contents: (.., true) })) =
+                (round, &keeper.saved)
+                && backups
+                    .directory_versions(folder, self.cell())
+                    .await
+                    .is_ok_and(|it| !it.contains(version))
             {
-                (seen, saved) = (None, None);
+                (keeper.seen, keeper.saved) = (None, None);
             }
-            if mirror.read().fleet_settings.backups.is_some() {
-                let Ok(now) = Box::pin(self.archived_edition(edition)).await else { continue };
-                seen.take_if(|_| now != edition);
-                edition = now;
+            if let Err(error) = Box::pin(self.archive_list(&mut keeper)).await {
+                tracing::info!(%error, "the directory will be archived later");
             }
-            let (generation, version) = (mirror.generation(), mirror.cursor());
-            let settings = mirror.read().fleet_settings.clone();
-            if seen == Some(generation)
-                || settings.format < Format::SIX
-                || settings.backups.is_none()
-            {
-                continue;
-            }
-            let (mut directory, folder) =
-                (ArchivedDirectory::of(mirror), Archive::of(&mirror.read()).map(|it| it.folder()));
-            let digest = Some((
-                hash(&format::encode(&(&directory, edition))),
-                folder,
-                settings.archives_logs(),
-            ));
-            if digest != saved {
-                directory.saved_at = self.agent().cell_time().await;
-                let bytes = match edition {
-                    Some(edition) => format::encode_in(Format::SIX, &(directory, edition)),
-                    None => format::encode_in(Format::SIX, &directory),
-                };
-                if let Err(error) =
-                    self.directory.backups.save_directory(self.cell(), version.0, bytes).await
-                {
-                    tracing::info!(%error, "the directory will be archived later");
-                    continue;
-                }
-            }
-            saved = digest;
-            let fleet = Archive::of(&mirror.read()).map(|it| it.folder());
-            if let Some(fleet) = fleet.map(|folder| (folder, self.agent().cells()))
-                && noted.as_ref() != Some(&fleet)
-            {
-                if Box::pin(self.note_cells_given_up(&fleet.0)).await.is_err() {
-                    continue;
-                }
-                noted = Some(fleet);
-            }
-            seen = Some(generation);
         }
+    }
+
+    async fn archive_list(&self, keeper: &mut Keeper) -> Result<()> {
+        let mirror = &self.agent().mirror;
+        let settings = mirror.read().fleet_settings.clone();
+        if settings.format < Format::SIX || settings.backups.is_none() {
+            return Ok(());
+        }
+        let (edition, mut handed_on) = (self.archived_edition(keeper.edition).await?, Vec::new());
+        for record in Vec::from_iter(departures(mirror)) {
+            if keeper.handed_on.contains(&record) || self.is_archived_abroad(&record).await? {
+                handed_on.push(record);
+            }
+        }
+        keeper.seen.take_if(|_| edition != keeper.edition || handed_on != keeper.handed_on);
+        (keeper.edition, keeper.handed_on) = (edition, handed_on);
+        let (generation, version) = (mirror.generation(), mirror.cursor().0);
+        let folder = Archive::of(&mirror.read()).map(|it| it.folder());
+        let Some(folder) = folder.filter(|_| keeper.seen != Some(generation)) else {
+            return Ok(());
+        };
+        let mut directory = ArchivedDirectory::of(mirror, &keeper.handed_on);
+        let digest = hash(&format::encode(&directory));
+        keeper.has_changed |= *keeper.first.get_or_insert(digest) != digest;
+        let contents = (digest, edition, mirror.read().fleet_settings.archives_logs());
+        if keeper.saved.as_ref().is_none_or(|it| it.contents != contents || it.folder != folder) {
+            directory.saved_at = self.agent().cell_time().await;
+            let bytes = match edition {
+                Some(edition) => format::encode_in(Format::SIX, &(directory, edition)),
+                None => format::encode_in(Format::SIX, &directory),
+            };
+            // Old disks that have only been switched on are not the history that the operator has chosen.
+            let has_changed = keeper.has_changed;
+            let is_present = async move { has_changed && self.leader.confirm().await.is_ok() };
+            self.directory.backups.save_directory(self.cell(), version, bytes, is_present).await?;
+            keeper.saved = Some(Saved { folder: folder.clone(), version, contents });
+        }
+        let fleet = (folder, self.agent().cells());
+        if keeper.noted.as_ref() != Some(&fleet) {
+            self.note_cells_given_up(&fleet.0).await?;
+            keeper.noted = Some(fleet);
+        }
+        keeper.seen = Some(generation);
+        Ok(())
     }
 }

@@ -231,3 +231,38 @@ fn a_database_that_is_brought_back_is_the_latest_again_and_lacks_the_moments_in_
         play(0, |bank| story(bank, is_rewound), |_, _| {});
     }
 }
+
+/// The history that they have left had more elections, and so the higher versions.
+#[test]
+fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
+    let first_life = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(200).await;
+        let disks = Vec::from_iter(bank.fleet.machines().map(|it| bank.fleet.back_up(it)));
+        for _ in 0..8 {
+            bank.crash(bank.fleet.machines().collect());
+            bank.wait(15).await;
+        }
+        bank.pay().await;
+        bank.wait(5).await;
+        bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
+        bank.fleet.machines().for_each(|it| bank.fleet.start(it));
+        bank.wait(5).await;
+        bank.fleet.machines().for_each(|it| bank.fleet.accept(bank.fleet.id(it)));
+        bank.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
+        bank.fleet.insist("be stopped", async || bank.show(0).await.failure).await;
+        bank.wait(10).await;
+        bank.rewind("latest").await;
+        bank.pay().await;
+        bank.wait(30).await;
+        lose(&bank)
+    };
+    let second_life = async |bank: Arc<Bank>, remains| {
+        succeed(&bank, remains).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.entries(0).await
+    };
+    let remains = play(super::clocks::seed(), first_life, |_, _| {});
+    assert_eq!(play(1, |bank| second_life(bank, remains), |_, _| {}), 2);
+}

@@ -329,7 +329,14 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
         bank.crashes_left.store(3, Relaxed);
         for _ in 0..if is_thorough() { 20 } else { 5 } {
             let moment = start + dice.below(span) as i64;
-            let copy = bank.restore_at(&written(moment)).await.unwrap();
+            let copy = match bank.restore_at(&written(moment)).await {
+                // With clocks that are seconds apart, no order is known while a partition is down.
+                Err(refusal) if jumps && refusal.contains("clocks differed") => {
+                    let offered = refusal.split_once("such as ").unwrap().1.split(" or ").next();
+                    bank.restore_at(offered.unwrap()).await.unwrap()
+                }
+                copy => copy.unwrap(),
+            };
             bank.audit(copy, 0, 0).await;
             let ahead = format!(
                 "SELECT e.id FROM entry e JOIN account a ON a.id = 1 + teller % {TELLERS} WHERE seen < balance"

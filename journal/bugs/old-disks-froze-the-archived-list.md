@@ -1,0 +1,14 @@
+# After old disks, `fleet restore` took the list of the history that was left
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** Two nodes came back on snapshots, and the database was rewound as documented. A later `fleet restore` succeeded with the state from before that rewind, and without any newer database.
+
+**Cause.** A cell's list is named by its version, which begins with the directory's term, and the highest is read. Old disks go through lower terms again.
+
+**Fix.** A leader whose list has changed in its term, as by that rewind, also removes higher versions. It confirms that it leads after it has listed them, so none is a successor's.
+Disks that have only been switched on remove none, since the higher list may have the only logins of later databases. A leader whose own list has gone writes it again.
+
+**Test.** `a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last`.
+
+**Cost.** None.

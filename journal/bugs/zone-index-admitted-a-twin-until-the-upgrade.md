@@ -8,8 +8,9 @@
 
 **Fix.** Until format 9 is in force, writers give a unique or exclusion index the keys of the zones' former histories. So it refuses just what it refused before the roll. The first write after the upgrade builds it again, as before.
 Its comparison with the table no longer passes it, since a statement from before the upgrade may still be writing former keys.
+An independent test of the fix found that the first write did not build an index again whose only zone was in its predicate. Now it does.
 
-**Test.** `a_unique_index_on_a_corrected_zone_refuses_twins_before_the_upgrade_and_after`.
+**Test.** `a_unique_index_on_a_corrected_zone_refuses_twins_before_the_upgrade_and_after`, and `a_unique_index_whose_predicate_has_a_zone_is_built_again_by_the_first_write_after_the_upgrade`.
 
 **Cost.** After the upgrade, or a restore of an earlier backup, no query reads such an index until its table is written or reindexed.
 Two rows that only the corrected history makes equal are still admitted until the upgrade, as the earlier release admits them. The rebuild reports them.

@@ -72,10 +72,11 @@ impl Formula {
 }
 
 impl Index {
-    /// Whether it computes a part, or its predicate may call a function or convert a value.
+    /// Whether it computes a part, or its predicate may call a function, convert a value or use a zone.
     pub fn is_intricate(&self) -> bool {
         let converts = |sql: &str| ["::", "||", "."].iter().any(|syntax| sql.contains(syntax));
         self.parts.iter().any(|part| part.column().is_none())
+            || self.settled_in() > Format::EIGHT
             || self.predicate.iter().any(|it| converts(&it.sql) || calls(&it.sql).next().is_some())
     }
 

@@ -2,11 +2,12 @@
 
 **Found by.** An independent test of functions and triggers.
 
-**How it showed.** A `BEFORE DELETE` trigger renumbered the siblings of a row, and the cascade then deleted them. PostgreSQL gives 27000.
+**How it showed.** A `BEFORE DELETE` trigger renumbered the siblings of a row, and the cascade then deleted them. PostgreSQL gives 27000. A sibling that got another primary key was missed, and outlived its parent.
 
 **Cause.** A cascade read each child afresh, and [asked only whose it was](cascade-took-a-moved-child.md).
 
-**Fix.** If the table has `BEFORE` triggers, the cascade keeps before-images as any other statement does. It finds its children through those, and refuses one that has been written since.
+**Fix.** If the table has `BEFORE` triggers, the cascade keeps before-images as any other statement does. It finds its children through those, and refuses one that has been updated since.
+One that a trigger has deleted is still passed over, where PostgreSQL gives 27000: that loses nothing, and programs may rely on it.
 
 **Test.** `tests/sql/cascade_triggers.slt`.
 

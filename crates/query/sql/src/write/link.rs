@@ -362,16 +362,19 @@ impl Link {
         let snapshot = self.keep_children(context, &scan);
         let snapshot = snapshot.as_deref();
         let modified = || violation::already_modified(if deletes { "deleted" } else { "updated" });
+        let mut has_missed = false;
         writer.begin(context, event).await?;
         while let Some(keys) = self.next_children(context, &mut scan, old, snapshot).await? {
             for key in &keys {
-                if !context.is_unchanged(snapshot, (self.child.rows, key)).await? {
-                    return Err(modified());
-                }
                 let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
-                let Some(stored) = &stored.sql()? else { continue };
-                // A function in a default or in a WHEN may have given it to another parent.
-                if !self.refers(context, stored, old)? {
+                let Some(stored) = &stored.sql()? else {
+                    has_missed = true;
+                    continue;
+                };
+                // Without images, a function in a default or in a WHEN may have given it to another parent.
+                if !context.is_unchanged(snapshot, (self.child.rows, key)).await?
+                    || !self.refers(context, stored, old)?
+                {
                     return Err(modified());
                 }
                 row::decode(&self.child, stored, access.reads(), &mut values)?;
@@ -386,6 +389,10 @@ impl Link {
                 }
                 writer.update(context, &change, found, &mut changed, &mut buffers).await?;
             }
+        }
+        // A child that has gone needs nothing more, unless it has only got another key.
+        if has_missed && self.has_children(context, old).await? {
+            return Err(modified());
         }
         context.state.nesting.running = outer;
         context.queue_ends(self.child.oid, Some(event.0)).await

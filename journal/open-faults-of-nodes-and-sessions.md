@@ -18,7 +18,7 @@ from their row, so a piece without a row is no proof that it is dead. A mistake 
 **Large loads with different leaders.** In the simulator three leaders each admit a load that fits alone, at one instant. A fix needs the disk's own node to grant its room, which is one more round trip
 before a large commit, and a claim that outlives its leader. It was not built. Real disks did not show it (below).
 
-**A `DELETE` beside a full disk and a lost follower.** Deletes are always admitted (DISK-4). If the only follower left is behind and has no room to catch up, the commit waits until it has, or the other is back, and keeps its locks.
+**A `DELETE` beside a full disk and a lost follower.** Deletes are always admitted (DISK-4). If the only follower left is behind and has no room to catch up, the commit waits, with its locks, until it has or the other is back. By reading, the leader steps down after 10 s, and the client then gets 40003.
 `statement_timeout` ends no commit that has begun, as in PostgreSQL with a synchronous standby. Refusing such a delete was weighed. The leader admits by the disks' room, and does not know how far a follower has come.
 By room alone it would also refuse the deletes that free a follower which is not behind. And a commit that is under way when the node is lost would still wait.
 
@@ -27,6 +27,15 @@ A node whose disk fails every read stops too: it finds the damage, hands over, a
 
 **A hole in the unflushed end of the store's manifest** is taken for damage if a sound record follows it. A script makes that state by hand, and two nodes then halt. It looks the same as a lost sector among flushed records.
 If the manifest were cut there, RocksDB would delete the files that the later records name before the log could say that they are needed. So it is left.
+
+**A full disk keeps idle databases busy.** Its node drops an append in silence and still answers heartbeats, so the leader sends it again at every tick and never sleeps. A hundred such databases took 75% of a core, for 5% before.
+A leader could treat that replica as away, but it is also what a majority falls back on, and its small appends are what lets a drop through. That changes when a group may sleep, and was not tried.
+
+**A small disk is never rebuilt.** A node sets as much aside for a compaction as its store holds, up to 1 GiB. So a snapshot of over about 45% of a small disk makes that disk short, is held up, and starts over.
+021c5893 finished it, and then refused that database's growth. A database does not grow so far on such a disk, so it takes a new disk that is smaller, or partly in other use. Letting the snapshot go on would bring back
+[a node that fills its disk](bugs/returning-node-filled-its-disk.md). It would have to be held against the free bytes, which the replica is not told.
+
+**A move restarts the clock of a wait for a lock.** By reading, the successor is sent the whole `lock_timeout` and not what is left, and counts the 15 and 20 s behind an idle writer from zero. `statement_timeout` ends on time.
 
 ## What did not show
 **`fleet forget` says "there is no node" when it is repeated.** That is true by then: the first call has taken the node out of the fleet. One that has come back and is lost again can be forgotten again.

@@ -3,7 +3,8 @@
 ## What stays
 **The end of a session aborts a reader of the catalog.** The reader has seen a table that is then dropped, so it can write only if the drop waits for it. That was tried by hand, with a `lock_timeout` below the 10 ms after
 which a reader gives way. The reader's `DROP VIEW` then succeeded. But its `DROP TYPE` of an enum that the temporary table used got 2BP01, which no retry loop handles, and a test suite's teardown does just that.
-So the 40001 stays. A real fix takes temporary objects out of the shared catalog.
+To have new transactions wait for such a drop was not built: it helps only at one gateway, and would hold up every client of a database whose sessions often end with temporary tables.
+So the 40001 stays, and a busy machine makes `make suites` meet it now and then. A real fix takes temporary objects out of the shared catalog.
 
 **Workers that each keep a connection of tokio-postgres lose it after a move.** They send what deadpool sends. The guess is [no longer made after a split](bugs/retirement-failed-pings-and-workers.md). Without it after a move,
 no database with such a pool would be packed, and the fleet's benchmarks rest on those. That such a pool is retired is [promised](../docs/connections.md), so no rule keeps both promises.

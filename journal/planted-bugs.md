@@ -72,3 +72,38 @@ Three of those 36 fell to new stories in `shadows.rs`. A dropped batch of childr
 The first story of a row that returns under its mark passed with the bug on: an update leaves a parent where it is, and only an insert brings it back.
 
 The script also built its copy twice, since a binary without an example has other features than the tests.
+
+## Couriers, and the worst bugs of 021c5893
+The depots' workload passed with fixes of key maps taken out. So `checker/src/couriers.rs` adds clients that seldom meet, use a new key each time, and idle across moves.
+With no bug on, seeds 0 to 59 pass in the simulator.
+
+| bug | edit in `tests/mended-bugs` | of 8 seeds, found by |
+| --- | --- | --- |
+| COMMIT is acknowledged and rolled back | `put_off_commit_is_taken_for_done` | 8 |
+| an answered INSERT is run again | none, since the mechanism is gone | not tried |
+| a write's error misses its EXCEPTION block | `block_awaits_no_writes` | 8 |
+| a carried transaction loses a read's lock | `carried_read_is_not_forwarded` | 8 |
+| a carried transaction doubles a key | `carried_refill_is_not_forwarded` | 2 |
+| the same | `successor_hears_of_no_key` | **none**, and 1 of 7 on an earlier build |
+| a key map denies an entry | `any_lookup_accepts_a_proof` | **none**, untraced |
+| a purge leaves a log that will not open | `failed_write_is_outlived`, `unsealed_tail_is_trusted` | not tried |
+
+With one long `RAISE DEBUG` in place of 50 notices, seven seeds missed the first. `make chaos` has no couriers yet, and has not been shown to find any of these.
+
+## 51 of the 75, by seeds alone
+Each got 45 s on one thread of a busy machine, which is 5 to 26 seeds for those that survived. No story was run, so this does not say that `make mutants` misses them.
+- **33 found, with the seed:** `ack_before_fsync` 0, `applied_before_committed` 0, `unconfirmed_reads` 3, `no_range_locks` 0, `read_locks_freed_early` 1,
+  `fence_does_not_wait` 0, `proposal_confirms` 14, `no_last_catch_up` 0, `late_follower_confirms` 35, `vote_from_an_old_disk` 3, `abort_in_doubt` 7, `whole_rows_logged`
+  0, `miss_locks_nothing` 0, `prepared_without_locks` 22, `aborted_too_soon` 2, `copy_left_out` 0, `loan_is_not_repaid` 53, `departed_partitions_disowned` 0,
+  `two_cells_responsible` 0, `stale_id_taken_for_fresh` 3, `deed_not_handed_on` 0, `offer_taken_twice` 0, `name_not_claimed` 3, `departure_taken_for_a_drop` 1,
+  `swap_across_zones` 10, `no_hazards` 0, `pointer_is_not_read` 3, `snapshot_loses_a_receipt` 0, `written_key_is_not_noted` 0, `index_is_not_copied` 0,
+  `clocks_are_not_heard` 0, `read_partition_keeps_its_clock` 0, `prepare_keeps_the_clock` 0.
+- **18 not found:** `witness_of_a_later_term`, `batch_counts_twice`, `parent_gathers_nothing`, `doomed_reader_reads_on`, `gate_stops_nobody`, `new_gate_is_empty`,
+  `lost_reply_is_an_abort`, `unconfirmed_pipeline`, `half_a_pipeline_commits`, `far_members_not_sought`, `reconnaissance_takes_no_locks`, `overtaken_writer_commits`,
+  `split_writer_does_not_certify`, `no_update_locks`, `new_transactions_run_at_once`, `one_row_is_believed_at_once`, `near_misses_teach_nothing`,
+  `predictions_are_not_stored`.
+- **24 not tried, or stopped midway:** `idle_holder_keeps_soft_locks`, `survey_ignores_the_layout`, `reader_gives_way_twice`, `unlogged_timestamps_are_lost`,
+  `capture_begins_late`, `capture_keeps_the_clock`, `later_commit_is_not_held`, `seal_does_not_wait`, `delete_misses_the_overlay`, `patch_misses_the_overlay`,
+  `fold_deletes_nothing`, `source_decides_twice`, `marked_key_is_sifted_out`, `gone_row_is_not_marked`, `new_parent_gathers_nothing`, `children_are_not_looked_at`,
+  `carried_without_locks`, `stand_in_keeps_its_view`, `paged_mark_is_taken_back_by_a_delete`, `put_uncovers_a_paged_mark`, `pages_outlast_their_shadow`,
+  `lookahead_answers_beyond_its_stretch`, `held_batch_is_dropped`, `overtaken_batch_passes_for_delivered`.

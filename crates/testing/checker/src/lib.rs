@@ -19,6 +19,7 @@
 //!
 //! They also share a workload that judges itself ([`depot`]), and a last look at all tables ([`integrity`]).
 
+pub mod couriers;
 pub mod depot;
 mod graph;
 pub mod integrity;

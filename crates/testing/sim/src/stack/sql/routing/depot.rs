@@ -42,9 +42,9 @@ async fn improvise(it: &Story, client: &Client) -> Result<(), String> {
 }
 
 /// Returns how many checks there were.
-async fn audit(client: &Client) -> Result<usize, String> {
+pub(super) async fn audit(client: &Client, laws: &[&str]) -> Result<usize, String> {
     let checks = ask(client, &format!("BEGIN READ ONLY; {}", integrity::CHECKS)).await?;
-    for check in checks.iter().map(String::as_str).chain(LAWS.iter().copied()) {
+    for check in checks.iter().map(String::as_str).chain(laws.iter().copied()) {
         assert_eq!(ask(client, check).await?, ["0"], "{check}");
     }
     ask(client, "COMMIT").await.map(|_| checks.len())
@@ -77,7 +77,7 @@ async fn meddle(it: &Story) {
             fleet.start(victim);
             it.wait(5000).await;
         }
-        fleet.insist("audit", async || audit(&it.try_connect().await?).await.ok()).await;
+        fleet.insist("audit", async || audit(&it.try_connect().await?, LAWS).await.ok()).await;
     }
 }
 
@@ -102,7 +102,7 @@ async fn trade(it: Story) {
         }
     };
     futures::join!(meddling.clone(), join_all((0..CLIENTS).map(&serve)));
-    assert!(audit(&it.connect().await).await.unwrap() >= 11);
+    assert!(audit(&it.connect().await, LAWS).await.unwrap() >= 11);
     assert!(commits.into_inner() > 20, "hardly anything has committed");
 }
 

@@ -4,6 +4,7 @@ mod absences;
 mod beginnings;
 mod carried_locks;
 mod carried_scripts;
+mod couriers;
 mod depot;
 mod fences;
 mod keys;

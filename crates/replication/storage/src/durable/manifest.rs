@@ -5,6 +5,7 @@
 //!
 //! It also takes a last record for damage if a power cut has left some of its sectors unwritten. That one is cut
 //! off. Should it have been flushed after all, the log finds the store too old, or the store misses a file.
+//! Nothing is cut if a later record may name a file, since RocksDB would delete that file.
 
 use std::fs;
 use std::path::Path;
@@ -15,7 +16,10 @@ use crate::Result;
 const BLOCK_BYTES: usize = 32 << 10;
 /// Padding, a whole record, and the first, middle and last parts of one.
 const KIND_MAX: u8 = 4;
-const BEGINNING_KINDS: [u8; 2] = [1, 2];
+const WHOLE_KIND: u8 = 1;
+const FIRST_KIND: u8 = 2;
+/// A record that adds a file holds its least and its greatest key, each with eight bytes of its own.
+const FILE_RECORD_BYTES_MIN: usize = HEADER_BYTES + 16;
 const HEADER_BYTES: usize = 7;
 const SECTOR_BYTES: usize = 512;
 
@@ -42,7 +46,8 @@ pub fn check(store: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Where the first bad record begins, if its part of some sector is blank and no sound one begins after it.
+/// Where the first bad record begins, if its part of some sector is blank and no sound one after it may name a file.
+/// The flush of a memtable appends a small record behind its own, with one sync for both.
 fn torn_record(bytes: &[u8]) -> Option<usize> {
     let mut at = 0;
     while let Some((_, end)) = sound_record(bytes, at) {
@@ -52,9 +57,13 @@ fn torn_record(bytes: &[u8]) -> Option<usize> {
     let rest = bytes.get(at..).filter(|_| at > 0)?;
     let (first, others) = rest.split_at(rest.len().min(SECTOR_BYTES - at % SECTOR_BYTES));
     let is_blank = |part: &[u8]| !part.is_empty() && part.iter().all(|&it| it == 0);
-    let begins = |at| sound_record(bytes, at).is_some_and(|it| BEGINNING_KINDS.contains(&it.0));
+    let may_name_a_file = |at| match sound_record(bytes, at) {
+        Some((WHOLE_KIND, end)) => end - at >= FILE_RECORD_BYTES_MIN,
+        Some((kind, _)) => kind == FIRST_KIND,
+        None => false,
+    };
     let is_torn = is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank);
-    (is_torn && !(at..bytes.len()).any(begins)).then_some(at)
+    (is_torn && !(at..bytes.len()).any(may_name_a_file)).then_some(at)
 }
 
 /// Its kind and its end.

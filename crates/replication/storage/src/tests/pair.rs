@@ -230,14 +230,46 @@ fn a_record_of_the_manifest_that_is_of_no_known_kind_is_damage() {
     }
 }
 
+/// The bytes of the store's manifest, and its path.
+fn manifest(directory: &TempDir) -> (Vec<u8>, PathBuf) {
+    let name = fs::read_to_string(directory.path().join("store/CURRENT")).unwrap();
+    let file = directory.path().join("store").join(name.trim());
+    (fs::read(&file).unwrap(), file)
+}
+
+#[test]
+fn a_hole_in_the_manifest_is_cut_off_unless_a_record_after_it_names_a_file() {
+    let [_, new] = old_and_new();
+    let whole = manifest(&new).0;
+    let (mut records, mut rest) = (Vec::new(), whole.as_slice());
+    while let [_, _, _, _, low, high, ..] = *rest {
+        let (record, after) = rest.split_at(7 + usize::from(u16::from_le_bytes([low, high])));
+        records.push(record);
+        rest = after;
+    }
+    let &[.., of_a_flush, behind_it] = records.as_slice() else { panic!("nothing was flushed") };
+    let torn = |kept_bytes: usize, after: &[u8]| {
+        let copy = assemble(new.path(), new.path());
+        let hole = vec![0; 512 - whole.len() % 512];
+        let kept = &of_a_flush[of_a_flush.len() - kept_bytes..];
+        fs::write(manifest(&copy).1, [&whole, &hole, kept, after].concat()).unwrap();
+        copy
+    };
+    for kept_bytes in (0..of_a_flush.len()).step_by(9) {
+        let copy = torn(kept_bytes, behind_it);
+        let storage = Storage::open(copy.path(), options()).unwrap();
+        let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
+        assert_eq!(applied.unwrap()[..], [2]);
+    }
+    let copy = torn(20, of_a_flush);
+    let before = manifest(&copy);
+    _ = Storage::open(copy.path(), options());
+    assert!(fs::read(before.1).ok().is_none_or(|bytes| bytes == before.0), "it was cut");
+}
+
 #[test]
 fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
     let [old, new] = old_and_new();
-    let manifest = |directory: &TempDir| {
-        let name = fs::read_to_string(directory.path().join("store/CURRENT")).unwrap();
-        let file = directory.path().join("store").join(name.trim());
-        (fs::read(&file).unwrap(), file)
-    };
     for lost_sectors in 1..8 {
         let copy = assemble(new.path(), new.path());
         let (mut bytes, file) = manifest(&copy);

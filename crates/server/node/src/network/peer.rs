@@ -106,6 +106,10 @@ struct Received {
 }
 
 impl Progress {
+    pub fn received_bytes(&self) -> u64 {
+        self.received.bytes
+    }
+
     /// Returns what must be sent on a new connection before any new frame.
     async fn begin(&mut self, stream: &mut Stream, mut preface: Vec<u8>) -> io::Result<Vec<u8>> {
         if !std::mem::replace(&mut self.has_begun, true) {

@@ -6,6 +6,7 @@
 //!
 //! RESUME-1. The dialler names the link by a token that only the two processes know. It never makes a new link.
 //! RESUME-2. The end with the lower id decides, and the token then changes. So if both dial, one connection wins.
+//! RESUME-3. A peer that has given the link up only hangs up. So the link ends if a few connections in a row bring nothing.
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use super::secure::Secured;
 /// The most that this adds to a failover, if the peer was killed. Its machine usually refuses at once.
 const RESUMPTION_MAX: Duration = Duration::from_millis(400);
 const DIRECT_TRY_PAUSE: Duration = Duration::from_secs(2);
+const MUTE_CONNECTIONS_MAX: u32 = 4;
 
 /// Names one link on its present connection.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,8 +85,9 @@ impl Resumption {
 impl TcpNetwork {
     /// Runs a link on one connection after another, and says why it ended.
     pub(super) async fn carry(self: &Arc<Self>, peer: &Arc<Peer>, mut path: Path) -> io::Error {
-        let mut progress = Progress::default();
+        let (mut progress, mut mute_connections) = (Progress::default(), 0);
         loop {
+            let received_before = progress.received_bytes();
             let Path { secured: Secured { stream, secret }, is_detour, preface } = path;
             let (_in_use, closed) = oneshot::channel();
             self.env.spawn(self.clone().tend(peer.clone(), secret, is_detour, closed));
@@ -93,8 +96,11 @@ impl TcpNetwork {
                 next = peer.resumption.next() => Ok(next),
                 error = peer.run(self, stream, preface, &mut progress) => Err(error),
             };
+            let was_mute = progress.received_bytes() == received_before;
+            mute_connections = if was_mute { mute_connections + 1 } else { 0 };
             path = match outcome {
                 Ok(next) => next,
+                Err(error) if mute_connections >= MUTE_CONNECTIONS_MAX => return error, // RESUME-3
                 Err(error) => match Box::pin(self.reconnect(peer)).await {
                     Some(next) => next,
                     None => return error,

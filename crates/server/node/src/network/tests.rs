@@ -312,6 +312,20 @@ fn a_paused_node_loses_its_link_and_gets_a_new_one() {
 }
 
 #[test]
+fn a_node_that_wakes_does_not_keep_resuming_a_link_that_its_peer_has_given_up() {
+    let (one, two) = pair();
+    let old = one.network.peer(NodeId(2)).unwrap();
+    let token = || old.resumption.token().unwrap().0;
+    let (first_token, paused) = (token(), one.pause());
+    assert_eq!(two.call(1, "hello"), Err(CallError::Lost));
+    drop(paused);
+    eventually(|| old.link.is_broken());
+    let resumptions = token().wrapping_sub(first_token);
+    assert!(resumptions < 10, "{resumptions}");
+    eventually(|| one.call(2, "hello").is_ok());
+}
+
+#[test]
 fn a_link_outlasts_idleness_and_a_pause_of_both_its_ends() {
     let (one, two) = pair();
     let link = one.network.peer(NodeId(2)).unwrap().link.clone();

@@ -87,8 +87,8 @@ pub(crate) struct AdvisoryLocks<'a> {
     pub holdings: Option<Box<Holdings>>,
     pub prolonged: Prolonged,
     pub repetition: Repetition,
-    /// The session's own transaction, once the step has it.
-    pub transaction: Option<GlobalTxnId>,
+    /// The session's own transaction, once the step has it, and the leader that it began at.
+    pub transaction: Option<(GlobalTxnId, Arc<Leader>)>,
 }
 
 impl Holdings {
@@ -195,13 +195,23 @@ impl AdvisoryLocks<'_> {
     }
 
     /// Lets a deadlock be found that runs through these locks and through the session's transaction.
-    pub fn attend(&mut self, transaction: GlobalTxnId) -> Option<AdvisoryWaitEdge> {
-        self.transaction = Some(transaction);
+    pub fn attend(&mut self, own: GlobalTxnId, leader: Arc<Leader>) -> Option<AdvisoryWaitEdge> {
+        self.transaction = Some((own, leader));
         let held = self.holdings.iter().flat_map(|holdings| holdings.keys.values());
         let holders =
             held.map(|holding| &holding.transaction).chain(self.prolonged.values().map(|it| &it.0));
         let idle = Vec::from_iter(holders.filter_map(|it| Some(it.try_lock().ok()?.owner())));
-        (!idle.is_empty()).then(|| self.backend.coordinator.bind(self.leader, idle, transaction))
+        (!idle.is_empty()).then(|| self.bind(idle, own))
+    }
+
+    fn own_transaction(&self) -> Option<GlobalTxnId> {
+        self.transaction.as_ref().map(|it| it.0)
+    }
+
+    /// A former leader reports edges only while it has transactions, and the one that let the step in may have none.
+    fn bind(&self, idle: Vec<GlobalTxnId>, active: GlobalTxnId) -> AdvisoryWaitEdge {
+        let carrier = self.transaction.as_ref().map(|it| &it.1).filter(|it| it.has_moved());
+        self.backend.coordinator.bind(carrier.unwrap_or(self.leader), idle, active)
     }
 
     /// A2. `holds_locks` is what the gateway believed when it sent the step.
@@ -236,8 +246,7 @@ impl AdvisoryLocks<'_> {
         let owner = {
             let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
             let mut transaction = transaction.lock().await;
-            let own = Vec::from_iter(self.transaction);
-            let _bond = self.backend.coordinator.bind(self.leader, own, transaction.owner());
+            let _bond = self.bind(Vec::from_iter(self.own_transaction()), transaction.owner());
             transaction.set_lock_timeout(limit);
             let is_taken = lock.take(transaction.kv(), wait).await?;
             transaction.confirm().await.map_err(kv_error)?;
@@ -305,7 +314,7 @@ impl AdvisoryLocks<'_> {
         let holder = self
             .backend
             .coordinator
-            .begin_holder(self.leader, self.account, self.transaction)
+            .begin_holder(self.leader, self.account, self.own_transaction())
             .await
             .map_err(kv_error)?;
         Ok(Arc::new(self.backend.owners.list(holder.owner(), self.pid, holder.into())))

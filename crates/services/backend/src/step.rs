@@ -433,7 +433,7 @@ impl Backend {
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = leader.await_stand_in(owner, rookery_transaction::Until::Ended);
         advisory_locks.prolonged = std::mem::take(&mut open.prolonged);
-        let _bond = advisory_locks.attend(owner);
+        let _bond = advisory_locks.attend(owner, leader.clone());
         let mut session = Session::new(&*self.env, &step.session, advisory_locks)?;
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));

@@ -234,6 +234,40 @@ fn a_deadlock_through_a_sessions_advisory_lock_is_found_across_moves() {
     });
 }
 
+/// The lead comes back to the holder's node, which then has several former leaders of one partition.
+#[test]
+fn a_deadlock_through_a_sessions_advisory_lock_is_found_after_any_number_of_moves() {
+    const WRITE: &str = "UPDATE t SET v = 1 WHERE id = 1";
+    on_tables(0..2, |fleet| async move {
+        let move_times = async |times| {
+            for _ in 0..times {
+                move_leaders(&fleet).await;
+            }
+        };
+        for (early, late, waiting) in (0..32).map(|it| (it % 4, it / 4 % 4, it / 16)) {
+            let mut keyholder = connect(&fleet, 3, "BEGIN; SELECT pg_advisory_lock(1)").await;
+            move_times(early).await;
+            let mut writer = connect(&fleet, 3, &format!("BEGIN; {WRITE}")).await;
+            move_times(late).await;
+            let race = async |session: &mut SqlSession, script: &str| {
+                let ended = fleet.outside.timeout(8 * SECOND, session.run_script(script)).await;
+                let ended =
+                    ended.unwrap_or_else(|_| panic!("{early}, {late}, {waiting}: they hang"));
+                session.run_script("ROLLBACK; SELECT pg_advisory_unlock_all()").await.unwrap();
+                ended.is_ok()
+            };
+            let close_the_cycle = async {
+                fleet.outside.sleep(SECOND / 2).await;
+                move_times(waiting).await;
+                fleet.outside.sleep(SECOND / 2).await;
+                race(&mut writer, "SELECT pg_advisory_lock(1)").await
+            };
+            let ended = join(race(&mut keyholder, WRITE), close_the_cycle).await;
+            assert_ne!(ended.0, ended.1, "{early}, {late}, {waiting}");
+        }
+    });
+}
+
 /// CARRY-4. Some of the rows anchor it away from the home, where its id is.
 #[test]
 fn a_reader_of_a_snapshot_that_has_only_drawn_its_id_commits_after_a_move() {

@@ -1,10 +1,12 @@
 //! Clients of what needs `fleet upgrade`: functions, triggers, GIN indexes, exclusion constraints and row security
-//! (`bookings`), deferred triggers and concurrent index builds (`depot`), and LISTEN (`notifications`). Beside them others take `advisory_locks`.
+//! (`bookings`), deferred triggers and concurrent index builds (`depot`), EXCEPTION blocks and carried transactions (`couriers`),
+//! and LISTEN (`notifications`). Beside them others take `advisory_locks`.
 //!
 //! Each has tables of its own, and judges its answers at once.
 
 pub mod advisory_locks;
 mod bookings;
+mod couriers;
 mod depot;
 mod notifications;
 
@@ -30,10 +32,11 @@ pub enum Client {
     Listener,
     Storekeeper,
     IndexBuilder,
+    Courier,
 }
 
 /// Those of one tenant. Each kind of writer has a rival.
-pub const CLIENTS: [Client; 12] = {
+pub const CLIENTS: [Client; 15] = {
     use Client::*;
     [
         Booker,
@@ -48,6 +51,9 @@ pub const CLIENTS: [Client; 12] = {
         Storekeeper,
         Storekeeper,
         IndexBuilder,
+        Courier,
+        Courier,
+        Courier,
     ]
 };
 
@@ -60,6 +66,7 @@ pub async fn create(session: &mut Session) -> Result<(), Error> {
         advisory_locks::SCHEMA,
         notifications::SCHEMA,
         rookery_checker::depot::SCHEMA,
+        rookery_checker::couriers::SCHEMA,
     ]
     .concat()
     {
@@ -79,6 +86,7 @@ impl Client {
                 Client::Listener => notifications::listen(&mut session).await,
                 Client::Storekeeper => depot::improvise(&mut session).await,
                 Client::IndexBuilder => depot::build(&mut session).await,
+                Client::Courier => couriers::travel(&mut session).await,
             };
             sleep(Duration::from_millis(session.dice.random_range(REST_MILLIS))).await;
         }

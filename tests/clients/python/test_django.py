@@ -82,6 +82,7 @@ def test_data_can_be_dumped_flushed_and_loaded(admin, tmp_path):
     manage("flush", "--noinput")
     assert manage("dumpdata", "auth.user", "shop") == "[]"
     manage("loaddata", tmp_path / "data.json")
-    assert manage("dumpdata", "auth.user", "shop") == before
+    # Django dumps milliseconds, and writes no fraction for a time that has none.
+    assert manage("dumpdata", "auth.user", "shop") == before.replace(".000Z", "Z")
     manage("migrate", "shop", "zero")
     assert "ShopProduct" not in manage("inspectdb")

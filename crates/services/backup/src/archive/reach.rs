@@ -29,6 +29,15 @@ const LOG_ENDS_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Origin {
     layout: Layout,
     start: LogStart,
+    /// The archive has later commits, whose cut is not due yet.
+    has_unresolved: bool,
+}
+
+impl Origin {
+    /// Otherwise the tenant may fall short in a few seconds, though its logs stay as they are.
+    pub fn is_final(&self) -> bool {
+        !self.has_unresolved
+    }
 }
 
 pub enum Reach {
@@ -115,15 +124,19 @@ impl Index {
 
     fn reach(
         &self,
-        Origin { layout, start }: Origin,
+        Origin { layout, start, .. }: Origin,
         ends: &[(PartitionId, u64)],
         now: UnixMicros,
     ) -> Reach {
+        let origin = |layout, start: LogStart| {
+            let has_unresolved = self.all_sections().any(|it| it.timestamp > start.timestamp);
+            Origin { layout, start, has_unresolved }
+        };
         let reached = match self.last_cut(&layout, &start) {
             Some((Cut { timestamp, through }, layout)) => {
-                Origin { layout, start: LogStart { after: through, timestamp, time: start.time } }
+                origin(layout, LogStart { after: through, timestamp, time: start.time })
             }
-            None => Origin { layout: layout.clone(), start: start.clone() },
+            None => origin(layout.clone(), start.clone()),
         };
         if let Some(shortfall) =
             self.shortfall(&layout, &start, reached.start.timestamp, now - UNRESOLVED_MAX)
@@ -183,7 +196,9 @@ impl Backups {
             None => {
                 self.read_marker(&series.root).await?;
                 let latest = self.latest(series).await?.1;
-                latest.and_then(|it| Some(Origin { start: it.log_start?, layout: it.layout }))
+                latest.and_then(|it| {
+                    Some(Origin { start: it.log_start?, layout: it.layout, has_unresolved: false })
+                })
             }
             from => from,
         };

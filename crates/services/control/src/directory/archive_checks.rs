@@ -75,10 +75,14 @@ impl Standing {
         self.ends.replace(ends)
     }
 
+    fn is_whole_up_to(&self, ends: &Ends) -> bool {
+        self.whole.as_ref().is_some_and(|it| it.0 == *ends && it.1.is_final())
+    }
+
     /// CHECK-4.
     fn ends_at_rest(&self, now: Moment) -> Option<Ends> {
         self.steady_since.filter(|&it| now - it >= REST_MIN)?;
-        self.ends.clone().filter(|ends| self.whole.as_ref().is_some_and(|it| it.0 == *ends))
+        self.ends.clone().filter(|ends| self.is_whole_up_to(ends))
     }
 }
 
@@ -86,8 +90,7 @@ impl Check {
     /// Ends that no node could tell may have changed too.
     fn is_due(&self, now: Moment) -> bool {
         let standing = self.standing.lock();
-        let is_known = standing.whole.as_ref().is_some_and(|it| it.0 == self.ends);
-        (!is_known || self.ends.is_empty() || is_short(&self.record))
+        (!standing.is_whole_up_to(&self.ends) || self.ends.is_empty() || is_short(&self.record))
             && now - standing.checked_at >= SWEEP_PAUSE * standing.strikes.min(BACKOFF_MAX)
     }
 }

@@ -233,6 +233,19 @@ fn after_each_mishap_the_archive_is_mended_though_nobody_uses_the_database() {
     assert!(faults.is_empty(), "{faults:?}");
 }
 
+/// The first check after the upload comes before the commit's cut is due, and no log changes afterwards.
+#[test]
+fn a_commit_whose_uploader_has_died_is_resolved_before_the_next_thorough_check() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.suffer(Mishap::DeathOfTheUploader).await;
+        lose(&bank)
+    };
+    let outcomes = Vec::from_iter((0..12).map(|it| recovered(play(it, story, |_, _| {}), false)));
+    assert_eq!(outcomes, vec![Ok(1); 12]);
+}
+
 /// Each node is the gateway in turn. The anchor's answers its client before any disk has the decision.
 /// No id is drawn, since the archiver would settle the commit in resolving that one.
 #[test]

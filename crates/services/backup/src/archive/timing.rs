@@ -21,6 +21,11 @@ impl CleanCut {
     fn is_near(&self, time: UnixMicros) -> bool {
         self.time >= time - NEAR && time >= self.time - NEAR
     }
+
+    /// What the slowest leader's clock said at `time`. No later commit has a lower timestamp.
+    fn by_slowest(&self, time: UnixMicros) -> Timestamp {
+        UnixMicros(time.0 - (self.time.0 - self.slowest.0)).into()
+    }
 }
 
 impl Index {
@@ -41,9 +46,9 @@ impl Index {
         // A slow clock gives early timestamps to later commits.
         let has_later =
             |it: &CleanCut| it.slowest < it.time - SMALL_ERROR && it.slowest - NEAR <= time;
-        let far = Some(past).filter(|_| after.first().is_some_and(has_later));
+        let far = after.first().filter(|it| has_later(it)).map(|it| past.max(it.by_slowest(time)));
         let plain = match far {
-            Some(past) if self.is_in_doubt(past) => [None; 2],
+            Some(far) if self.is_in_doubt(far) => [None; 2],
             _ => [far, own],
         };
         let near = near.map(|it| it.timestamp).filter(|&it| it >= least);
@@ -112,6 +117,25 @@ impl Backups {
         let later = index.clean_cuts.split_off(index.clean_cuts_around(time).0.len());
         if index.timestamps_at(time, least).is_empty() {
             index.clean_cuts.extend(later);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_layout::TenantId;
+
+    use super::*;
+
+    #[test]
+    fn a_moment_before_a_slow_clocks_first_cut_goes_back_no_further_than_that_clock_is_behind() {
+        let millis = |millis: i64| UnixMicros(60_000_000 + millis * 1000);
+        for (cut_at, behind, expected) in [(900, 400, -400), (3000, 2500, -2500), (2000, 400, 0)] {
+            let (time, slowest) = (millis(cut_at), millis(cut_at - behind));
+            let (tenant, timestamp) = (TenantId(1), time.into());
+            let cut = CleanCut { tenant, timestamp, time, slowest, home_index: 1 };
+            let index = Index { clean_cuts: vec![cut], ..Index::default() };
+            assert_eq!(index.timestamps_at(millis(0), Timestamp::ZERO)[0], millis(expected).into());
         }
     }
 }

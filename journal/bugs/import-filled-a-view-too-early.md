@@ -6,9 +6,11 @@
 
 **Cause.** A view was put off only if filling it failed.
 
-**Fix.** If the schema has a word by which a function could get past an unfilled view, such as `OTHERS`, all views are filled again until no digest of their rows changes.
-Each round mends at least one more, so there are at most as many rounds as views. That also ends it for a view of `random()`.
+**Fix.** If a view leads, from name to name, to a word by which a function could get past an unfilled one, such as `OTHERS`, all views are filled again.
+That ends once no digest of their rows changes, or the same ones change twice running, as a view of `random()` does.
 
-**Test.** `views_are_filled_after_those_that_their_functions_read_though_these_catch_every_error`.
+The first fix looked for the word anywhere in the schema, and went on for as many rounds as there are views. An independent test of it had 41 views filled 41 times.
 
-**Cost.** With such a schema and several materialized views, `--finish` fills them at least twice.
+**Test.** `views_are_filled_after_those_that_their_functions_read_though_these_catch_every_error`, `views_that_never_settle_are_filled_once_or_...`.
+
+**Cost.** With such a view among several, `--finish` fills them all at least twice, and repeats what their functions write.

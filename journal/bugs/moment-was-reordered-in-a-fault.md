@@ -11,6 +11,8 @@ without a leader, or a restart of the nodes before that time was archived.
 the clocks of the partitions that do answer. If they differ, or did at the last survey, it logs a *doubt* about its new commits. A moment in doubt is rounded
 by up to 0.6 s, or else refused with one on each side that can be had. The half second after a clean cut is restored as that cut, since a crash may have kept the next from being taken.
 
+A doubt reaches as far as the fastest clock. At first it reached as far again as the clocks were apart, and an independent test had a slow clock spoil ten minutes after it was put right.
+
 Two other ways were weighed:
 
 - Archive every survey, and refuse a moment that has none. That is exact, but takes every failover's moments from clusters whose clocks agree.

@@ -13,6 +13,7 @@ use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::archive_of;
+use crate::series::Name;
 use crate::service::Task;
 use crate::{Backups, Entry, Error, Manifest, Moment, Placed, Replay, Result, Series, Source};
 
@@ -72,16 +73,27 @@ impl Backups {
         home: &Placed,
         source: &Source,
     ) -> Result<Option<Heritage>> {
-        let own = former.writer.archive(&former.root);
-        let earlier = archive_of(&source.address).filter(|_| former.has(source.address.name()));
-        let Some(earlier) = earlier.filter(|it| *it != own) else { return Ok(None) };
-        match self.has_parted_from(&earlier, home, &own).await {
+        let (archives, name) = (former.writer.archives(&former.root), source.address.name());
+        let earlier = archive_of(&source.address);
+        let from = archives.iter().position(|it| Some(it) == earlier.as_ref());
+        let Some(([earlier, later @ ..], name)) =
+            from.map(|it| &archives[it..]).zip(Name::parse(name))
+        else {
+            return Ok(None);
+        };
+        if later.is_empty() {
+            return Ok(None);
+        }
+        // It may be a state from before another rewind.
+        let living = Some(home).filter(|_| name.tenant == former.tenant);
+        match self.has_parted_from((earlier, later), name.tenant, living).await {
             Ok(false) => return Ok(None),
             Ok(true) | Err(Error::Refused(_)) => {}
             Err(error) => return Err(error),
         }
-        let mut backups = self.backups_in(former).await?;
-        backups.retain(|it| archive_of(&it.address).as_ref() == Some(&earlier));
+        let mut backups =
+            self.backups_in(&Series { tenant: name.tenant, ..former.clone() }).await?;
+        backups.retain(|it| archive_of(&it.address).as_ref() == Some(earlier));
         self.last_heritage(&backups).await.map(Some)
     }
 

@@ -22,6 +22,9 @@ const QUOTED_BREAK: &str = "\0";
 /// A function cannot get past an unfilled view without one of these.
 const FORGIVING_WORDS: [&str; 4] =
     ["others", "55000", "object_not_in_prerequisite_state", "ispopulated"];
+/// The kinds of object through which a query can come to call a function.
+const CODE: [&str; 7] =
+    ["function ", "procedure ", "aggregate ", "view ", "operator ", "cast ", "domain "];
 
 pub struct Schema {
     objects: Vec<Object>,
@@ -51,6 +54,11 @@ impl Object {
     fn filling(&self) -> Option<Object> {
         let name = self.sql.strip_prefix("CREATE MATERIALIZED VIEW ")?.lines().next()?;
         Some(Object::refresh(name.strip_suffix(" AS").unwrap_or(name)))
+    }
+
+    /// Without its schema and its arguments. A cast has none.
+    fn name(&self) -> Option<&str> {
+        Some(self.title.split('(').next()?.split_once('.')?.1.trim_matches('"'))
     }
 
     fn fills(&self) -> bool {
@@ -148,21 +156,34 @@ fn attempt_all<'a>(
     Ok(failures)
 }
 
-/// A view may have been filled before one that it reads, and have shown no error. Each round mends at least one
-/// more, so what still changes after the last is left to chance by its own definition.
+/// A view may have been filled before one that it reads, and have shown no error. A view changes only after one
+/// that it reads has, so those that change in two rounds alike do so by chance.
 fn fill_until_settled(views: &[Object], target: &mut Client) -> Result<()> {
     let mut digests: Vec<_> = views.iter().map(|it| it.digest(target)).collect::<Result<_>>()?;
+    let mut changed = Vec::new();
     for _ in 1..views.len() {
-        let before = digests.clone();
+        let before = std::mem::take(&mut changed);
         for (view, digest) in views.iter().zip(&mut digests) {
             target.batch_execute(&view.sql).with_context(|| view.title.clone())?;
-            *digest = view.digest(target)?;
+            let former = std::mem::replace(digest, view.digest(target)?);
+            changed.extend((former != *digest).then_some(&view.title));
         }
-        if digests == before {
+        if changed.is_empty() || changed == before {
             break;
         }
     }
     Ok(())
+}
+
+/// As a whole word, and in any case.
+fn mentions(text: &str, word: &str) -> bool {
+    let (text, word) = (text.to_lowercase(), word.to_lowercase());
+    let is_letter = |it: char| it.is_alphanumeric() || it == '_';
+    let is_whole = |at: usize| {
+        !(word.starts_with(is_letter) && text[..at].ends_with(is_letter)
+            || word.ends_with(is_letter) && text[at + word.len()..].starts_with(is_letter))
+    };
+    text.match_indices(&word).any(|it| is_whole(it.0))
 }
 
 fn hide_quoted_breaks(dump: &str) -> Result<String> {
@@ -263,9 +284,26 @@ impl Schema {
         Ok(())
     }
 
+    /// Whether a materialized view leads, from name to name, to something that could get past an unfilled one.
     fn may_forgive_unfilled_views(&self) -> bool {
-        let mut texts = self.objects.iter().map(|it| it.sql.to_lowercase());
-        texts.any(|text| FORGIVING_WORDS.iter().any(|word| text.contains(word)))
+        let is_view = |it: &&Object| it.filling().is_some();
+        let code =
+            self.objects.iter().filter(|it| CODE.iter().any(|kind| it.title.starts_with(kind)));
+        let (mut reached, mut rest) =
+            (Vec::from_iter(self.objects.iter().filter(is_view)), Vec::from_iter(code));
+        while let Some(Object { sql, .. }) = reached.pop() {
+            if FORGIVING_WORDS.iter().any(|word| mentions(sql, word)) {
+                return true;
+            }
+            // What has no name to be called by, or is called by one that is put together, may be reached from anywhere.
+            let is_dynamic = mentions(sql, "execute");
+            reached.extend(
+                rest.extract_if(.., |it| {
+                    is_dynamic || it.name().is_none_or(|it| mentions(sql, it))
+                }),
+            );
+        }
+        false
     }
 
     /// Those that are not there yet, each in a transaction of its own.

@@ -53,7 +53,7 @@ pub(super) enum Remark {
 /// Of one leader's clocks, and whether they agree with this node's.
 pub(super) struct Reading {
     partition: PartitionId,
-    pub wall: UnixMicros,
+    wall: UnixMicros,
     pub logical: Timestamp,
     pub agrees: bool,
 }
@@ -71,8 +71,8 @@ pub(super) struct ClockSurvey {
 pub(super) struct Surveys {
     /// The last timestamp that one came after. It is locked while the next is asked for.
     covered: Arc<tokio::sync::Mutex<Timestamp>>,
-    /// How far apart it found the clocks, unless they agreed.
-    pub spread: Option<Duration>,
+    /// Its clean cut, unless the clocks agreed, and when it was asked for.
+    pub heard_cut: Option<(Timestamp, Moment)>,
     /// These two are at the home.
     turn: Arc<tokio::sync::Mutex<()>>,
     latest: Option<(Moment, ClockSurvey)>,
@@ -154,11 +154,12 @@ impl Backups {
     async fn await_survey(&self, leader: &Leader) -> Option<Timestamp> {
         while self.is_archiving() && !leader.is_deposed() && self.needs_surveys(leader) {
             let (home, _) = self.archiver.policy.home_of(leader.partition()).filter(|it| it.1)?;
+            let asked = self.cluster.env().now();
             if let Ok(survey) = self.assign(&home, &Task::Archive(Request::Survey)).await {
                 self.archiver.unsent_cuts.add(&survey);
-                let spread = |it: CleanCut| it.timestamp.0.saturating_sub(it.slowest.0 as u64);
-                let spread = survey.cut.map(spread).map(Duration::from_micros);
-                self.surveys(leader, |it| it.spread = spread);
+                self.surveys(leader, |it| {
+                    it.heard_cut = survey.cut.map(|cut| (cut.timestamp, asked))
+                });
                 return survey.clocks.iter().find(|it| it.0 == leader.partition()).map(|it| it.1);
             }
             self.cluster.env().sleep(SURVEY_PAUSE).await;

@@ -4,7 +4,6 @@
 //! If they differ, or did at the last survey, it puts a *doubt* about its new commits into its log. From format 11 on.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use rookery_layout::{PartitionId, TenantId};
@@ -60,9 +59,9 @@ impl Backups {
             let (state, now) = (leader.state(), env.wall_clock());
             let (index, last) = (state.applied.index, state.timestamp);
             if revision != Some(state.revision)
-                && let Some(spread) = self.spread(leader).await
+                && let Some(reach) = self.fastest_clock(leader).await
             {
-                let doubt = Doubt { tenant, partition, index, after, last, reach: last + spread };
+                let doubt = Doubt { tenant, partition, index, after, last, reach: reach.max(last) };
                 if Remark::Doubt(doubt).log_at(leader).await.is_err() {
                     continue;
                 }
@@ -71,16 +70,16 @@ impl Backups {
         }
     }
 
-    /// How far apart the leaders' timestamps may be, unless all that is known says that their clocks agree.
-    async fn spread(&self, leader: &Leader) -> Option<Duration> {
-        let read = |it| self.cluster.env().timeout(SURVEY_PAUSE, self.read_clocks(it));
+    /// The greatest timestamp that any leader may have given, unless all that is known says that their clocks agree.
+    async fn fastest_clock(&self, leader: &Leader) -> Option<Timestamp> {
+        let env = self.cluster.env();
+        let read = |it| env.timeout(SURVEY_PAUSE, self.read_clocks(it));
         let answers = join_all(leader.layout().partitions().into_iter().map(read)).await;
         let readings = answers.iter().flatten().flatten();
-        let present = readings.clone().any(|it| !it.agrees).then(|| {
-            let fastest = readings.clone().map(|it| it.logical.max(it.wall.into()).0).max();
-            let slowest = readings.map(|it| Timestamp::from(it.wall).0).min();
-            Duration::from_micros(fastest.unwrap_or(0) - slowest.unwrap_or(0))
-        });
-        present.max(self.surveys(leader, |it| it.spread))
+        // One that is silent has gone on from the last clean cut.
+        let heard = self.surveys(leader, |it| it.heard_cut);
+        let silent = heard.map(|(cut, asked)| cut + (env.now() - asked));
+        let differ = silent.is_some() || readings.clone().any(|it| !it.agrees);
+        readings.map(|it| it.logical).chain(silent).max().filter(|_| differ)
     }
 }

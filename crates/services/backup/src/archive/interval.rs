@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use futures::future::OptionFuture;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
@@ -94,23 +95,30 @@ impl Backups {
         between.filter(|_| self.cluster.format() >= Format::ELEVEN).unwrap_or_default().to_vec()
     }
 
-    /// Whether a home that archives at `own` shows that its disks lack commits of an `earlier` branch's archive.
+    /// Whether the `later` branches show that a tenant's home went on without some commits of an `earlier` one.
+    /// `living` is that home, if it still serves.
     pub(crate) async fn has_parted_from(
         &self,
-        earlier: &Address,
-        home: &Placed,
-        own: &Address,
+        (earlier, later): (&Address, &[Address]),
+        tenant: TenantId,
+        living: Option<&Placed>,
     ) -> Result<bool> {
-        let (partition, tenant, end) = (home.0, TenantId(home.0.0), self.archive_home(home).await?);
-        let is_beyond = |it, entries: Range<u64>| it == partition && entries.end > end;
-        let beyond = self.read_index(earlier, tenant, is_beyond).await?;
-        let mut beyond = beyond.sections(partition).iter().map(|it| &it.0);
-        if beyond.any(|it| it.last.index > end && it.timestamp > Timestamp::ZERO) {
-            return Ok(true);
+        let home = PartitionId(tenant.0);
+        let mut end =
+            OptionFuture::from(living.map(|it| self.archive_home(it))).await.transpose()?;
+        for archive in later {
+            let mut index = self.read_index(archive, tenant, |it, _| it == home).await?;
+            index.logs.retain(|&it, _| it == home);
+            if !self.goes_on_from(earlier, tenant, &index).await? {
+                return Ok(true);
+            }
+            end = end.max(index.all_sections().map(|it| it.last.index).max());
         }
-        let mut later = self.read_index(own, tenant, |it, _| it == partition).await?;
-        later.logs.retain(|&it, _| it == partition);
-        Ok(!self.goes_on_from(earlier, tenant, &later).await?)
+        let Some(end) = end else { return Ok(false) };
+        let is_beyond = |it, entries: Range<u64>| it == home && entries.end > end;
+        let beyond = self.read_index(earlier, tenant, is_beyond).await?;
+        let mut beyond = beyond.sections(home).iter().map(|it| &it.0);
+        Ok(beyond.any(|it| it.last.index > end && it.timestamp > Timestamp::ZERO))
     }
 
     /// After the start of `times`, up to and including its end.

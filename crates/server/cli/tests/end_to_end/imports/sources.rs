@@ -197,6 +197,25 @@ fn views_are_filled_after_those_that_their_functions_read_though_these_catch_eve
     assert_eq!(sql(&new, all), sql(&old, all));
 }
 
+#[test]
+fn views_that_never_settle_are_filled_once_or_if_one_calls_a_function_that_catches_every_error_thrice()
+ {
+    for (call, fills) in [("1", "1"), ("via()", "3")] {
+        let idle = String::from_iter(
+            (0..6).map(|it| format!("CREATE MATERIALIZED VIEW v{it} AS SELECT 1 AS brothers;")),
+        );
+        let (cluster, _postgres, _old, import) = start(&format!(
+            "CREATE FUNCTION safe() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+             CREATE FUNCTION via() RETURNS int LANGUAGE sql AS 'SELECT public.safe()'; CREATE SEQUENCE s; {idle}
+             CREATE MATERIALIZED VIEW stamp AS SELECT nextval('s') AS n, {call} AS other"
+        ));
+        assert_eq!(
+            sql(&cluster.run(&format!("{import} --finish")), "SELECT n - 1 FROM stamp"),
+            fills
+        );
+    }
+}
+
 /// The second is New York's.
 #[test]
 fn a_zone_that_is_only_a_file_of_the_source_fills_views_as_it_does_there() {

@@ -155,6 +155,31 @@ fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_
     }
 }
 
+#[test]
+fn a_slow_clock_that_is_put_right_in_a_crash_leaves_no_later_moment_in_doubt() {
+    let story = async |bank: Arc<Bank>| {
+        let ids = Vec::from_iter(1..=ROWS);
+        bank.open_for_turns(2).await;
+        for place in 0..2 {
+            bank.lead_from(place, place).await;
+        }
+        bank.archive().await;
+        bank.fleet.set_clock_error(1, -600 * SECOND_MICROS);
+        let upset = async {
+            bank.wait(3).await;
+            bank.crash(vec![1]);
+            bank.fleet.set_clock_error(1, 0);
+            bank.wait(12).await;
+            bank.time()
+        };
+        let (times, healed) = join(bank.take_turns(&ids, 800), upset).await;
+        assert!(healed < times[799]);
+        bank.wait(5).await;
+        assert_is_timely(bank.last_turn_at(&written(healed), &ids).await.unwrap(), healed, &times);
+    };
+    play(seed(), story, |_, _| {});
+}
+
 /// A clean cut advances the leaders' clocks, which is no commit that needs another.
 #[test]
 fn an_idle_database_takes_no_clean_cuts_though_its_leaders_clocks_differ() {

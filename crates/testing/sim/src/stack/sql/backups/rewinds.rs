@@ -345,7 +345,7 @@ fn a_rewind_from_old_disks_brings_back_no_password_that_the_archive_knows_to_be_
 #[test]
 fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_former_branch_has_changed()
  {
-    let story = async |bank: Arc<Bank>, are_old: bool, payments: usize| {
+    let story = async |bank: Arc<Bank>, are_old: bool, payments: usize, then: &'static str| {
         const CHANGE: &str = "ALTER ROLE changed PASSWORD 'new'";
         bank.open_lightly(1).await;
         bank.archive().await;
@@ -377,13 +377,22 @@ fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_for
             bank.pay().await;
         }
         bank.back_up_anew().await;
+        bank.wait(100).await;
+        match then {
+            "move" => bank.move_to("yonder", bank.fleet.machines().collect()).await,
+            "rewind" => bank.rewind("latest").await,
+            _ => {}
+        }
         bank.rewind(&moment).await;
         assert_eq!(bank.entries(0).await, 10);
         bank.passwords_that_open().await
     };
     for (are_old, payments) in [(true, 0), (true, 30), (false, 0), (false, 30)] {
-        let opens = play(super::clocks::seed(), |bank| story(bank, are_old, payments), |_, _| {});
-        assert_eq!(opens, [true, false, !are_old], "{are_old}, {payments}");
+        for then in ["", "move", "rewind"] {
+            let opens =
+                play(super::clocks::seed(), |bank| story(bank, are_old, payments, then), |_, _| {});
+            assert_eq!(opens, [true, false, !are_old], "{are_old}, {payments}, {then}");
+        }
     }
 }
 

@@ -14,7 +14,7 @@ Each has a script in `tests/known-issues`. Each was reproduced. The ways out wer
 - **A generated column keeps what an earlier release computed** from a polymorphic default or a zone's early times. The rewrite above was the attempt, and no narrower one is safe. A row does not say which build
   or which version of a function computed its value, so a value that differs may be one that PostgreSQL would keep too. A value that is known to be former may be a key, have children, or be under a check, and an
   open transaction may have read it. To change it is an `UPDATE`, which only the owner can answer for. PostgreSQL leaves such columns alone when a zone's data change.
-  An index that format 8 verified is recorded just like one that a later format did, so those that reach the corrected results through a function cannot be told without a new format. Indexes of 021c5893 are all compared again.
+  An index that format 8 verified is recorded just like one that a later format did, so those that reach the corrected results through a function cannot be told without a new format. Indexes of 021c5893 are all compared again after the upgrade.
 - **Under the locale C, `citext`, text search and trigrams fold all of Unicode.** A `citext` is compared, hashed and made a key with no database at hand, so it would take a second type, and new keys for split tables.
   A `tsvector` that a trigger has stored cannot be computed again, and corrected queries would miss it.
 - **French stems.** Of 450,000 words from the dictionaries of ten languages, 13 got another stem than in PostgreSQL. All were French; those looked at have `ë` or `ï`. A later stemmer would miss stored vectors in the same way.

@@ -10,4 +10,4 @@
 
 **Test.** `an_earlier_view_that_leaves_out_a_default_of_another_type_is_dumped_with_it`.
 
-**Cost.** None. A call that names some arguments and leaves out one without a name still cannot be spelled.
+**Cost.** None. A call that names some arguments and leaves out one without a name still cannot be spelled. If that name needs quotes, only PostgreSQL restores the dump.

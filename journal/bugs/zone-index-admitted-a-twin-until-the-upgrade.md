@@ -14,3 +14,6 @@ An independent test of the fix found that the first write did not build an index
 
 **Cost.** After the upgrade, or a restore of an earlier backup, no query reads such an index until its table is written or reindexed.
 Two rows that only the corrected history makes equal are still admitted until the upgrade, as the earlier release admits them. The rebuild reports them.
+
+**What is left.** An index that reaches a zone through one of the tenant's functions still does all this until the upgrade. Its body is planned apart from the index, and the plan is shared with queries, so the
+former history would have to be a state of the run and a part of each plan's key. That was weighed by reading, and not built.

@@ -127,7 +127,10 @@ impl Sum {
             // It may stand before any field, and negates them all.
             match scanner.letters() {
                 "" => {}
-                word if word.eq_ignore_ascii_case("ago") && !awaiting_hours => {
+                word if word.eq_ignore_ascii_case("ago")
+                    && !awaiting_hours
+                    && scanner.eat(b' ') =>
+                {
                     ago = true;
                     continue;
                 }

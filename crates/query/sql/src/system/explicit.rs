@@ -15,11 +15,15 @@ use crate::ddl::formula::dotted_name_at;
 use crate::ddl::respell::Edits;
 use crate::expr::Kind;
 
+const NESTED_DEFAULTS_MAX: usize = 8;
+
 /// The result is still stored SQL of that form, with the same meaning.
 pub(super) fn explicit(names: Names<'_, '_>, form: &Form<'_>, sql: &str) -> String {
     let mut text = [form.prefix(), sql].concat();
     let mut survey = Survey::of(names.catalog, form, &text);
-    if let Some(completed) = with_converted_defaults(&text, &survey) {
+    // A default may itself be such a call.
+    for _ in 0..NESTED_DEFAULTS_MAX {
+        let Some(completed) = with_converted_defaults(&text, &survey) else { break };
         (survey, text) = (Survey::of(names.catalog, form, &completed), completed);
     }
     let mut edits = Edits::to(&text);

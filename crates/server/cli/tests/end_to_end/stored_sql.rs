@@ -460,6 +460,11 @@ fn an_earlier_view_that_leaves_out_a_default_of_another_type_is_dumped_with_it()
     assert_eq!(sql(&copy, "SELECT nz FROM amount"), "1.5");
     let definition = sql(&copy, "SELECT pg_get_viewdef('amount')");
     assert!(definition.contains("nz(1.5, 0::numeric)"), "{definition}");
+
+    let backup = pinned_backup(&cluster, "relayed");
+    let url = cluster.run(&format!("db restore relayed --from {}", backup.display()));
+    let definition = sql(&url, "SELECT pg_get_viewdef('nested')");
+    assert_eq!(sql(&url, &definition), "2.5");
 }
 
 #[test]

@@ -200,7 +200,12 @@ impl Router {
         let (index, streak) = (lookup.index, self.vouchers.streak(&lookup.key));
         let mut is_fresh = branches.claim_fresh(&lookup, &self.vouchers).await?;
         if !is_fresh && self.may_be_new(&lookup) && self.prefetch.get(&lookup).is_none() {
-            is_fresh = self.register(branches, index, &[&lookup.key]).await?
+            let site = branches.terms.site.clone();
+            let was_spared = streak.is_some() && site.ceilings.maps.spares_generation(index);
+            let is_registered = self.register(branches, index, &[&lookup.key]).await?;
+            // The registrar may have said that the generation is over, and then a survey ends nothing.
+            let may_survey = was_spared && !site.ceilings.maps.spares_generation(index);
+            is_fresh = (is_registered || may_survey)
                 && branches.claim_fresh(&lookup, &self.vouchers).await?;
         }
         let (site, inserts) = (branches.terms.site.clone(), lookup.access == Access::EXCLUSIVE);

@@ -90,6 +90,10 @@ pub trait Spread: Send {
     /// Says that the sequence which is next drawn from or set has a CACHE of so many values.
     fn allow_cache(&mut self, id: SequenceId, values: u32);
 
+    /// Says that the statement has learnt of others by another way than this transaction, so that
+    /// what it draws from a sequence from now on must be later than what they drew.
+    fn outdate_draws(&mut self);
+
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
 

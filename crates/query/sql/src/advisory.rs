@@ -93,6 +93,9 @@ impl Context<'_> {
             ));
         }
         self.state.session_has_waited |= wait == Wait::Yes;
+        if let Some(spread) = self.kv.spread() {
+            spread.outdate_draws();
+        }
         Ok(answer(self.session.lock(lock, wait).await?, wait))
     }
 

@@ -157,6 +157,8 @@ impl Coordinator {
 pub(crate) struct Spares {
     values: BTreeMap<SequenceId, (Drawn, u32)>,
     are_stale: bool,
+    /// How many more than one it had used before those went stale. A load draws as many for each batch.
+    former_runs: BTreeMap<SequenceId, u32>,
 }
 
 impl Spares {
@@ -172,6 +174,7 @@ impl Spares {
         rule: &SequenceRule,
     ) -> Outcome {
         if std::mem::take(&mut self.are_stale) {
+            self.former_runs = self.values.iter().map(|(&id, it)| (id, it.1)).collect();
             self.give_back(coordinator, anchor.leader.layout().home()).await;
         }
         let mut used = 0;
@@ -182,7 +185,8 @@ impl Spares {
             }
             used = *count;
         }
-        let spare = if used < SINGLE_DRAWS { 0 } else { used.min(SPARE_VALUES_MAX) };
+        let run = self.former_runs.remove(&id).unwrap_or(used);
+        let spare = if run < SINGLE_DRAWS { 0 } else { run.min(SPARE_VALUES_MAX) };
         let drawn = coordinator.draw(anchor, Draw { id, rule: *rule, spare }).await?;
         self.values.extend(drawn.map(|drawn| (id, (drawn, used))));
         Ok(drawn)

@@ -189,6 +189,10 @@ impl Spread for Traced {
         self.inner_spread().allow_cache(id, values);
     }
 
+    fn outdate_draws(&mut self) {
+        self.inner_spread().outdate_draws();
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;

@@ -177,6 +177,14 @@ impl SplitTransaction {
         Ok(drawn)
     }
 
+    /// PostgreSQL checks foreign keys after all of a statement's draws. And nobody else has written a key that was just made.
+    fn note_lookup(&mut self, key: &[u8], access: Access) {
+        let is_own = access == Access::EXCLUSIVE && self.router.vouchers.streak(key).is_some();
+        if access != Access::REFERENCE && !is_own {
+            self.spares.outdate();
+        }
+    }
+
     pub fn has_detour(&self) -> bool {
         self.router.detour.is_some() || matches!(self.router.mooring, AnchorChoice::BetterAt(_))
     }
@@ -564,6 +572,7 @@ impl Transaction for SplitTransaction {
         access: Access,
         sees: Sees,
     ) -> kv::Result<Option<Vec<u8>>> {
+        self.note_lookup(key, access);
         let (mut branches, router) = self.enter().await?;
         let found = router.get(&mut branches, lookup(index, key, access, sees)).await?;
         if let Some((holder, row)) = &found
@@ -574,12 +583,6 @@ impl Transaction for SplitTransaction {
         }
         if !access.writes().is_empty() {
             self.borrowed = Borrowed::of(branches, index, key)?;
-        } else {
-            drop(branches);
-        }
-        // The checks of a new row's keys show its statement nothing, unless they fail.
-        if access != Access::REFERENCE && (found.is_some() || sees != Sees::Everything) {
-            self.spares.outdate();
         }
         Ok(found.map(|(_, row)| row))
     }
@@ -591,13 +594,11 @@ impl Transaction for SplitTransaction {
         access: Access,
     ) -> BoxFuture<'a, kv::Result<Option<Vec<u8>>>> {
         Box::pin(async move {
+            self.note_lookup(key, access);
             let (mut branches, router) = self.enter().await?;
             let claim = lookup(index, key, access, Sees::Everything);
             let found = router.claim_new(&mut branches, claim).await?;
             self.borrowed = Borrowed::of(branches, index, key)?;
-            if found.is_some() {
-                self.spares.outdate();
-            }
             Ok(found.map(|(_, row)| row))
         })
     }
@@ -755,6 +756,7 @@ impl Transaction for SplitTransaction {
         else {
             return Ok(false);
         };
+        self.spares.outdate();
         self.check_disks_if_due().await?;
         // One by one, an earlier row's error comes before that of the row which does not fit.
         if self.grow(index, rows.size().bytes).await.is_err() {
@@ -1005,6 +1007,10 @@ impl Spread for SplitTransaction {
 
     fn allow_cache(&mut self, id: SequenceId, values: u32) {
         self.cache = Some((id, values)).filter(|_| self.coordinator.format() >= Format::SIX);
+    }
+
+    fn outdate_draws(&mut self) {
+        self.spares.outdate();
     }
 
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {

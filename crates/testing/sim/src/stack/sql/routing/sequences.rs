@@ -92,12 +92,14 @@ fn no_value_is_drawn_twice_while_spare_ones_are_given_back_and_leaders_move() {
 /// The statement has spare values by the time that it waits for its last row.
 #[test]
 fn a_value_that_is_drawn_after_a_row_was_read_is_later_than_that_rows() {
-    const BATCHES: [&str; 4] = [
+    const BATCHES: [&str; 5] = [
         "UPDATE doc SET version = nextval('plain') WHERE id IN (#)",
         "UPDATE doc SET version = nextval('plain') FROM unnest(ARRAY[#]) it WHERE id = it",
         "INSERT INTO doc SELECT unnest(ARRAY[#]) ON CONFLICT (id) DO UPDATE SET version = nextval('plain')",
         "WITH drawn AS (SELECT it, pg_advisory_xact_lock(it)::text, nextval('plain') FROM unnest(ARRAY[#]) it)
         UPDATE doc SET version = nextval FROM drawn WHERE id = it",
+        "WITH drawn AS (SELECT it, pg_advisory_lock(it)::text, nextval('plain') FROM unnest(ARRAY[#]) it)
+        UPDATE doc SET version = nextval FROM drawn WHERE id = it; SELECT pg_advisory_unlock_all()",
     ];
     play(0, async |it| {
         let (client, other) = (begin(&it).await, it.connect().await);
@@ -123,6 +125,30 @@ fn a_value_that_is_drawn_after_a_row_was_read_is_later_than_that_rows() {
             let after =
                 number(&client, &format!("SELECT version FROM doc WHERE id = {last}")).await;
             assert!(after > before, "{batch}: from {before} to {after}");
+        }
+    });
+}
+
+#[test]
+fn a_value_that_is_drawn_after_a_key_was_found_free_is_later_than_its_deleters() {
+    play(0, async |it| {
+        let (client, other) = (begin(&it).await, it.connect().await);
+        for id in 0..8 {
+            ask(&other, &format!("BEGIN; DELETE FROM t WHERE id = {id}")).await.unwrap();
+            let insert = format!(
+                "BEGIN; DELETE FROM t WHERE id = 50 + {id};
+                WITH added AS (
+                    INSERT INTO t SELECT CASE n WHEN 7 THEN {id} ELSE 100 + n END FROM generate_series(1, 7) n
+                    RETURNING nextval('plain')
+                ) SELECT max(nextval) FROM added"
+            );
+            let overtake = async {
+                it.wait(500).await;
+                number(&other, "SELECT nextval('plain'); COMMIT").await
+            };
+            let (after, before) = join(number(&client, &insert), overtake).await;
+            assert!(after > before, "from {before} to {after}");
+            ask(&client, "ROLLBACK").await.unwrap();
         }
     });
 }

@@ -20,6 +20,8 @@ Two other ways were weighed:
 
 **Still open.** Nothing can be logged before format 11 is in force. Nothing is surveyed while backups have no schedule, though those commits may be archived
 later. And a leader that reaches no other cannot see that a clock has jumped meanwhile. See `tests/known-issues/archive/moment_reorders_sessions_until_the_upgrade.py`.
+Nor does anything record the first commits after a rest, if a leader crashes within the half second before their survey: `crash_reorders_the_first_commits_after_a_rest.py`.
+Only a survey before each such commit is answered would mend that when all leaders crash, and no commit is to wait for the archive.
 
 **Test.** `clean_cuts_outlast_a_restart_while_the_place_is_away`, `while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_differ`.
 

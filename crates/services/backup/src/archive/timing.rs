@@ -103,6 +103,10 @@ impl Backups {
             return;
         }
         let past = index.surely_by(time).max(least);
+        // Commits that one node has only just archived may have others on both sides of them elsewhere.
+        if past > index.surely_by(time - NEAR).max(least) {
+            return;
+        }
         for log in index.logs.values() {
             let Some(first) = log.sections.iter().find(|it| it.0.timestamp > past) else {
                 continue;

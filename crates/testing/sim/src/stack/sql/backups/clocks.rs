@@ -180,6 +180,39 @@ fn a_slow_clock_that_is_put_right_in_a_crash_leaves_no_later_moment_in_doubt() {
     play(seed(), story, |_, _| {});
 }
 
+/// The bursts fall at each twentieth of the time between two uploads.
+#[test]
+fn the_moment_after_a_burst_is_in_order_though_only_one_node_has_archived_that() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_for_turns(2).await;
+        for place in 0..2 {
+            bank.lead_from(place, place).await;
+        }
+        bank.archive().await;
+        bank.fleet.set_clock_error(1, SECOND_MICROS);
+        let (start, mut moments) = (bank.time(), Vec::new());
+        for burst in 1..=20 {
+            let mut sessions = Vec::from_iter((0..8).map(|_| bank.session(0)));
+            for session in &mut sessions {
+                session.run_script("SELECT").await.unwrap();
+            }
+            let pause = start + burst * 41 * SECOND_MICROS / 10 - bank.time();
+            bank.fleet.outside.sleep(Duration::from_micros(pause as u64)).await;
+            for (n, session) in (burst * 8 - 7..).zip(&mut sessions) {
+                session.run_script(&format!("INSERT INTO turn VALUES (-{n}, {n})")).await.unwrap();
+            }
+            moments.push(written(bank.time() + SECOND_MICROS / 10));
+        }
+        bank.wait(5).await;
+        for moment in moments {
+            let holes = "SELECT coalesce(max(n), 0) - count(*) FROM turn WHERE n > 0";
+            let copy = bank.restore_at(&moment).await.unwrap();
+            assert_eq!(bank.read(copy, holes).await, [["0"]], "{moment}");
+        }
+    };
+    play(seed(), story, |_, _| {});
+}
+
 /// A clean cut advances the leaders' clocks, which is no commit that needs another.
 #[test]
 fn an_idle_database_takes_no_clean_cuts_though_its_leaders_clocks_differ() {

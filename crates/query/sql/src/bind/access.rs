@@ -38,8 +38,6 @@ pub(super) struct Authority {
     pub denial: Option<Error>,
     /// A table whose rows are filtered.
     pub filtered: Option<Oid>,
-    /// If it has any list, the functions of extensions that are called are added to it.
-    pub extension_calls: Option<Vec<Oid>>,
 }
 
 /// Which of a policy's conditions is meant.
@@ -62,7 +60,6 @@ impl Authority {
             locked,
             denial,
             filtered,
-            extension_calls: None,
         }
     }
 }
@@ -98,9 +95,7 @@ impl Binder<'_> {
 
     /// For a function of an extension. The formula of an index is bound by whoever might read that, who calls nothing.
     pub(super) fn require_executable(&mut self, function: impl FnOnce() -> Option<Oid>) {
-        if let Some(calls) = &mut self.authority.extension_calls {
-            calls.extend(function());
-        } else if self.authority.is_enforced
+        if self.authority.is_enforced
             && self.authority.current_user != Roles::OWNER
             && self.scope().clause != Clause::Index
             && let Some(oid) = function()
@@ -108,11 +103,6 @@ impl Binder<'_> {
             self.rely_on([oid]);
             self.require_of((self.authority.current_user, oid), None, EXECUTE);
         }
-    }
-
-    /// The functions of extensions that it has bound since this was last called. From then on, the caller checks them.
-    pub fn take_extension_calls(&mut self) -> Vec<Oid> {
-        self.authority.extension_calls.replace(Vec::new()).unwrap_or_default()
     }
 
     /// For a relation in FROM.

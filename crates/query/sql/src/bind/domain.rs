@@ -34,7 +34,6 @@ impl<'a> Binder<'a> {
         let mut inner = Binder::new(Names::of_stored_text(self.catalog, &[]), &[]);
         // A check may cast to a domain, even to its own.
         (inner.depth, inner.work) = (self.depth + 20, self.work + 100);
-        inner.authority.extension_calls = self.authority.extension_calls.take();
         let (row, name, mut rules) =
             (inner.add_table(&domain.as_table(), None), &domain.name, Vec::new());
         if domain.value.not_null {
@@ -54,7 +53,7 @@ impl<'a> Binder<'a> {
             let error = Error::new(SqlState::CHECK_VIOLATION, message).with_constraint(&check.name);
             rules.push((inner.formula(&check.condition.sql, &row, Clause::Check)?, error));
         }
-        (self.work, self.authority.extension_calls) = (inner.work, inner.authority.extension_calls);
+        self.work = inner.work;
         let (ty, typmod, collation) =
             (expr.ty, expr.typmod, self.catalog.collation_of(&domain.value));
         let checked = Expr::apply(Op::Domain(rules.into()), vec![expr], ty)

@@ -22,8 +22,7 @@ use super::trigger::{DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::privilege::EXECUTE;
-use crate::catalog::{Catalog, Formula, Oid, Table, Timing, TriggerEvent, row};
+use crate::catalog::{Catalog, Formula, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::execute::Snapshot;
 use crate::expr::{Expr, is_identical};
@@ -39,8 +38,6 @@ pub struct TableWriter {
     generated: Vec<(usize, Derived)>,
     /// For each column of a domain, what fails on a value that is not of it.
     domains: Vec<(usize, Expr)>,
-    /// The functions of extensions that its formulas call, each with the inputs of its formula.
-    extension_calls: Vec<(Oid, ColumnSet)>,
     /// The table's own foreign keys.
     pub parents: Vec<Link>,
     /// The foreign keys that point at it, the oldest first.
@@ -98,17 +95,11 @@ impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>, in_force: Format) -> Result<TableWriter> {
         let binder = &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]);
         let row = &binder.add_table(table, None);
-        let (mut checks, mut extension_calls) = (Vec::new(), Vec::new());
-        let mut note_calls = |binder: &mut Binder<'_>, inputs| {
-            extension_calls
-                .extend(binder.take_extension_calls().into_iter().map(|it| (it, inputs)));
-        };
-        note_calls(binder, ColumnSet::NONE);
+        let mut checks = Vec::new();
         for check in &table.checks {
             let expr = binder.formula(&check.condition.sql, row, Clause::Check)?;
-            let inputs = check.condition.columns.iter().copied().collect();
-            note_calls(binder, inputs);
-            checks.push(Derived { expr, inputs });
+            checks
+                .push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
         }
         let (mut generated, mut domains) = (Vec::new(), Vec::new());
         for (position, column) in table.columns.iter().enumerate() {
@@ -117,17 +108,15 @@ impl TableWriter {
                     position,
                     binder.in_domain(Expr::slot(row.slot(position), column.ty), column.domain)?,
                 ));
-                note_calls(binder, ColumnSet::of(column.id));
             }
             let Some(formula) = column.generation() else { continue };
             let expr = binder.column_formula(&formula.sql, row, column, Clause::Generated)?;
             let inputs = formula.columns.iter().copied().collect();
-            note_calls(binder, inputs);
             generated.push((position, Derived { expr, inputs }));
         }
         let mut bind_index = |index| {
             binder.resolve_for(table, index, in_force);
-            IndexWriter::new(binder, row, index).inspect(|it| note_calls(binder, it.inputs))
+            IndexWriter::new(binder, row, index)
         };
         let link = |(child, key)| Link::new(catalog, child, key);
         let mut children = Vec::from_iter(catalog.references_to(table.oid).map(link));
@@ -137,7 +126,6 @@ impl TableWriter {
             clustered: table.clustered().map(&mut bind_index).transpose()?,
             secondary: table.secondary().map(&mut bind_index).collect::<Result<_>>()?,
             checks,
-            extension_calls,
             generated,
             domains,
             parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
@@ -534,11 +522,6 @@ impl TableWriter {
         written: Option<ColumnSet>,
         of_domain: &[usize],
     ) -> Result<Option<rookery_value::Error>> {
-        for &(function, inputs) in &self.extension_calls {
-            if written.is_none_or(|set| set.overlaps(inputs)) {
-                context.catalog().require(context.role(), function, EXECUTE)?;
-            }
-        }
         for position in positions {
             for (_, rules) in
                 self.domains.iter().filter(|it| it.0 == position && !of_domain.contains(&position))

@@ -6,7 +6,7 @@
 
 **Cause.** The whole commit was let off `READ ONLY`, for the sake of `ON COMMIT DROP`.
 
-**Fix.** Only what follows the deferred triggers is. As in PostgreSQL, a commit first releases its savepoints, which ends a `READ ONLY` that was set under one.
+**Fix.** A deferred trigger may then write only the rows and sequences that are temporary. Its DDL and its locks on rows are still let through. As in PostgreSQL, a commit first releases its savepoints, which ends a `READ ONLY` that was set under one.
 
 **Test.** `tests/sql/read_only_commit.slt`.
 

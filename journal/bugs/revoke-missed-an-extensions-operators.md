@@ -11,3 +11,6 @@
 **Test.** `tests/sql/rookery/extension_privileges.slt`, and `a_dump_has_the_privileges_on_the_functions_of_extensions`.
 
 **Cost.** Until `fleet upgrade`, that revocation gets 0A000 in a schema with `citext`, `hstore` or `pg_trgm`.
+
+**What is left.** A table's checks, domains, generated columns and indexes still call such a function for any role. To ask for the privilege whenever their columns are written was tried, and undone:
+it refused what PostgreSQL allows, such as a row outside a partial index. It would have to be asked for where each call is made.

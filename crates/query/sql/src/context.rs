@@ -21,9 +21,7 @@ use smallvec::SmallVec;
 
 use crate::bind::Binder;
 use crate::cache::Generation;
-use crate::catalog::{
-    Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
-};
+use crate::catalog::{Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, is_temporary};
 use crate::error::KvResult;
 use crate::execute::{Era, Searches, Snapshots};
 use crate::routine::Nesting;
@@ -441,20 +439,21 @@ impl Context<'_> {
         let before = self.generation().clone();
         let generation = Generation::new(before.version, catalog);
         let narrowed =
-            changed.iter().filter_map(|&it| before.catalog.narrowed_in(&generation.catalog, it));
+            changed.iter().filter(|&&it| before.catalog.is_narrowed_in(&generation.catalog, it));
         let private = self.state.private.get_or_insert_with(|| Private::unedited(before.clone()));
         Arc::make_mut(&mut private.edits).extend(changed);
         Arc::make_mut(&mut private.narrowed).extend(narrowed);
         private.generation = generation;
     }
 
+    fn is_temporary_relation(&self, relation: Oid) -> bool {
+        let relation = self.catalog().relation(relation);
+        relation.is_some_and(|it| is_temporary(&self.catalog().schema(it.schema()).name))
+    }
+
     /// PostgreSQL lets a read-only transaction write what is temporary. Here that is replicated like the rest.
     pub(crate) fn refuse_temporary_if_read_only(&self, relation: Oid) -> Result<()> {
-        let is_temporary =
-            |it: Relation<'_>| is_temporary(&self.catalog().schema(it.schema()).name);
-        if self.session.is_read_only()
-            && self.catalog().relation(relation).is_some_and(is_temporary)
-        {
+        if self.session.is_read_only() && self.is_temporary_relation(relation) {
             return Err(Error::unsupported(
                 "changing a temporary relation in a read-only transaction",
             ));
@@ -464,12 +463,23 @@ impl Context<'_> {
 
     /// `action` is a command or a function, as the message names it.
     pub(crate) fn refuse_if_read_only(&self, action: &str) -> Result<()> {
-        if self.session.is_read_only() {
-            let message = format!("cannot execute {action} in a read-only transaction");
-            return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
-        }
-        Ok(())
+        if self.session.is_read_only() { Err(read_only_error(action)) } else { Ok(()) }
     }
+
+    /// The same for an action that writes these relations, which a deferred trigger may only if they are temporary.
+    pub(crate) fn refuse_write_if_read_only(&self, action: &str, relations: &[Oid]) -> Result<()> {
+        if self.session.commits_read_only()
+            && !relations.iter().all(|&it| self.is_temporary_relation(it))
+        {
+            return Err(read_only_error(action));
+        }
+        self.refuse_if_read_only(action)
+    }
+}
+
+fn read_only_error(action: &str) -> Error {
+    let message = format!("cannot execute {action} in a read-only transaction");
+    Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message)
 }
 
 /// False for a conflict, a timeout, a limit or a fault, after which no more locks may be asked for.

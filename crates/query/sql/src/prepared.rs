@@ -511,7 +511,7 @@ impl Context<'_> {
         if let Action::Write(write) = &prepared.action {
             self.refuse_temporary_if_read_only(write.source().0.oid)?;
         }
-        self.refuse_if_read_only(command)?;
+        self.refuse_write_if_read_only(command, &prepared.bound.shape.targets)?;
         self.state.has_written = true;
         self.state.has_begun_write = true;
         let shape = &prepared.bound.shape;

@@ -2,7 +2,7 @@
 //! before it, catalog and all. So a role's statement there is also held against the present catalog.
 //!
 //! To drop an object takes nothing from such a reader, or no dump could outlast a migration. So what has been
-//! dropped is compared as if it were still there, unless it was narrowed first (`catalog/narrowings.rs`).
+//! dropped is compared as if it were still there, unless its grants were narrowed first (`catalog/narrowings.rs`).
 
 use std::collections::BTreeSet;
 
@@ -29,9 +29,9 @@ impl Comparison<'_> {
     fn upholds([then, present]: Both<&Catalog>, roles: &[Oid]) -> bool {
         let entries =
             Vec::from_iter(then.entries().filter(|it| it.securable().is_some()).map(Entry::oid));
-        let dropped = entries
-            .iter()
-            .filter(|&&it| present.entry(it).is_none() && !present.has_narrowed_since(then, it));
+        let dropped = entries.iter().filter(|&&it| {
+            present.entry(it).is_none() && !present.has_narrowed_since(then, Security::entry_of(it))
+        });
         let dropped = BTreeSet::from_iter(dropped.flat_map(|&it| [it, Security::entry_of(it)]));
         let restored = (!dropped.is_empty()).then(|| present.overlaid(then, &dropped));
         let catalogs = [then, restored.as_ref().unwrap_or(present)];
@@ -67,8 +67,13 @@ impl Comparison<'_> {
             _ if then.privileges_anywhere(roles[0], object)[0] == 0 => {}
             [Some(_), None] => return false,
             [Some(Entry::Table(old)), Some(Entry::Table(new))] => {
-                return self.keeps_rows(roles, [old, new]);
+                return match self.is_redefined_and_dropped(object) {
+                    true => now.roles().has(roles[1], |it| it.bypasses_row_security),
+                    false => self.keeps_rows(roles, [old, new]),
+                };
             }
+            // Its owner's privileges may have gone along with it, as by DROP OWNED.
+            _ if self.present.entry(object).is_none() => {}
             [Some(Entry::View(old)), _] => {
                 let roles = acting(
                     self.catalogs.map(|it| !it.security(object).has_option("security_invoker")),
@@ -85,6 +90,13 @@ impl Comparison<'_> {
             _ => {}
         }
         true
+    }
+
+    fn is_redefined_and_dropped(&self, object: Oid) -> bool {
+        let then = self.catalogs[0];
+        then.entry(object).is_some()
+            && self.present.entry(object).is_none()
+            && self.present.has_narrowed_since(then, object)
     }
 
     /// Whether the table's policies are known to hide no more from a reader than they did.
@@ -118,6 +130,7 @@ impl Comparison<'_> {
         while let Some(oid) = unseen.pop() {
             match [then.entry(oid), now.entry(oid)] {
                 _ if !seen.insert(oid) => {}
+                _ if self.is_redefined_and_dropped(oid) => return false,
                 [Some(entry @ Entry::Routine(old)), Some(Entry::Routine(new))]
                     if old.acts_as(new) =>
                 {

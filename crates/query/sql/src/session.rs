@@ -56,6 +56,11 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
 
     fn is_read_only(&self) -> bool;
 
+    /// It is READ ONLY but for its commit, which may still write what is temporary.
+    fn commits_read_only(&self) -> bool {
+        false
+    }
+
     /// The one value that `SET name TO a, b` means, if the setting can have it.
     fn setting_value(&self, name: &str, values: &[String]) -> Result<String>;
 

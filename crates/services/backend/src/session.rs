@@ -34,7 +34,7 @@ pub(crate) struct Session<'a, 'k> {
     statement_start: UnixMicros,
     /// A portal is making rows that its client has not asked for, and may never.
     pub is_reading_ahead: bool,
-    /// Its deferred triggers have run. ON COMMIT, which was asked for while it could write, has yet to.
+    /// Deferred triggers and ON COMMIT may then write what is temporary, though it has become READ ONLY.
     pub is_committing: bool,
     effort: Effort,
     /// Of other notices, and of warnings.
@@ -356,6 +356,10 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn is_read_only(&self) -> bool {
         self.undoable.summary.is_read_only && !self.is_committing
+    }
+
+    fn commits_read_only(&self) -> bool {
+        self.undoable.summary.is_read_only && self.is_committing
     }
 
     fn format(&self) -> rookery_runtime::format::Format {

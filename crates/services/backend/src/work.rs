@@ -82,13 +82,13 @@ impl Worker<'_, '_, '_> {
         let progress = progress?;
         self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.session.is_committing = true;
             self.open.portals.clear();
             // As in PostgreSQL, they are no part of any statement.
             if self.open.state.has_deferred() {
                 self.open.budget.stop_clock();
             }
             self.sql().0.run_deferred().await?;
-            self.session.is_committing = true;
             self.claim_idempotency_key(commits).await?;
             if self.open.state.session_has_waited {
                 self.open.kv.note_session_wait();

@@ -1,5 +1,5 @@
-//! Which objects have lately been given less to someone. That outlives them, so that a reader on an older
-//! snapshot can tell one that was just dropped from one that was revoked first (`crate::revocation`).
+//! Which entries have lately been changed to give someone less. That outlives them, so that a reader on an older
+//! snapshot can tell an object that was just dropped from one that was revoked first (`crate::revocation`).
 
 use std::collections::BTreeSet;
 
@@ -15,37 +15,46 @@ pub(super) struct Narrowings(pub Vec<(u64, Oid)>);
 
 impl Catalog {
     /// For the transaction that is about to write the head.
-    pub(crate) fn record_narrowed(&mut self, objects: &BTreeSet<Oid>) {
+    pub(crate) fn record_narrowed(&mut self, entries: &BTreeSet<Oid>) {
         let all = &mut self.narrowings.0;
-        all.retain(|it| !objects.contains(&it.1));
-        all.extend(objects.iter().map(|&it| (self.changes + 1, it)));
+        all.retain(|it| !entries.contains(&it.1));
+        all.extend(entries.iter().map(|&it| (self.changes + 1, it)));
         all.drain(..all.len().saturating_sub(NARROWINGS_MAX));
     }
 
-    /// It errs towards yes, once more objects were narrowed than it remembers.
-    pub(crate) fn has_narrowed_since(&self, earlier: &Catalog, object: Oid) -> bool {
+    /// It errs towards yes, once more entries were narrowed than it remembers.
+    pub(crate) fn has_narrowed_since(&self, earlier: &Catalog, entry: Oid) -> bool {
         let all = &self.narrowings.0;
         let later = &all[all.partition_point(|it| it.0 <= earlier.changes)..];
-        later.len() == NARROWINGS_MAX || later.iter().any(|it| it.1 == object)
+        later.len() == NARROWINGS_MAX || later.iter().any(|it| it.1 == entry)
     }
 
-    /// The object that this entry is of, if that may give some role less in `after`, where it still is.
-    pub(crate) fn narrowed_in(&self, after: &Catalog, entry: Oid) -> Option<Oid> {
-        let object = match self.entry(entry).or(after.entry(entry))? {
-            Entry::Security(own) => own.object,
+    /// Whether an entry may give some role less in `after`, where its object still is.
+    pub(crate) fn is_narrowed_in(&self, after: &Catalog, entry: Oid) -> bool {
+        let object = match self.entry(entry).or(after.entry(entry)) {
+            Some(Entry::Security(own)) => own.object,
             _ => entry,
         };
-        let is_kept = match [self.entry(object)?, after.entry(object)?] {
-            _ if object != entry => after.security(object).covers(&self.security(object)),
-            [Entry::Table(old), Entry::Table(new)] => {
-                (old.has_row_security, old.forces_row_security, &old.policies)
-                    == (new.has_row_security, new.forces_row_security, &new.policies)
-            }
-            [Entry::View(old), Entry::View(new)] => old.sql == new.sql,
-            [Entry::Routine(old), Entry::Routine(new)] => old.acts_as(new),
-            _ => true,
+        let (Some(old), Some(new)) = (self.entry(object), after.entry(object)) else {
+            return false;
         };
-        (!is_kept).then_some(object)
+        match [old, new] {
+            _ if object != entry => {
+                let mut former = self.security(object).into_owned();
+                if let Entry::Table(table) = new {
+                    former.columns.retain(|id, _| table.columns.iter().any(|it| it.id == *id));
+                }
+                !after.security(object).covers(&former)
+            }
+            [Entry::Table(old), Entry::Table(new)] => {
+                new.has_row_security
+                    && (true, new.forces_row_security, &new.policies)
+                        != (old.has_row_security, old.forces_row_security, &old.policies)
+            }
+            [Entry::View(old), Entry::View(new)] => old.sql != new.sql,
+            [Entry::Routine(old), Entry::Routine(new)] => !old.acts_as(new),
+            _ => false,
+        }
     }
 }
 

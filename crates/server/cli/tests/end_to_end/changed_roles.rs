@@ -27,6 +27,11 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             ("REVOKE staff FROM clerk; GRANT SELECT ON news TO clerk; DROP TABLE pay", false),
             ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY; DROP TABLE pay", false),
             ("REVOKE SELECT ON news FROM other; DROP TABLE pay", true),
+            ("CREATE POLICY own ON pay USING (false); DROP TABLE pay", true),
+            (
+                "GRANT UPDATE (amount) ON pay TO other; ALTER TABLE pay DROP amount; DROP TABLE pay",
+                true,
+            ),
             ("GRANT ALL ON pay TO other; ALTER TABLE pay RENAME TO later; DROP TABLE later", true),
             (
                 "BEGIN; SAVEPOINT s; REVOKE SELECT ON pay FROM staff; ROLLBACK TO s; DROP TABLE pay; COMMIT",
@@ -120,12 +125,14 @@ fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do(
         ("CREATE POLICY more ON pay AS RESTRICTIVE TO staff USING (false)", "TABLE pay", false),
         ("DROP POLICY own ON pay", "TABLE pay", false),
         ("REVOKE SELECT ON shown FROM staff; DROP VIEW shown", "TABLE shown", false),
+        ("DROP POLICY own ON pay; DROP TABLE pay", "TABLE pay", false),
         (
-            "DROP FUNCTION lent; REVOKE SELECT ON later FROM other; DROP TABLE later CASCADE",
-            "TABLE shown",
-            false,
+            "DROP FUNCTION lent; ALTER ROLE clerk BYPASSRLS; ALTER ROLE staff BYPASSRLS; DROP POLICY own ON pay; DROP TABLE pay",
+            "TABLE pay",
+            true,
         ),
-        ("REVOKE SELECT ON pay FROM other; DROP FUNCTION lent", "SELECT lent()", false),
+        ("ALTER FUNCTION lent RENAME TO former; DROP FUNCTION former", "TABLE pay", true),
+        ("DROP OWNED BY other; DROP ROLE other", "TABLE pay", true),
         (
             "DROP FUNCTION inmost; CREATE FUNCTION inmost() RETURNS bool RETURN false",
             "TABLE pay",

@@ -169,8 +169,9 @@ impl<F: FileSystem> Write for Writer<F> {
 }
 
 impl<F: FileSystem> Seek for Writer<F> {
+    /// It changes no file, so poison does not refuse it. The engine seeks after a failed write, and would panic.
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.file.poison.guard(|| self.real.seek(position))
+        self.real.seek(position).inspect_err(|error| self.file.poison.set(error))
     }
 }
 

@@ -1,16 +1,19 @@
 //! The real log loses power at every step that it makes, and each of its calls fails in turn.
 
 use std::fs;
+use std::io::{Seek, Write};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use raft_engine::env::DefaultFileSystem;
+use raft_engine::env::{DefaultFileSystem, FileSystem};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::log::{Contents, contents, open, open_with, random_writes};
 use super::platter::{Image, Watched};
 use super::{apart, append, record, truncate};
+use crate::disk::{Disk, DiskSpec};
+use crate::durable::files::Files;
 use crate::{GroupId, Log, LogWrite, MemoryLog};
 
 /// What the log holds when it is opened after a loss of power.
@@ -103,6 +106,19 @@ fn whichever_call_fails_the_log_opens_again_with_every_finished_write() {
         assert!(allowed.contains(&found), "call {failing_call}");
         assert_eq!(recover(watched.synced()), found, "call {failing_call}");
     }
+}
+
+/// The engine panics if it cannot.
+#[test]
+fn a_file_can_be_sought_in_after_a_failed_write_and_takes_no_other() {
+    let (watched, disk) = (Watched::default(), Disk::new(DiskSpec::default()));
+    let files = Files::new(watched.clone(), disk.into(), Default::default());
+    let file = files.create(watched.path().join("0000000000000001.raftlog")).unwrap();
+    let mut writer = files.new_writer(file.into()).unwrap();
+    watched.fail_call(0);
+    assert!(writer.write(b"refused").is_err());
+    writer.rewind().unwrap();
+    assert!(writer.write(b"too late").is_err());
 }
 
 #[test]

@@ -32,10 +32,6 @@ If the manifest were cut there, RocksDB would delete the files that the later re
 **A full disk keeps idle databases busy.** Its node drops an append in silence and still answers heartbeats, so the leader sends it again at every tick and never sleeps. A hundred such databases took 75% of a core, for 5% before.
 A leader could treat that replica as away, but it is also what a majority falls back on, and its small appends are what lets a drop through. That changes when a group may sleep, and was not tried.
 
-**A small disk is never rebuilt.** A node sets as much aside for a compaction as its store holds, up to 1 GiB. So a snapshot of over about 45% of a small disk makes that disk short, is held up, and starts over.
-021c5893 finished it, and then refused that database's growth. A database does not grow so far on such a disk, so it takes a new disk that is smaller, or partly in other use. Letting the snapshot go on would bring back
-[a node that fills its disk](bugs/returning-node-filled-its-disk.md). Holding it against the free bytes was weighed. The disk would then be short for good, so that the replicas of every other large database on it would fall behind, where now one is missing.
-
 **A move restarts the clock of a wait for a lock.** By reading, the successor is sent the whole `lock_timeout` and not what is left, and counts the 15 and 20 s behind an idle writer from zero. `statement_timeout` ends on time.
 
 ## What did not show

@@ -107,6 +107,8 @@ pub struct Room {
     pub reserve_bytes: u64,
     /// So little is free that the next large write might fail.
     pub is_exhausted: bool,
+    /// What is set aside for a compaction, besides the reserve. Other nodes are not told.
+    pub compaction_bytes: u64,
 }
 
 impl Room {
@@ -124,6 +126,11 @@ impl Room {
     /// Less than three quarters of the reserve are used.
     pub fn suffices_for_small_partitions(self) -> bool {
         !self.is_exhausted && self.spare_bytes > -(self.reserve_bytes as i64) / 4 * 3
+    }
+
+    /// The reserve is whole, if what is set aside for a compaction may be used. Sorted files need none.
+    pub fn suffices_for_sorted_files(self) -> bool {
+        !self.is_exhausted && self.spare_bytes.saturating_add_unsigned(self.compaction_bytes) > 0
     }
 
     /// Half of the reserve is used. With much more, the store could not compact.

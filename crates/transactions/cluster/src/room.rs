@@ -29,7 +29,7 @@ impl Reporter {
         cluster.disks.age(linked);
         let (Some(room), me) = (cluster.room(), cluster.network.me()) else { return };
         cluster.disks.hear(me, room);
-        let Room { spare_bytes, reserve_bytes, is_exhausted } = room;
+        let Room { spare_bytes, reserve_bytes, is_exhausted, .. } = room;
         let ample_pause =
             TICKS_PER_AMPLE_REPORT_MAX.max(TICKS_PER_AMPLE_HEARER * linked.len() as u64);
         let pause = if room.is_ample() { ample_pause } else { TICKS_PER_REPORT_MAX };
@@ -58,7 +58,8 @@ impl Service for Listener {
 
     fn receive(&self, from: NodeId, message: Bytes) {
         if let Ok((spare_bytes, reserve_bytes, is_exhausted)) = format::decode(&message) {
-            self.0.hear(from, Room { spare_bytes, reserve_bytes, is_exhausted });
+            self.0
+                .hear(from, Room { spare_bytes, reserve_bytes, is_exhausted, compaction_bytes: 0 });
         }
     }
 }

@@ -311,7 +311,12 @@ mod tests {
     #[test]
     fn a_replica_that_there_is_no_room_to_set_aside_waits_for_it_and_is_not_erased_meanwhile() {
         let mut returner = Returner::new();
-        let room = |spare_bytes| Room { spare_bytes, reserve_bytes: 1 << 20, is_exhausted: false };
+        let room = |spare_bytes| Room {
+            spare_bytes,
+            reserve_bytes: 1 << 20,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        };
         let tick = || Event::Tick { linked: Vec::new() };
         returner.store.set_room(room(0));
         let members = Members { voters: VOTERS[1..].into(), ..list(2 + TERM_JUMP, 8) }.into();
@@ -363,7 +368,12 @@ mod tests {
     #[test]
     fn a_purge_does_not_wait_for_room_to_set_a_replica_aside() {
         let mut returner = Returner::new();
-        returner.store.set_room(Room { spare_bytes: 0, reserve_bytes: 1, is_exhausted: false });
+        returner.store.set_room(Room {
+            spare_bytes: 0,
+            reserve_bytes: 1,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         returner.dispose(Disposal::SetAside);
         assert_eq!(returner.state(), (0, true));
         returner.dispose(Disposal::Erase);

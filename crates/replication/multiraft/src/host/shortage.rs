@@ -53,7 +53,8 @@ impl Host {
         let caught_up_bytes = &mut self.taken_while_short.caught_up_bytes;
         let can_wait = |partition, bytes| {
             let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
-            if !replica.members().all().all(|it| it == self.out.me || self.out.is_alive(it)) {
+            let is_here = |it| it == self.out.me || self.out.is_alive(it);
+            if !replica.members().all().all(is_here) || replica.can_be_rebuilt_in(room) {
                 return false;
             } else if replica.is_large_for(room) {
                 return true;
@@ -75,7 +76,9 @@ impl Host {
         envelope.shed_writes(|partition, bytes| {
             let Some(slot) = self.slots.get(&partition) else { return false };
             let others = || slot.record().members.voters.iter().filter(|&&it| it != self.out.me);
-            if others().any(|it| has_plenty.get(it) == Some(&false)) {
+            if others().any(|it| has_plenty.get(it) == Some(&false))
+                || matches!(slot, Slot::Loaded(replica) if replica.can_be_rebuilt_in(*room))
+            {
                 return false;
             }
             let is_needed = others().filter(|&&it| self.out.is_alive(it)).count() < 2;

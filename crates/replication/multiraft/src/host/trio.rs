@@ -293,7 +293,12 @@ fn the_log_after_a_snapshot_is_kept_while_that_is_copied_if_the_disk_has_room() 
     let (partition, row) = (PartitionId(10), rookery_kv::cells::single(&[0; 50 << 10]));
     for (spare_bytes, snapshots) in [(1 << 30, 1), (1 << 20, 2)] {
         let mut trio = Trio::with_newcomer([partition].into_iter());
-        trio.nodes[LEADER].2.set_room(Room { spare_bytes, reserve_bytes: 0, is_exhausted: false });
+        trio.nodes[LEADER].2.set_room(Room {
+            spare_bytes,
+            reserve_bytes: 0,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         // Many times the partition's size is logged, over two checkpoints.
         for _ in 0..120 {
             trio.propose_to(partition, &row);
@@ -309,7 +314,8 @@ fn the_log_after_a_snapshot_is_kept_while_that_is_copied_if_the_disk_has_room() 
 fn a_follower_that_is_stuck_loses_its_snapshot_once_the_log_after_that_is_gone() {
     let (partition, row) = (PartitionId(10), rookery_kv::cells::single(&[0; 50 << 10]));
     let mut trio = Trio::with_newcomer([partition].into_iter());
-    let room = Room { spare_bytes: 1 << 20, reserve_bytes: 0, is_exhausted: false };
+    let room =
+        Room { spare_bytes: 1 << 20, reserve_bytes: 0, is_exhausted: false, compaction_bytes: 0 };
     trio.nodes[LEADER].2.set_room(room);
     let mut was_sending = false;
     for _ in 0..240 {

@@ -183,6 +183,13 @@ impl Replica {
         self.stored_bytes() + taken_bytes >= room.reserve_bytes / 2
     }
 
+    /// Whether it takes a snapshot that may go on. With no old rows to erase, holding that up would only make it start over.
+    pub fn can_be_rebuilt_in(&self, room: Room) -> bool {
+        self.incoming.is_some()
+            && self.stored_bytes() < IN_THE_WAY_BYTES_MIN
+            && room.suffices_for_sorted_files()
+    }
+
     /// Whether its rows may go before the snapshot that it takes is whole. A majority has committed that
     /// without this replica, and so has every commit that this one has. All the others must be there too.
     pub fn is_in_the_way(&self, out: &ReplicaContext) -> bool {

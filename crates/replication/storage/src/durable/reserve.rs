@@ -83,6 +83,7 @@ impl Footprint {
             spare_bytes: left_bytes - left_bytes.clamp(0, self.uncopied_log_bytes as i64),
             reserve_bytes,
             is_exhausted: volume.free_bytes < self.unflushed_bytes + reserve_bytes / 4,
+            compaction_bytes: self.needed_bytes().saturating_sub(self.unflushed_bytes),
         }
     }
 }
@@ -239,6 +240,16 @@ mod tests {
     }
 
     #[test]
+    fn sorted_files_may_take_the_room_of_a_compaction_but_not_the_reserve() {
+        let room = |live: u64| {
+            let volume = Volume { total_bytes: 800 * MIB, free_bytes: (800 - live) * MIB };
+            Footprint { live_bytes: live * MIB, ..Footprint::default() }.room_on(volume)
+        };
+        assert!(room(520).is_short() && room(520).suffices_for_sorted_files());
+        assert!(!room(701).suffices_for_sorted_files());
+    }
+
+    #[test]
     fn what_the_log_may_copy_is_taken_from_the_room_above_the_reserve_alone() {
         let spare_mib = |free| {
             let volume = Volume { total_bytes: 100 * MIB, free_bytes: free * MIB };
@@ -267,13 +278,23 @@ mod tests {
         let (store, mut batch) = (reserve.store.clone(), StoreBatch::default());
         batch.push(StoreWrite::Put { key: b"key", value: b"value" });
         store.write(batch).unwrap();
-        store.note_room(Room { spare_bytes: -1, reserve_bytes: 0, is_exhausted: false });
+        store.note_room(Room {
+            spare_bytes: -1,
+            reserve_bytes: 0,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         std::thread::spawn(move || reserve.keep_tidy());
         let is_flushed = (0..1000).any(|_| {
             std::thread::sleep(Duration::from_millis(50));
             store.footprint().live_bytes > 0
         });
-        store.note_room(Room { spare_bytes: i64::MAX, reserve_bytes: 0, is_exhausted: false });
+        store.note_room(Room {
+            spare_bytes: i64::MAX,
+            reserve_bytes: 0,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         assert!(is_flushed);
     }
 

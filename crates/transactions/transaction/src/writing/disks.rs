@@ -448,6 +448,7 @@ mod tests {
                 spare_bytes: spare_bytes[tick],
                 reserve_bytes: 16 << 20,
                 is_exhausted: false,
+                compaction_bytes: 0,
             };
             let mut left_bytes = spare_bytes[tick + LATE_TICKS];
             for disks in &leaders {
@@ -468,8 +469,15 @@ mod tests {
         let (disks, nodes) = (Disks::new(NodeId(0)), [NodeId(1)]);
         let tick = |spare_bytes| {
             disks.age(&nodes);
-            disks
-                .hear(nodes[0], Room { spare_bytes, reserve_bytes: 16 << 20, is_exhausted: false });
+            disks.hear(
+                nodes[0],
+                Room {
+                    spare_bytes,
+                    reserve_bytes: 16 << 20,
+                    is_exhausted: false,
+                    compaction_bytes: 0,
+                },
+            );
             let admits = |held_bytes| {
                 disks.admit(PartitionId(1), &nodes, Demand { bytes: 1, held_bytes, grows: true })
             };

@@ -96,7 +96,12 @@ fn a_dropped_range_is_freed_though_a_compaction_has_run_out_of_room() {
     store.rewrite(&(key(1, 0)..key(2, 0))).unwrap_err();
     links.iter().for_each(|it| _ = std::fs::remove_file(it));
     let awaits_room = |spare_bytes| {
-        store.note_room(Room { spare_bytes, reserve_bytes: 100, is_exhausted: false });
+        store.note_room(Room {
+            spare_bytes,
+            reserve_bytes: 100,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         *store.awaits_room.lock()
     };
     assert!(awaits_room(-100), "RocksDB was not made to forget it");

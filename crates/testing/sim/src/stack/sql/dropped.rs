@@ -425,7 +425,12 @@ fn a_loop_of_drops_is_refused_its_creation_before_its_rows() {
         };
         // Each round's rows take their own room, and that of a compaction.
         for spare_bytes in [13_000_000, 9_000_000, 5_000_000] {
-            let room = Room { spare_bytes, reserve_bytes: 1 << 20, is_exhausted: false };
+            let room = Room {
+                spare_bytes,
+                reserve_bytes: 1 << 20,
+                is_exhausted: false,
+                compaction_bytes: 0,
+            };
             (0..3).for_each(|it| scene.fleet.node(it).unwrap().store.set_room(room));
             scene.fleet.outside.sleep(Duration::from_secs(2)).await;
             let login = match scene.call(create).await {
@@ -500,7 +505,12 @@ fn the_purge_of_a_dropped_database_returns_once_a_small_disk_has_its_room_back()
             .header(header::AUTHORIZATION, format!("Bearer {}", issued.unwrap().outcome.token))
             .header(header::IF_MATCH, id)
             .body(Body::empty());
-        store.set_room(Room { spare_bytes: 1 << 20, reserve_bytes: 1 << 20, is_exhausted: false });
+        store.set_room(Room {
+            spare_bytes: 1 << 20,
+            reserve_bytes: 1 << 20,
+            is_exhausted: false,
+            compaction_bytes: 0,
+        });
         store.set_shredding(true);
         let shred = async {
             scene.fleet.outside.sleep(Duration::from_secs(3)).await;

@@ -232,7 +232,7 @@ impl Scene {
 
     async fn set_room(&self, machine: usize, spare_bytes: i64) {
         let (reserve_bytes, is_exhausted) = (RESERVE_BYTES as u64, spare_bytes <= -RESERVE_BYTES);
-        let room = Room { spare_bytes, reserve_bytes, is_exhausted };
+        let room = Room { spare_bytes, reserve_bytes, is_exhausted, compaction_bytes: 0 };
         self.fleet.node(machine).unwrap().store.set_room(room);
         self.fleet.outside.sleep(REST).await;
     }
@@ -559,12 +559,28 @@ fn small_replicas_together_catch_up_only_so_far_on_a_disk_that_is_short() {
 
 /// Over half of the reserve is used, but small partitions may still write.
 fn short_of(reserve_bytes: u64) -> Room {
-    Room { spare_bytes: -(reserve_bytes as i64) * 5 / 8, reserve_bytes, is_exhausted: false }
+    Room {
+        spare_bytes: -(reserve_bytes as i64) * 5 / 8,
+        reserve_bytes,
+        is_exhausted: false,
+        compaction_bytes: 0,
+    }
 }
 
 #[test]
 fn a_replica_with_no_room_for_two_copies_gives_up_the_old_one() {
-    play(async |scene| {
+    let reserve_bytes = RESERVE_BYTES as u64;
+    give_up_the_old_copy(Room { spare_bytes: RESERVE_BYTES, ..short_of(reserve_bytes) });
+}
+
+#[test]
+fn an_empty_replica_is_rebuilt_in_the_room_that_is_set_aside_for_a_compaction() {
+    give_up_the_old_copy(Room { compaction_bytes: 8 * MB, ..short_of(2 * MB) });
+}
+
+/// The new one must then come on a disk with that room.
+fn give_up_the_old_copy(then: Room) {
+    play(async move |scene| {
         let mut session = scene.create(1, 1000 * MB, 1).await;
         session.run_script(&add(300)).await.unwrap();
         let node = scene.fleet.node(1).unwrap();
@@ -582,7 +598,7 @@ fn a_replica_with_no_room_for_two_copies_gives_up_the_old_one() {
         node.process.set_paused(false);
         session.count("t").await;
         scene.fleet.insist("erase the old copy", async || holds_rows(false).await).await;
-        scene.set_room(1, RESERVE_BYTES).await;
+        node.store.set_room(then);
         scene.fleet.insist("take the new one", async || holds_rows(true).await).await;
     });
 }

@@ -6,6 +6,7 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 - In a database split by workload, a transaction that begins with a header row [now mostly crosses partitions](bugs/answered-insert-is-run-again.md). The figures for such workloads in docs/benchmarks.md are from before that.
 - In a split database, each write under an `EXCEPTION` handler [takes a round trip](bugs/exception-block-catches-hidden-work.md).
 - A transaction that was carried over a move [asks its stand-in for every lock](bugs/stand-in-was-not-asked.md).
+- Away from its home, a statement of a split database that looks up rows between draws from a sequence [takes a round trip for each draw](bugs/spare-values-outlasted-a-read.md).
 - A cursor with `SKIP LOCKED` [reads again what it has passed](bugs/cursor-that-skipped-saw-half.md) at each fetch.
 - Assigning to a field [walks the whole row](bugs/assignment-nested-a-row-without-limit.md).
 - A cursor [reads row by row](bugs/cancelled-write-destroyed-a-cursor.md) once its transaction has written its table, and `OFFSET` [computes the rows that it skips](bugs/order-of-evaluation.md).
@@ -29,7 +30,9 @@ These are the larger costs. Each [bug's file](bugs/README.md) has its own. The u
 | a cell's directory is down | [issued tokens open nothing](bugs/revoked-token-read-where-nobody-knew.md), in any cell |
 | a node of the directory is silent | [purges wait with erasing](bugs/purge-at-forgotten-nodes-erased-the-only-replicas.md) |
 | the nodes are new, and `fleet upgrade` has not run | an index that uses a time zone [is not read](bugs/zone-index-was-read-before-the-upgrade.md) |
+| leaders' clocks differ while a partition is down | the moments of that time [are refused](bugs/moment-was-reordered-in-a-fault.md) |
+| `fleet upgrade` from format 8 or earlier has not run | a database whose roles have passwords [is not rewound](bugs/rewind-kept-passwords-of-copied-disks.md) |
 | dropped databases take the room | a new one is refused |
 
 ## Formats
-There are three new ones, 8 to 10. One rolling upgrade brings them all.
+There are four new ones, 8 to 11. One rolling upgrade brings them all.

@@ -106,6 +106,12 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`latest` lacked the last commits if a leader failed just then](latest-was-stale-in-a-failover.md)
 - [A new database was unknown to the one node that was left of it](new-database-was-unknown-to-its-last-node.md)
 - [A purge at forgotten nodes erased a database's only replicas](purge-at-forgotten-nodes-erased-the-only-replicas.md)
+- [`fleet restore` lacked a commit whose uploader had died](unresolved-commit-was-taken-for-restorable.md)
+- [After old disks, `fleet restore` took the list of the history that was left](old-disks-froze-the-archived-list.md)
+- [`fleet restore` left out a database that had just changed cells](fleet-restore-omitted-a-database-that-changed-cells.md)
+- [`fleet restore` brought back the databases of a cell that was given up](fleet-restore-brought-back-a-forgotten-cells-databases.md)
+- [A cascade took a row that an earlier child's trigger had changed](cascade-took-an-updated-child.md)
+- [A unique index on a zone's local time admitted a twin until `fleet upgrade`](zone-index-admitted-a-twin-until-the-upgrade.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)
@@ -151,6 +157,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A reader's revoked privileges were checked too late](revoked-reader-was-checked-too-late.md)
 - [A revoked token read at nodes that reached nobody who knew](revoked-token-read-where-nobody-knew.md)
 - [A rewind from lost or old disks brought former passwords back](rewind-from-old-disks-revived-passwords.md)
+- [`fleet restore` brought back a revoked token](fleet-restore-revived-a-revoked-token.md)
+- [A rewind kept the passwords of copied disks, and revived others before an upgrade](rewind-kept-passwords-of-copied-disks.md)
+- [To drop a table gave it back to a reader that had lost it](drop-undid-a-revocation.md)
+- [A check called an extension's function that was revoked](check-called-a-revoked-function.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -203,6 +213,9 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A crash under one link's lock kept the warning from other gateways](locked-link-held-up-a-crashs-warning.md)
 - [One full disk of three stopped all writes](one-full-disk-stopped-all-writes.md)
 - [A manifest that a power cut had torn was taken for damage](torn-manifest-was-taken-for-damage.md)
+- [A node on a small disk was never rebuilt](small-disk-was-never-rebuilt.md)
+- [A full disk refused writes again each time that its replica was erased](erased-replica-refused-writes-in-a-loop.md)
+- [A failed write of the log ended in a panic](failed-write-of-the-log-panicked.md)
 
 ## Wrong answers
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
@@ -347,6 +360,14 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A rewind was done, and the command said that it was not](repeated-rewind-was-denied.md)
 - [Settings were accepted out of range](settings-were-accepted-out-of-range.md)
 - [An index on a corrected time zone missed rows until `fleet upgrade`](zone-index-was-read-before-the-upgrade.md)
+- [A statement drew a lower value than that of a row which it had read](spare-values-outlasted-a-read.md)
+- [A moment just before a split was restored four seconds too old](moment-before-a-split-was-seconds-old.md)
+- [A moment lacked an earlier commit while a partition was down, or after a restart](moment-was-reordered-in-a-fault.md)
+- [An import filled a materialized view before one that its function reads](import-filled-a-view-too-early.md)
+- [A statement with SKIP LOCKED that failed showed half of a transaction](failed-search-was-not-validated.md)
+- [A deferred trigger wrote in a read-only transaction](deferred-trigger-wrote-in-a-read-only-transaction.md)
+- [`greatest` and `least` did not pick the first of equal texts](greatest-did-not-pick-the-first-of-equals.md)
+- [A materialized view could be refreshed under an open cursor](refresh-passed-an-open-cursor.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
@@ -418,6 +439,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A carried transaction's advisory lock outlasted the answer to its end](advisory-lock-outlasted-its-answer.md)
 - [A statement in a crowd could wait 30 s twice](crowd-waited-twice.md)
 - [A function's `lock_timeout` was ignored](lock-timeout-of-a-function-was-ignored.md)
+- [A deadlock through a session's advisory lock was missed after several moves](deadlock-was-missed-after-many-moves.md)
+- [A node of another cell was never dialled by a detour](far-node-was-never-dialled-by-a-detour.md)
+- [A node that woke from a pause dialled its peers hundreds of times](woken-node-redialled-in-a-storm.md)
+- [An idle database kept taking clean cuts](clean-cuts-never-ended.md)
 
 ## Needless or untrue errors, and other promises
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
@@ -542,3 +567,9 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A connection that only pinged was never retired](pings-alone-were-never-retired.md)
 - [After a move, a snapshot was not imported through another cell](snapshot-was-not-imported-through-another-cell.md)
 - [A split aborted short transactions that each wrote thousands of rows](split-aborted-heavy-writers.md)
+- [Moments were refused if two branches began before the next backup](moments-of-several-branches-were-refused.md)
+- [A view of 021c5893 stopped `pg_dump`](old-view-stopped-a-dump.md)
+- [A subquery's constant did not keep its rows from being compared](constant-column-did-not-spare-a-comparison.md)
+- [A comparison with no collation was made for rows that the query leaves out](conflict-of-collations-was-tested-too-early.md)
+- [Rare spellings of intervals and text search vectors were refused](rare-spellings-were-refused.md)
+- [A listener that was cut off lost its connection before it heard why](listener-was-reset-before-it-heard-why.md)

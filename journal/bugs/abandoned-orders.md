@@ -28,3 +28,5 @@ and three messages are new or changed.
 looked at had changed. With a node of each cell down, no order was refused. Cuts between cells were only read. Two things remain. A `DELETE` whose connection stays open drops the next database of that name after a
 pause of 0.16 s; it does not if its caller hangs up. And in the simulator a node that was paused during a `fleet forget` bars the forgotten node when it wakes, though that has returned. Having it ask first
 whether the call is open did not end that, and was left out. No loss from it was shown.
+
+The first script for this bug assumes that a new database is placed in the far cell, which is not promised. With a `db move --cell` added, it passes.

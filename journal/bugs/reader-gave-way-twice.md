@@ -18,3 +18,5 @@ readers and a writer that contend at its fence, and `reader_gives_way_twice` is 
 
 **Attacked.** An independent review read each new assertion against wounds, cancels, savepoints and a failed relock, and found no way for a client to reach one. Transfers that read before they write, with cancelled statements
 under savepoints, ran through over a hundred splits and dozens of moves of leaders, and the sum held. With the fix taken out, the simulator finds a cycle at seed 104 of `split`, which passes with the fix.
+
+The first script for this bug holds a split up with a writer that is six seconds old, which may get 40001, and does not catch that. With that caught, it passes.

@@ -17,7 +17,7 @@ They come from its known issues, its journal and its history. A bare file name i
 | a late order and a power cut; `churn` 1200216 | fixed | late-order-invited-a-lost-disk.md |
 | evicted followers | fixed | evicted-followers-unseated-their-leader.md |
 | "no leader" among 100,000 tenants | open (not reproduced at that size; eviction, its suspected cause, is fixed) | ../a-hundred-thousand-replicas.md |
-| a node took 68 s to be `up` | open (not reproduced: at most 2.2 s in 36 faults, 8 of that kind) | wait-to-be-up-was-not-explained.md |
+| a node took 68 s to be `up` | open (not reproduced: at most 2.2 s in 36 faults, 8 of that kind; a script tries for it) | wait-to-be-up-was-not-explained.md |
 | 27 s after `wipe-two-forget` | a stall of that kind fixed | repair-waited-for-a-lost-disk.md |
 | `fleet drain`: no node 6 | a cause of that answer fixed | drain-denied-a-node.md |
 | a node stopped unasked | open (not rerun; its log had an orderly stop, which only a signal begins) | ../promise-checks.md |
@@ -70,7 +70,7 @@ They come from its known issues, its journal and its history. A bare file name i
 | tokio-postgres after a split; the benchmark excused it | fixed at nodes that still lead a part; open after a move | retirement-failed-pings-and-workers.md, tests/known-issues/sessions/move_closes_the_connections_of_workers.py |
 | the end of a session aborts a reader of the catalog | open (a drop that waits gave 2BP01 instead) | ../open-faults-of-nodes-and-sessions.md |
 | clients of a stopped process | no fix exists within the process (its kernel answers) | tests/known-issues/sessions/client_of_a_stopped_process_waits.py |
-| 1,000 prepared clients hung | open (no hang in twelve runs on starved cores) | ../open-faults-of-nodes-and-sessions.md |
+| 1,000 prepared clients hung | open (no hang in twelve runs on starved cores; a script tries for it) | ../open-faults-of-nodes-and-sessions.md |
 | the scripts on clock jumps and on prolonged locks | mended already (the first passed in 16 minutes; the second was wrong, and passes once corrected) | ../open-faults-of-nodes-and-sessions.md |
 | `PGAPPNAME` is not shown | mended already (`db sessions` showed it on a2d587af; the console reads the same field) | changed_roles.rs |
 | no run of `make pools` or `make clients` | run: no error in 22 trials; 33 of 33 | |
@@ -88,7 +88,7 @@ They come from its known issues, its journal and its history. A bare file name i
 | `pg_stat_statements_reset()` | mended already (`tests/sql/rookery/hidden_values.slt`) | any-role-reset-the-statistics.md |
 | domains in views and copies, checked again, skipped by `#=`; `pg_typeof` of a row | fixed | values-lost-their-domain.md |
 | `ORDER BY` (not rows or `greatest`) of `tsvector`, `tsquery`, `hstore`; NULL row; `regclass` in a row; `variance` | fixed | values-were-ordered-and-shown-otherwise.md |
-| false 42P22, and its excuse in `make compare` | fixed, but open for seed 23 | values-were-ordered-and-shown-otherwise.md |
+| false 42P22, and its excuse in `make compare` | fixed | values-were-ordered-and-shown-otherwise.md, constant-column-did-not-spare-a-comparison.md |
 | Oslo before 1970 | fixed | oslo-had-berlins-history.md |
 | a retyped foreign key's place; contradictory options; misplaced `UNLOGGED` | fixed | clauses-were-forgotten.md |
 | four clauses accepted and forgotten | fixed | clauses-were-forgotten.md |
@@ -119,11 +119,11 @@ They come from its known issues, its journal and its history. A bare file name i
 | `fleet restore` from a place that was left | fixed, also for a successor that never used it; no fix exists for a stale copy or a place that takes no writes, and the restore names their time | restore-took-a-place-that-was-left.md, ../what-a-restore-can-know.md |
 | An earlier release's archive has lost its end | no fix exists (reproduced); the restore says so | ../what-a-restore-can-know.md |
 | Idle moments before a branch are a gap | fixed, also after the branch and after `fleet restore` | moments-of-former-lives-were-refused.md, moments-after-a-new-branch-were-refused.md, idle-moments-of-a-lost-cluster-were-refused.md |
-| A moment reorders sessions while clocks differ | fixed; open (attempt) while a partition has no leader | moment-lacked-an-earlier-commit.md |
+| A moment reorders sessions while clocks differ | fixed, also after a restart; refused while a partition is down; open before the upgrade and in a pause of the schedule | moment-lacked-an-earlier-commit.md, moment-was-reordered-in-a-fault.md |
 | A rewind from lost or old disks has former passwords | fixed | rewind-from-old-disks-revived-passwords.md |
 | A rewind's test clears its pool, and does not assert that old sessions end | mended already; it now asserts that of four kinds of session at each node | `a_rewind_keeps_the_url_and_the_former_state_and_another_undoes_it` |
 | A table that loses its key during an import | open (attempt) | dropped-key-stopped-updates-at-the-source.md |
-| `fleet restore` brings back a forgotten cell's databases | by reading it does, unless a live cell has the name; not run, not changed | |
+| `fleet restore` brings back a forgotten cell's databases | fixed | fleet-restore-brought-back-a-forgotten-cells-databases.md |
 | another program fills one replica's disk | fixed, once it is half into its reserve; short of that only growth is refused | one-full-disk-stopped-all-writes.md |
 | a loop of drops on small disks | fixed | loop-of-drops-filled-a-small-disk.md |
 | large writes with different anchors | open (admitted together in the simulator; a fix was designed, not built; gigabytes were not tried) | `loads_of_different_leaders_are_not_all_published_if_together_they_exceed_the_room` |

@@ -25,3 +25,5 @@ CREATE MATERIALIZED VIEW kept AS TABLE moods;
 CREATE SEQUENCE tickets;
 SELECT setval('tickets', 41);
 CREATE FUNCTION is_glad(kind int) RETURNS bool LANGUAGE sql RETURN (SELECT x = 'glad' FROM kinds WHERE id = kind);
+GRANT SELECT ON moods TO PUBLIC;
+REVOKE SELECT ON moods FROM PUBLIC;

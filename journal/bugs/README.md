@@ -112,6 +112,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`fleet restore` brought back the databases of a cell that was given up](fleet-restore-brought-back-a-forgotten-cells-databases.md)
 - [A cascade took a row that an earlier child's trigger had changed](cascade-took-an-updated-child.md)
 - [A unique index on a zone's local time admitted a twin until `fleet upgrade`](zone-index-admitted-a-twin-until-the-upgrade.md)
+- [A damaged node deleted its newest files before it halted](cut-of-a-manifest-deleted-files.md)
 
 ## Another's rows, and credentials that had ended
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)

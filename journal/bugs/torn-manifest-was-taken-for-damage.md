@@ -7,7 +7,7 @@
 **Cause.** The last record of the store's manifest had never been flushed, and only some of its sectors were written. RocksDB bears a record that ends early, but not one with a hole.
 
 **Fix.** The first bad record is cut off if its part of some sector is blank, and no sound record after it may name a file (`storage/src/durable/manifest.rs`). If anything had relied on it,
-the log finds the store too old or the store misses a file, and that is still damage. So is a hole before a record that may name a file, since RocksDB would delete that file.
+the log finds the store too old or the store misses a file, and that is still damage. So is a hole before a record that may name a file.
 
 At first no sound record at all could follow. An independent test of the core then showed that the flush of a memtable appends two, of which the second is too small to name a file.
 

@@ -90,7 +90,11 @@ impl Storage {
 
     /// Fails with [`Error::Damaged`] if anything that was durable is unreadable or missing.
     pub fn open(directory: &Path, options: StorageOptions) -> Result<Storage> {
-        Storage::start(directory, options, false)
+        let opened = Storage::start(directory, options, false);
+        if matches!(opened, Ok(_) | Err(Error::Damaged(_))) {
+            manifest::settle_cut(&directory.join("store"), opened.is_ok())?;
+        }
+        opened
     }
 
     fn start(directory: &Path, options: StorageOptions, create: bool) -> Result<Storage> {

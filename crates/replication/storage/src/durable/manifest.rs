@@ -5,12 +5,13 @@
 //!
 //! It also takes a last record for damage if a power cut has left some of its sectors unwritten. That one is cut
 //! off. Should it have been flushed after all, the log finds the store too old, or the store misses a file.
-//! Nothing is cut if a later record may name a file, since RocksDB would delete that file.
+//! By then RocksDB has deleted the files that only the cut records named. So all have a second link until the log has
+//! agreed. Nothing is cut if a later record may name a file, since that is seldom the work of a power cut.
 
 use std::fs;
 use std::path::Path;
 
-use super::damaged;
+use super::{damaged, sync_directory};
 use crate::Result;
 
 const BLOCK_BYTES: usize = 32 << 10;
@@ -22,6 +23,8 @@ const FIRST_KIND: u8 = 2;
 const FILE_RECORD_BYTES_MIN: usize = HEADER_BYTES + 16;
 const HEADER_BYTES: usize = 7;
 const SECTOR_BYTES: usize = 512;
+/// A folder in the store, with its files as they were before a cut.
+const UNCUT: &str = "uncut";
 
 /// A file that cannot be read is left to RocksDB, which says why.
 pub fn check(store: &Path) -> Result<()> {
@@ -30,10 +33,13 @@ pub fn check(store: &Path) -> Result<()> {
     let mut bytes = fs::read(store.join(name)).unwrap_or_default();
     if let Some(end) = torn_record(&bytes) {
         tracing::warn!(name, "the store's manifest ends in a torn record, which is cut off");
-        let file = fs::File::options().write(true).open(store.join(name))?;
-        file.set_len(end as u64)?;
-        file.sync_all()?;
         bytes.truncate(end);
+        keep_uncut(store)?;
+        let draft = store.join("manifest.cut");
+        fs::write(&draft, &bytes)?;
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(draft, store.join(name))?;
+        sync_directory(store)?;
     }
     for mut block in bytes.chunks(BLOCK_BYTES) {
         while let Some((&[_, _, _, _, low, high, kind], rest)) = block.split_first_chunk() {
@@ -44,6 +50,37 @@ pub fn check(store: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn keep_uncut(store: &Path) -> std::io::Result<()> {
+    let uncut = store.join(UNCUT);
+    fs::create_dir_all(&uncut)?;
+    for file in fs::read_dir(store)? {
+        let file = file?;
+        let link = uncut.join(file.file_name());
+        if file.file_type()?.is_file() && !link.try_exists()? {
+            fs::hard_link(file.path(), link)?;
+        }
+    }
+    sync_directory(&uncut)?;
+    sync_directory(store)
+}
+
+/// Once it is known whether the store is sound. If it is not, it must be closed, and a cut is then undone.
+pub fn settle_cut(store: &Path, is_sound: bool) -> std::io::Result<()> {
+    let uncut = store.join(UNCUT);
+    if !uncut.try_exists()? {
+        return Ok(());
+    }
+    if !is_sound {
+        for file in fs::read_dir(&uncut)? {
+            let file = file?;
+            fs::rename(file.path(), store.join(file.file_name()))?;
+        }
+        sync_directory(store)?;
+    }
+    fs::remove_dir_all(uncut)?;
+    sync_directory(store)
 }
 
 /// Where the first bad record begins, if its part of some sector is blank and no sound one after it may name a file.

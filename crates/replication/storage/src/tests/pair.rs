@@ -260,6 +260,7 @@ fn a_hole_in_the_manifest_is_cut_off_unless_a_record_after_it_names_a_file() {
         let storage = Storage::open(copy.path(), options()).unwrap();
         let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
         assert_eq!(applied.unwrap()[..], [2]);
+        assert!(!copy.path().join("store/uncut").exists());
     }
     let copy = torn(20, of_a_flush);
     let before = manifest(&copy);
@@ -287,5 +288,10 @@ fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
     let (mut bytes, file) = manifest(&copy);
     bytes[manifest(&old).0.len()..].fill(0);
     fs::write(file, bytes).unwrap();
-    assert_damaged(Storage::open(copy.path(), options()));
+    let state = || (manifest(&copy), files(&copy.path().join("store"), ".sst"));
+    let before = state();
+    for _ in 0..2 {
+        assert_damaged(Storage::open(copy.path(), options()));
+        assert_eq!(state(), before);
+    }
 }

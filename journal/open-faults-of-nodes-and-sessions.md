@@ -26,9 +26,6 @@ By room alone it would also refuse the deletes that free a follower which is not
 **A disk without a free byte stops its node,** at the first write to the log or the store that fails. What such a write has left is not known, so the node does not go on. The others do, and it is `up` again once it is started with some room.
 A node whose disk fails every read stops too: it finds the damage, hands over, and then cannot read its own identity to start over. In one run no statement failed, and it came back once reads worked.
 
-**A hole in the unflushed end of the store's manifest** is taken for damage if a sound record follows it. A script makes that state by hand, and two nodes then halt. It looks the same as a lost sector among flushed records.
-If the manifest were cut there, RocksDB would delete the files that the later records name before the log could say that they are needed. So it is left.
-
 **A full disk keeps idle databases busy.** Its node drops an append in silence and still answers heartbeats, so the leader sends it again at every tick and never sleeps. A hundred such databases took 75% of a core, for 5% before.
 A leader could treat that replica as away, but it is also what a majority falls back on, and its small appends are what lets a drop through. That changes when a group may sleep, and was not tried.
 

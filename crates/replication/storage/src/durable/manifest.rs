@@ -3,10 +3,9 @@
 //! RocksDB reports most damage there. But it never returns from a record whose kind is one that only its
 //! write-ahead log uses. The file is blocks of records, each with a checksum, a length and a kind.
 //!
-//! It also takes a last record for damage if a power cut has left some of its sectors unwritten. That one is cut
-//! off. Should it have been flushed after all, the log finds the store too old, or the store misses a file.
-//! By then RocksDB has deleted the files that only the cut records named. So all have a second link until the log has
-//! agreed. Nothing is cut if a later record may name a file, since that is seldom the work of a power cut.
+//! It also takes the last records for damage if a power cut has left some of their sectors unwritten. Those are cut
+//! off. Should they have been flushed after all, the log finds the store too old, or the store misses a file.
+//! By then RocksDB has deleted the files that only they named. So all have a second link until the log has agreed.
 
 use std::fs;
 use std::path::Path;
@@ -17,10 +16,6 @@ use crate::Result;
 const BLOCK_BYTES: usize = 32 << 10;
 /// Padding, a whole record, and the first, middle and last parts of one.
 const KIND_MAX: u8 = 4;
-const WHOLE_KIND: u8 = 1;
-const FIRST_KIND: u8 = 2;
-/// A record that adds a file holds its least and its greatest key, each with eight bytes of its own.
-const FILE_RECORD_BYTES_MIN: usize = HEADER_BYTES + 16;
 const HEADER_BYTES: usize = 7;
 const SECTOR_BYTES: usize = 512;
 /// A folder in the store, with its files as they were before a cut.
@@ -83,34 +78,28 @@ pub fn settle_cut(store: &Path, is_sound: bool) -> std::io::Result<()> {
     sync_directory(store)
 }
 
-/// Where the first bad record begins, if its part of some sector is blank and no sound one after it may name a file.
-/// The flush of a memtable appends a small record behind its own, with one sync for both.
+/// Where the first bad record begins, if some sector from there on is blank.
 fn torn_record(bytes: &[u8]) -> Option<usize> {
     let mut at = 0;
-    while let Some((_, end)) = sound_record(bytes, at) {
+    while let Some(end) = sound_record(bytes, at) {
         let next_block = end.next_multiple_of(BLOCK_BYTES);
         at = if next_block - end < HEADER_BYTES { next_block } else { end };
     }
     let rest = bytes.get(at..).filter(|_| at > 0)?;
     let (first, others) = rest.split_at(rest.len().min(SECTOR_BYTES - at % SECTOR_BYTES));
     let is_blank = |part: &[u8]| !part.is_empty() && part.iter().all(|&it| it == 0);
-    let may_name_a_file = |at| match sound_record(bytes, at) {
-        Some((WHOLE_KIND, end)) => end - at >= FILE_RECORD_BYTES_MIN,
-        Some((kind, _)) => kind == FIRST_KIND,
-        None => false,
-    };
     let is_torn = is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank);
-    (is_torn && !(at..bytes.len()).any(may_name_a_file)).then_some(at)
+    is_torn.then_some(at)
 }
 
-/// Its kind and its end.
-fn sound_record(bytes: &[u8], at: usize) -> Option<(u8, usize)> {
-    let &[a, b, c, d, low, high, kind @ 1..=KIND_MAX] = bytes.get(at..)?.first_chunk()? else {
+/// Its end.
+fn sound_record(bytes: &[u8], at: usize) -> Option<usize> {
+    let &[a, b, c, d, low, high, 1..=KIND_MAX] = bytes.get(at..)?.first_chunk()? else {
         return None;
     };
     let end = at + HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
     let covered = bytes.get(at + HEADER_BYTES - 1..end)?;
-    (checksum(covered) == u32::from_le_bytes([a, b, c, d])).then_some((kind, end))
+    (checksum(covered) == u32::from_le_bytes([a, b, c, d])).then_some(end)
 }
 
 /// CRC-32C, masked as RocksDB stores it.

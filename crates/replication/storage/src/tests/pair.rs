@@ -238,7 +238,7 @@ fn manifest(directory: &TempDir) -> (Vec<u8>, PathBuf) {
 }
 
 #[test]
-fn a_hole_in_the_manifest_is_cut_off_unless_a_record_after_it_names_a_file() {
+fn a_hole_in_the_unflushed_end_of_the_manifest_is_cut_off_whatever_follows_it() {
     let [_, new] = old_and_new();
     let whole = manifest(&new).0;
     let (mut records, mut rest) = (Vec::new(), whole.as_slice());
@@ -255,17 +255,13 @@ fn a_hole_in_the_manifest_is_cut_off_unless_a_record_after_it_names_a_file() {
         fs::write(manifest(&copy).1, [&whole, &hole, kept, after].concat()).unwrap();
         copy
     };
-    for kept_bytes in (0..of_a_flush.len()).step_by(9) {
-        let copy = torn(kept_bytes, behind_it);
+    for (turn, kept_bytes) in (0..of_a_flush.len()).step_by(9).enumerate() {
+        let copy = torn(kept_bytes, [behind_it, of_a_flush][turn % 2]);
         let storage = Storage::open(copy.path(), options()).unwrap();
         let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
         assert_eq!(applied.unwrap()[..], [2]);
         assert!(!copy.path().join("store/uncut").exists());
     }
-    let copy = torn(20, of_a_flush);
-    let before = manifest(&copy);
-    _ = Storage::open(copy.path(), options());
-    assert!(fs::read(before.1).ok().is_none_or(|bytes| bytes == before.0), "it was cut");
 }
 
 #[test]
@@ -284,14 +280,16 @@ fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
         let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
         assert_eq!(applied.unwrap()[..], [2]);
     }
-    let copy = assemble(new.path(), new.path());
-    let (mut bytes, file) = manifest(&copy);
-    bytes[manifest(&old).0.len()..].fill(0);
-    fs::write(file, bytes).unwrap();
-    let state = || (manifest(&copy), files(&copy.path().join("store"), ".sst"));
-    let before = state();
-    for _ in 0..2 {
-        assert_damaged(Storage::open(copy.path(), options()));
-        assert_eq!(state(), before);
+    let (flushed, later) = (manifest(&new).0, manifest(&old).0.len());
+    for sound_after in [&[], &flushed[later..]] {
+        let copy = assemble(new.path(), new.path());
+        let bytes = [&flushed[..later], &[0; 1024], sound_after].concat();
+        fs::write(manifest(&copy).1, bytes).unwrap();
+        let state = || (manifest(&copy), files(&copy.path().join("store"), ".sst"));
+        let before = state();
+        for _ in 0..2 {
+            assert_damaged(Storage::open(copy.path(), options()));
+            assert_eq!(state(), before);
+        }
     }
 }

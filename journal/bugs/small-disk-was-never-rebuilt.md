@@ -10,4 +10,4 @@
 
 **Test.** `an_empty_replica_is_rebuilt_in_the_room_that_is_set_aside_for_a_compaction`, `sorted_files_may_take_the_room_of_a_compaction_but_not_the_reserve`.
 
-**Cost.** A snapshot that cannot fit takes more of the disk before it starts over.
+**Cost.** A snapshot that cannot fit takes more of the disk before it starts over. One that only just fits leaves its disk short, so that other large replicas there fall behind until it has room.

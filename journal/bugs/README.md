@@ -161,7 +161,6 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`fleet restore` brought back a revoked token](fleet-restore-revived-a-revoked-token.md)
 - [A rewind kept the passwords of copied disks, and revived others before an upgrade](rewind-kept-passwords-of-copied-disks.md)
 - [To drop a table gave it back to a reader that had lost it](drop-undid-a-revocation.md)
-- [A check called an extension's function that was revoked](check-called-a-revoked-function.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -574,3 +573,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A comparison with no collation was made for rows that the query leaves out](conflict-of-collations-was-tested-too-early.md)
 - [Rare spellings of intervals and text search vectors were refused](rare-spellings-were-refused.md)
 - [A listener that was cut off lost its connection before it heard why](listener-was-reset-before-it-heard-why.md)
+- [A drawn key crossed partitions once its key map was lost](lost-key-map-cost-a-crossing.md)

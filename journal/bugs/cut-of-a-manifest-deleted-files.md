@@ -7,6 +7,7 @@
 **Cause.** The manifest was cut in place, and RocksDB deleted the files that only the cut records had named. The log shows that a cut was wrong only after that.
 
 **Fix.** Before a cut, every file of the store gets a second link. If the store then proves damaged, they are put back (`storage/src/durable/manifest.rs`).
+A first version moved them back one by one. An independent test killed the node in between, and lost some. Now the second links stay until all are back.
 
 **Test.** `a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed`.
 

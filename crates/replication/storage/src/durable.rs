@@ -90,10 +90,10 @@ impl Storage {
 
     /// Fails with [`Error::Damaged`] if anything that was durable is unreadable or missing.
     pub fn open(directory: &Path, options: StorageOptions) -> Result<Storage> {
+        let store = directory.join("store");
+        manifest::undo_cut(&store)?;
         let opened = Storage::start(directory, options, false);
-        if matches!(opened, Ok(_) | Err(Error::Damaged(_))) {
-            manifest::settle_cut(&directory.join("store"), opened.is_ok())?;
-        }
+        if opened.is_ok() { manifest::forget_uncut(&store) } else { manifest::undo_cut(&store) }?;
         opened
     }
 

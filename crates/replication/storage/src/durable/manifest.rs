@@ -7,8 +7,9 @@
 //! off. Should they have been flushed after all, the log finds the store too old, or the store misses a file.
 //! By then RocksDB has deleted the files that only they named. So all have a second link until the log has agreed.
 
-use std::fs;
+use std::ffi::OsString;
 use std::path::Path;
+use std::{fs, io};
 
 use super::{damaged, sync_directory};
 use crate::Result;
@@ -18,8 +19,10 @@ const BLOCK_BYTES: usize = 32 << 10;
 const KIND_MAX: u8 = 4;
 const HEADER_BYTES: usize = 7;
 const SECTOR_BYTES: usize = 512;
-/// A folder in the store, with its files as they were before a cut.
+/// A folder in the store, with all its files as they were before a cut.
 const UNCUT: &str = "uncut";
+/// The same while it is made or removed.
+const PARTLY_UNCUT: &str = "uncut.partly";
 
 /// A file that cannot be read is left to RocksDB, which says why.
 pub fn check(store: &Path) -> Result<()> {
@@ -47,35 +50,45 @@ pub fn check(store: &Path) -> Result<()> {
     Ok(())
 }
 
-fn keep_uncut(store: &Path) -> std::io::Result<()> {
-    let uncut = store.join(UNCUT);
-    fs::create_dir_all(&uncut)?;
-    for file in fs::read_dir(store)? {
-        let file = file?;
-        let link = uncut.join(file.file_name());
-        if file.file_type()?.is_file() && !link.try_exists()? {
-            fs::hard_link(file.path(), link)?;
-        }
-    }
-    sync_directory(&uncut)?;
+fn keep_uncut(store: &Path) -> io::Result<()> {
+    let draft = store.join(PARTLY_UNCUT);
+    fs::create_dir(&draft)?;
+    link_files(store, &draft)?;
+    fs::rename(draft, store.join(UNCUT))?;
     sync_directory(store)
 }
 
-/// Once it is known whether the store is sound. If it is not, it must be closed, and a cut is then undone.
-pub fn settle_cut(store: &Path, is_sound: bool) -> std::io::Result<()> {
+/// For a store that is closed, and whose cut has not proved right. It can be begun again after a crash.
+pub fn undo_cut(store: &Path) -> io::Result<()> {
     let uncut = store.join(UNCUT);
-    if !uncut.try_exists()? {
-        return Ok(());
+    if uncut.try_exists()? {
+        file_names(store)?.iter().try_for_each(|name| fs::remove_file(store.join(name)))?;
+        link_files(&uncut, store)?;
     }
-    if !is_sound {
-        for file in fs::read_dir(&uncut)? {
-            let file = file?;
-            fs::rename(file.path(), store.join(file.file_name()))?;
-        }
+    forget_uncut(store)
+}
+
+pub fn forget_uncut(store: &Path) -> io::Result<()> {
+    let (uncut, draft) = (store.join(UNCUT), store.join(PARTLY_UNCUT));
+    if uncut.try_exists()? {
+        fs::rename(uncut, &draft)?;
         sync_directory(store)?;
     }
-    fs::remove_dir_all(uncut)?;
-    sync_directory(store)
+    if draft.try_exists()? { fs::remove_dir_all(draft) } else { Ok(()) }
+}
+
+fn link_files(from: &Path, to: &Path) -> io::Result<()> {
+    file_names(from)?.iter().try_for_each(|name| fs::hard_link(from.join(name), to.join(name)))?;
+    sync_directory(to)
+}
+
+fn file_names(folder: &Path) -> io::Result<Vec<OsString>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        names.extend(entry.file_type()?.is_file().then(|| entry.file_name()));
+    }
+    Ok(names)
 }
 
 /// Where the first bad record begins, if some sector from there on is blank.

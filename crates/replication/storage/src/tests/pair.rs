@@ -285,11 +285,20 @@ fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
         let copy = assemble(new.path(), new.path());
         let bytes = [&flushed[..later], &[0; 1024], sound_after].concat();
         fs::write(manifest(&copy).1, bytes).unwrap();
-        let state = || (manifest(&copy), files(&copy.path().join("store"), ".sst"));
+        let store = copy.path().join("store");
+        let state = || (manifest(&copy), files(&store, ""));
         let before = state();
-        for _ in 0..2 {
-            assert_damaged(Storage::open(copy.path(), options()));
-            assert_eq!(state(), before);
+        assert_damaged(Storage::open(copy.path(), options()));
+        assert_eq!(state(), before);
+        // As after a crash while the cut is undone.
+        fs::create_dir(store.join("uncut")).unwrap();
+        for (turn, file) in before.1.iter().filter(|it| it.is_file()).enumerate() {
+            fs::hard_link(file, store.join("uncut").join(file.file_name().unwrap())).unwrap();
+            if turn % 2 == 0 {
+                fs::remove_file(file).unwrap();
+            }
         }
+        assert_damaged(Storage::open(copy.path(), options()));
+        assert_eq!(state(), before);
     }
 }

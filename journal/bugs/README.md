@@ -368,6 +368,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A deferred trigger wrote in a read-only transaction](deferred-trigger-wrote-in-a-read-only-transaction.md)
 - [`greatest` and `least` did not pick the first of equal texts](greatest-did-not-pick-the-first-of-equals.md)
 - [A materialized view could be refreshed under an open cursor](refresh-passed-an-open-cursor.md)
+- [The moment just after a burst lacked an earlier commit](moment-after-a-burst-was-reordered.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)

@@ -7,10 +7,11 @@
 **Cause.** A view was put off only if filling it failed.
 
 **Fix.** If a view leads, from name to name, to a word by which a function could get past an unfilled one, such as `OTHERS`, all views are filled again.
-That ends once no digest of their rows changes, or the same ones change twice running, as a view of `random()` does.
+That ends once no digest of their rows changes, or the same ones change twice running, as a view of `random()` does, and there has been a round for each of those.
 
 The first fix looked for the word anywhere in the schema, and went on for as many rounds as there are views. An independent test of it had 41 views filled 41 times.
+One of the second found four shapes that it missed: `relispopulated`, a view that is dumped as a rule, a dot in a schema's name, and a chain of views that never settle.
 
-**Test.** `views_are_filled_after_those_that_their_functions_read_though_these_catch_every_error`, `views_that_never_settle_are_filled_once_or_...`.
+**Test.** `a_function_that_gets_past_an_unfilled_view_is_found_however_it_is_reached`, `views_are_filled_after_those_that_their_functions_read_though_these_catch_every_error`, `views_that_never_settle_are_filled_once_or_...`.
 
 **Cost.** With such a view among several, `--finish` fills them all at least twice, and repeats what their functions write.

@@ -20,11 +20,11 @@ const HEADING: &str = "\n--\n-- Name: ";
 /// Stands for the end of a line within quotes, so that what follows is not taken for a line of `pg_dump`'s own.
 const QUOTED_BREAK: &str = "\0";
 /// A function cannot get past an unfilled view without one of these.
-const FORGIVING_WORDS: [&str; 4] =
-    ["others", "55000", "object_not_in_prerequisite_state", "ispopulated"];
+const FORGIVING_WORDS: [&str; 5] =
+    ["others", "55000", "object_not_in_prerequisite_state", "ispopulated", "relispopulated"];
 /// The kinds of object through which a query can come to call a function.
-const CODE: [&str; 7] =
-    ["function ", "procedure ", "aggregate ", "view ", "operator ", "cast ", "domain "];
+const CODE: [&str; 8] =
+    ["function ", "procedure ", "aggregate ", "view ", "rule ", "operator ", "cast ", "domain "];
 
 pub struct Schema {
     objects: Vec<Object>,
@@ -56,9 +56,10 @@ impl Object {
         Some(Object::refresh(name.strip_suffix(" AS").unwrap_or(name)))
     }
 
-    /// Without its schema and its arguments. A cast has none.
+    /// Its last part, without its arguments. A cast has none, and a view's rule has the view's.
     fn name(&self) -> Option<&str> {
-        Some(self.title.split('(').next()?.split_once('.')?.1.trim_matches('"'))
+        let name = self.title.split('(').next()?.rsplit_once('.')?.1;
+        Some(name.trim_end_matches(" _RETURN").trim_matches('"'))
     }
 
     fn fills(&self) -> bool {
@@ -157,18 +158,18 @@ fn attempt_all<'a>(
 }
 
 /// A view may have been filled before one that it reads, and have shown no error. A view changes only after one
-/// that it reads has, so those that change in two rounds alike do so by chance.
+/// that it reads has, so those that change in two rounds alike do so by chance. They may read each other too.
 fn fill_until_settled(views: &[Object], target: &mut Client) -> Result<()> {
     let mut digests: Vec<_> = views.iter().map(|it| it.digest(target)).collect::<Result<_>>()?;
     let mut changed = Vec::new();
-    for _ in 1..views.len() {
+    for round in 1..views.len() {
         let before = std::mem::take(&mut changed);
         for (view, digest) in views.iter().zip(&mut digests) {
             target.batch_execute(&view.sql).with_context(|| view.title.clone())?;
             let former = std::mem::replace(digest, view.digest(target)?);
             changed.extend((former != *digest).then_some(&view.title));
         }
-        if changed.is_empty() || changed == before {
+        if changed.is_empty() || changed == before && round >= changed.len() {
             break;
         }
     }

@@ -198,6 +198,39 @@ fn views_are_filled_after_those_that_their_functions_read_though_these_catch_eve
 }
 
 #[test]
+fn a_function_that_gets_past_an_unfilled_view_is_found_however_it_is_reached() {
+    let forgiving = |name: &str, view: &str| {
+        format!(
+            "CREATE FUNCTION {name}() RETURNS int LANGUAGE plpgsql AS
+             'BEGIN RETURN (SELECT n FROM public.{view}); EXCEPTION WHEN OTHERS THEN RETURN -1; END';"
+        )
+    };
+    let stamped = |view: &str, read: &str| {
+        forgiving(&format!("of_{read}"), read)
+            + &format!(
+                "CREATE MATERIALIZED VIEW {view} AS SELECT of_{read}() n, clock_timestamp();"
+            )
+    };
+    let asking = "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+        IF (SELECT relispopulated FROM pg_class WHERE relname = 'z') THEN RETURN (TABLE public.z); END IF;
+        RETURN -1; END$$; CREATE MATERIALIZED VIEW a AS SELECT f() n";
+    let grouped = "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'x');
+        CREATE VIEW v AS SELECT id, v, f() n FROM t GROUP BY id; CREATE MATERIALIZED VIEW a AS SELECT n FROM v";
+    let dotted = forgiving("\"x.y\".f", "z") + "CREATE MATERIALIZED VIEW a AS SELECT \"x.y\".f() n";
+    for schema in [
+        asking.to_owned(),
+        forgiving("f", "z") + grouped,
+        format!("CREATE SCHEMA \"x.y\"; {dotted}"),
+        [stamped("c", "z"), stamped("b", "c"), stamped("a", "b")].concat(),
+    ] {
+        let (cluster, _postgres, _old, import) =
+            start(&format!("CREATE MATERIALIZED VIEW z AS SELECT 5 n; {schema}"));
+        let new = cluster.run(&format!("{import} --finish"));
+        assert_eq!(sql(&new, "SELECT n FROM a"), "5", "{schema}");
+    }
+}
+
+#[test]
 fn views_that_never_settle_are_filled_once_or_if_one_calls_a_function_that_catches_every_error_thrice()
  {
     for (call, fills) in [("1", "1"), ("via()", "3")] {

@@ -28,5 +28,5 @@ So PostgreSQL is now asked for the outputs of grouping sets in that way. Rookery
 
 **Seed 73 had two right answers.** `DISTINCT` chose between `A` with and without padding, which were both among the rows. Padding is now left out where rows are merged and PostgreSQL says that the column has no fixed width.
 
-**Seed 23 has a view that PostgreSQL itself cannot read,** for a conflict of collations. Beyond [one needless error](constant-column-did-not-spare-a-comparison.md), a query of it succeeds there only if the order of joins never gets to it.
-A run now ends at a 42P22 if the statement names a view that gives the same error on PostgreSQL at that moment.
+**Seed 23 still differs.** [Its first needless 42P22](constant-column-did-not-spare-a-comparison.md) is mended. At a later query, PostgreSQL takes an `OR` into the barrier view, and that leaves no rows to compare. Rookery tests it outside.
+An excuse for any statement that names such a view was too wide, and was taken out. A narrower one, that PostgreSQL fails the same statement under another plan, was built and does not apply: it never does. Still to try: let `AND` and `OR` of leakproof tests pass a barrier.

@@ -184,35 +184,18 @@ impl Writer<'_> {
         Ok(answer)
     }
 
-    /// What PostgreSQL would answer now. It leaves nothing changed.
-    fn trial(&mut self, sql: &str) -> io::Result<Answer> {
+    /// Whether an upsert's WHERE would be shown a row that policies hide. It leaves nothing changed.
+    fn tests_a_hidden_row(&mut self, sql: &str) -> io::Result<bool> {
+        let Some(probe) = reference::taking_hidden_rows(sql) else { return Ok(false) };
         let (begin, undo) = match self.reference.block {
             Block::Outside => ("begin", "rollback"),
-            Block::Open => ("savepoint trial", "rollback to trial; release trial"),
-            Block::Failed => return self.reference.ask(sql, Protocol::Simple),
+            Block::Open => ("savepoint probe", "rollback to probe; release probe"),
+            Block::Failed => return Ok(false),
         };
         self.reference.rows(begin)?;
-        let answer = self.reference.ask(sql, Protocol::Simple)?;
+        let answer = self.reference.ask(&probe, Protocol::Simple)?;
         self.reference.rows(undo)?;
-        Ok(answer)
-    }
-
-    /// Whether an upsert's WHERE would be shown a row that policies hide.
-    fn tests_a_hidden_row(&mut self, sql: &str) -> io::Result<bool> {
-        let Some(upsert) = reference::taking_hidden_rows(sql) else { return Ok(false) };
-        Ok(is_refusal_of_a_hidden_row(&self.trial(&upsert)?))
-    }
-
-    fn names_a_failing_view(&mut self, sql: &str) -> io::Result<bool> {
-        for (view, _) in self.author.views.clone() {
-            if sql.contains(&format!("{view} r"))
-                && self.trial(&format!("select count(r::text) from {view} r"))?.state()
-                    == Some("42P22")
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(is_refusal_of_a_hidden_row(&answer))
     }
 
     fn say(&mut self, sql: String, strictness: Strictness) -> io::Result<()> {
@@ -226,8 +209,6 @@ impl Writer<'_> {
         let checks_keys = sql.starts_with("alter table")
             && (sql.contains(" foreign key ") || sql.contains(" type "));
         let tests_a_hidden_row = self.author.features.policies && self.tests_a_hidden_row(&sql)?;
-        let names_a_failing_view =
-            self.author.features.collations && self.names_a_failing_view(&sql)?;
         let answer = match checks_keys && self.reference.block != Block::Failed {
             true => self.ask_without_policies(&sql, protocol)?,
             false => self.reference.ask(&reference::spelling(&sql), protocol)?,
@@ -261,7 +242,6 @@ impl Writer<'_> {
             protocol,
             strictness,
             tests_a_hidden_row,
-            names_a_failing_view,
             modifiers: modifiers.clone(),
             answer: answer.clone(),
         };

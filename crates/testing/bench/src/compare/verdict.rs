@@ -15,8 +15,6 @@ pub struct Expected {
     pub strictness: Strictness,
     /// PostgreSQL has shown the WHERE of its DO UPDATE a row that policies hide, which gives its values away. Rookery refuses first.
     pub tests_a_hidden_row: bool,
-    /// PostgreSQL cannot read that view now, for a conflict of collations. It has answered only if its plan did not need to.
-    pub names_a_failing_view: bool,
     /// Those of the types of the answer's columns.
     pub modifiers: Vec<i32>,
     pub answer: Answer,
@@ -62,7 +60,6 @@ impl Expected {
             _ if self.tests_a_hidden_row && is_refusal_of_a_hidden_row(given) => {
                 return Verdict::Parted;
             }
-            (_, Some("42P22")) if self.names_a_failing_view => return Verdict::Parted,
             _ => {}
         }
         let [expected, given] = [&self.answer, given].map(|answer| self.lines(answer));
@@ -136,15 +133,7 @@ mod tests {
 
     fn expecting(answer: Answer, strictness: Strictness, tests_a_hidden_row: bool) -> Expected {
         let (sql, protocol) = (String::new(), Protocol::Simple);
-        Expected {
-            sql,
-            protocol,
-            strictness,
-            tests_a_hidden_row,
-            names_a_failing_view: false,
-            modifiers: Vec::new(),
-            answer,
-        }
+        Expected { sql, protocol, strictness, tests_a_hidden_row, modifiers: Vec::new(), answer }
     }
 
     #[test]

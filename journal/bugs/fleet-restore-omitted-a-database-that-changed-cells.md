@@ -11,3 +11,6 @@
 **Test.** `a_database_that_changes_cells_is_in_some_archived_list_throughout`.
 
 **Cost.** The former cell reads the new one's list a few times for each passage, and keeps the record some two seconds longer.
+
+**Still open.** An independent test of the fix found two costs. A database that moves on before its new cell has listed it waits out the 20 s. And a former cell that goes down
+in those seconds keeps it listed through a later drop. See `quick_move_between_cells_waits.py` and `former_cell_keeps_a_dropped_database_listed.py` in `tests/known-issues/archive`.

@@ -12,3 +12,7 @@ Disks that have only been switched on remove none, since the higher list may hav
 **Test.** `a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last`.
 
 **Cost.** None.
+
+**Still open.** An independent test of the fix found that a change is a poor sign of the operator's choice. An election just after the rewind hides it, and an unrelated change
+removes the list that has the logins of later databases, which earlier builds kept if its version was higher. Their backups stay. The choice should be recorded by the rewind itself.
+See `election_after_a_rewind_keeps_the_former_list.py` and `change_on_old_disks_unlists_later_databases.py` in `tests/known-issues/replicas`.

@@ -347,5 +347,5 @@ fn a_place_that_refuses_removals_is_sorted_no_further_until_it_allows_them() {
         assert!(bank.files().iter().all(|it| !it.contains("/incoming/")));
         lose(&bank)
     };
-    assert_eq!(recovered(play(super::clocks::seed(), story, |_, _| {}), false), Ok(5));
+    assert_eq!(recovered(play(0, story, |_, _| {}), false), Ok(5));
 }

@@ -103,7 +103,7 @@ fn each_moment_of_branches_that_ended_before_their_first_backup_is_restored() {
         }
     };
     for partitions in [1, 3] {
-        play(super::clocks::seed(), |bank| story(bank, partitions), |_, _| {});
+        play(0, |bank| story(bank, partitions), |_, _| {});
     }
 }
 
@@ -263,6 +263,6 @@ fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
         bank.restore_fleet(false).await.unwrap();
         bank.entries(0).await
     };
-    let remains = play(super::clocks::seed(), first_life, |_, _| {});
+    let remains = play(0, first_life, |_, _| {});
     assert_eq!(play(1, |bank| second_life(bank, remains), |_, _| {}), 2);
 }

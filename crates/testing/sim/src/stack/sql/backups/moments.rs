@@ -327,13 +327,22 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
         join(upset, join_all((1..=TELLERS).map(serve))).await;
         let span = (bank.time() - start) as usize;
         bank.crashes_left.store(3, Relaxed);
-        for _ in 0..if is_thorough() { 20 } else { 5 } {
+        let (draws, mut refused) = (if is_thorough() { 20 } else { 5 }, 0);
+        for _ in 0..draws {
             let moment = start + dice.below(span) as i64;
             let copy = match bank.restore_at(&written(moment)).await {
                 // With clocks that are seconds apart, no order is known while a partition is down.
                 Err(refusal) if jumps && refusal.contains("clocks differed") => {
-                    let offered = refusal.split_once("such as ").unwrap().1.split(" or ").next();
-                    bank.restore_at(offered.unwrap()).await.unwrap()
+                    let offered = refusal.split_once("such as ").unwrap().1;
+                    let offered: [&str; 2] = offered.split_once(" or ").unwrap().into();
+                    let [before, after] =
+                        offered.map(|it| it.parse::<Timestamp>().unwrap().as_microsecond());
+                    // The most that the clocks differ, and a round of the faults.
+                    let is_near = after - before < 30 * SECOND_MICROS;
+                    assert!(before < moment && moment < after && is_near, "{moment}: {refusal}");
+                    refused += 1;
+                    assert!(2 * refused <= draws, "most moments are refused");
+                    bank.restore_at(offered[0]).await.unwrap()
                 }
                 copy => copy.unwrap(),
             };

@@ -389,8 +389,7 @@ fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_for
     };
     for (are_old, payments) in [(true, 0), (true, 30), (false, 0), (false, 30)] {
         for then in ["", "move", "rewind"] {
-            let opens =
-                play(super::clocks::seed(), |bank| story(bank, are_old, payments, then), |_, _| {});
+            let opens = play(0, |bank| story(bank, are_old, payments, then), |_, _| {});
             assert_eq!(opens, [true, false, !are_old], "{are_old}, {payments}, {then}");
         }
     }

@@ -28,6 +28,5 @@ Only a survey before each such commit is answered would mend that when all leade
 **Cost.** Format 11. While clocks differ and a split database commits, up to four small entries a second in its home's log. If a partition is down then, and the
 others go on committing, those moments are refused.
 
-**Also open.** With seed 9 in place of 0, the second test has a moment that is in order but 1.5 s old, with clocks 80 ms apart. It lies some 5 s before the partition returns.
-By reading, a survey that has waited for a partition takes the others' older readings for slow clocks (`slowest`). Each reading should be carried forward to the time of the cut.
-With `EVERY_STEP`, seed 12 of `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order` has a moment refused with clocks within 100 ms, though those a tenth of a second to each side can be had. It should be rounded.
+**Found by the simulator in that fix.** A survey that had waited for a partition took the others' older readings for slow clocks, and a moment came out 1.5 s old (seed 9 of the second test). Each reading is now carried forward to the time of the cut.
+And a moment in doubt was not rounded if its leader's clock was a little ahead (seed 12 of `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order`).

@@ -14,5 +14,5 @@ Disks that have only been switched on remove none, since the higher list may hav
 **Cost.** None.
 
 **Still open.** An independent test of the fix found that a change is a poor sign of the operator's choice. An election just after the rewind hides it, and an unrelated change
-removes the list that has the logins of later databases, which earlier builds kept if its version was higher. Their backups stay. The choice should be recorded by the rewind itself.
+displaces the list that has the logins of later databases, which earlier builds read if its version was higher. That list is set aside, and their backups stay. The choice should be recorded by the rewind itself.
 See `election_after_a_rewind_keeps_the_former_list.py` and `change_on_old_disks_unlists_later_databases.py` in `tests/known-issues/replicas`.

@@ -52,6 +52,8 @@ pub(super) enum Remark {
 
 /// Of one leader's clocks, and whether they agree with this node's.
 pub(super) struct Reading {
+    /// When it came in.
+    at: Moment,
     partition: PartitionId,
     wall: UnixMicros,
     pub logical: Timestamp,
@@ -189,7 +191,7 @@ impl Backups {
         // A logical clock that was taken far ahead only counts commits.
         let agrees = (before..=env.wall_clock()).contains(&wall)
             && logical <= Timestamp::from(wall) + SMALL_ERROR;
-        Ok(Reading { partition, wall, logical, agrees })
+        Ok(Reading { at: env.now(), partition, wall, logical, agrees })
     }
 
     async fn take_survey(&self, home: &Arc<Leader>) -> Result<ClockSurvey> {
@@ -202,11 +204,14 @@ impl Backups {
         let taken = self.coordinator.cut_cleanly(home).await?;
         let (timestamp, during) =
             taken.ok_or_else(|| Error::Interrupted("its leaders were slow".into()))?;
+        let middle = during.start + (during.end - during.start) / 2;
+        // A reading may have waited for long, for another partition's.
+        let then = |it: &Reading| UnixMicros(it.wall.0 + (middle - it.at).as_micros() as i64);
         let cut = CleanCut {
             tenant: TenantId(home.partition().0),
             timestamp,
-            time: self.now().await - (env.now() - during.end) - (during.end - during.start) / 2,
-            slowest: readings.iter().map(|it| it.wall).min().expect("a tenant has a partition"),
+            time: self.now().await - (env.now() - middle),
+            slowest: readings.iter().map(then).min().expect("a tenant has a partition"),
             home_index: home.state().applied.index,
         };
         if self.cluster.format() >= Format::ELEVEN {

@@ -15,6 +15,8 @@ pub(super) const FOLDER: &str = "directory";
 const CELL_SUFFIX: &str = ".cell";
 /// Of another, which shows that the cell was given up, so that its databases have ended as after a drop.
 const GIVEN_UP_SUFFIX: &str = ".forgotten";
+/// After the name of a list of a history that its cell has left. It may have the only logins of later databases.
+const ABANDONED_SUFFIX: &str = ".abandoned";
 
 fn parse(name: &str) -> Option<(CellId, u64)> {
     let (cell, version) = name.split_once('-')?;
@@ -44,7 +46,7 @@ impl Backups {
     /// It takes the place of the cell's earlier versions. Without a schedule it only keeps an archive current
     /// that there is, so that a restore from there lacks no later database.
     ///
-    /// A later version is a successor's, or is of a history that the cell has left for older disks. That goes too
+    /// A later version is a successor's, or is of a history that the cell has left for older disks. That is set aside
     /// if `is_present` says so, which is asked once the versions have been listed.
     pub async fn save_directory(
         &self,
@@ -73,7 +75,15 @@ impl Backups {
             others.retain(|&it| it < version);
         }
         for other in others.into_iter().rev() {
-            self.backup_store.remove(&folder.join(&name_of(cell, other))).await?;
+            let name = name_of(cell, other);
+            if other > version
+                && let Some(bytes) = self.backup_store.get(&folder.join(&name)).await?
+            {
+                self.backup_store
+                    .put(&folder.join(&(name.clone() + ABANDONED_SUFFIX)), bytes)
+                    .await?;
+            }
+            self.backup_store.remove(&folder.join(&name)).await?;
         }
         Ok(())
     }

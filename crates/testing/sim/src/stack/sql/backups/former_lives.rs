@@ -256,6 +256,7 @@ fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
         bank.rewind("latest").await;
         bank.pay().await;
         bank.wait(30).await;
+        assert!(bank.files().iter().any(|it| it.ends_with(".abandoned")));
         lose(&bank)
     };
     let second_life = async |bank: Arc<Bank>, remains| {

@@ -183,6 +183,12 @@ impl DirectoryLeader {
                     is_deeded = true;
                 }
                 Progress::Underway(_) => self.cluster().env().sleep(pause).await,
+                // It has come back since, and its next departure must not wait for this one.
+                Progress::Arrived
+                    if arrived_at.is_some() && !agent.mirror.departures().contains(&record) =>
+                {
+                    return Ok(());
+                }
                 Progress::Arrived => {
                     let env = self.cluster().env();
                     let is_archived = Box::pin(self.is_archived_abroad(&record));

@@ -295,6 +295,17 @@ fn a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began()
     }
 }
 
+/// The first of the two moments that a refusal offers, which must lie closely around it.
+fn offered_before(moment: i64, refusal: &str) -> &str {
+    let offered = refusal.split_once("such as ").unwrap().1;
+    let offered: [&str; 2] = offered.split_once(" or ").unwrap().into();
+    let [before, after] = offered.map(|it| it.parse::<Timestamp>().unwrap().as_microsecond());
+    // The most that the clocks differ, and a round of the faults.
+    let is_near = after - before < 30 * SECOND_MICROS;
+    assert!(before < moment && moment < after && is_near, "{moment}: {refusal}");
+    offered[0]
+}
+
 /// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
 #[test]
 fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
@@ -333,16 +344,9 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
             let copy = match bank.restore_at(&written(moment)).await {
                 // With clocks that are seconds apart, no order is known while a partition is down.
                 Err(refusal) if jumps && refusal.contains("clocks differed") => {
-                    let offered = refusal.split_once("such as ").unwrap().1;
-                    let offered: [&str; 2] = offered.split_once(" or ").unwrap().into();
-                    let [before, after] =
-                        offered.map(|it| it.parse::<Timestamp>().unwrap().as_microsecond());
-                    // The most that the clocks differ, and a round of the faults.
-                    let is_near = after - before < 30 * SECOND_MICROS;
-                    assert!(before < moment && moment < after && is_near, "{moment}: {refusal}");
                     refused += 1;
                     assert!(2 * refused <= draws, "most moments are refused");
-                    bank.restore_at(offered[0]).await.unwrap()
+                    bank.restore_at(offered_before(moment, &refusal)).await.unwrap()
                 }
                 copy => copy.unwrap(),
             };

@@ -1,8 +1,25 @@
 # What the fixes since 021c5893 cost
 
-These are the larger costs. Each [bug's file](bugs/README.md) has its own. The usual benchmarks have not been run on them. What was measured is in [the known issues](../docs/known-issues.md).
+These are the larger costs. Each [bug's file](bugs/README.md) has its own.
 
 ## Speed
+Four plain workloads on a whole database show no cost beyond the spread of the runs. These are transactions a second: the median of three runs, and their range.
+
+| | 021c5893 | 2a0c3058 |
+| --- | --- | --- |
+| select-only | 21,437 (20,610 to 22,187) | 20,974 (20,615 to 21,807) |
+| simple-update | 6,758 (6,692 to 7,115) | 6,918 (6,801 to 6,942) |
+| tpcb-like | 5,330 (5,195 to 5,343) | 5,546 (4,510 to 5,729) |
+| TPC-C | 678 (641 to 689) | 661 (659 to 697) |
+
+The two builds ran in turn, on an idle virtual machine with 32 AMD EPYC cores. Both are plain release builds, without profile-guided optimisation. The host held the processors back for 12 s in the run with 4,510.
+
+    rookery-bench race --dir /dev/shm/race --sides rookery --workloads select-only,simple-update,tpcb-like,tpcc --runs 1 --seconds 15 --trial-seconds 0
+
+An earlier run, of 1bc01329, did not end in 500 s. On a busy machine the same command stalled in an `ADD FOREIGN KEY` whose leader the autopilot had moved, which is a [known issue](../docs/known-issues.md).
+
+Split databases and the following were not measured.
+
 - In a database split by workload, a transaction that begins with a header row [now mostly crosses partitions](bugs/answered-insert-is-run-again.md). The figures for such workloads in docs/benchmarks.md are from before that.
 - In a split database, each write under an `EXCEPTION` handler [takes a round trip](bugs/exception-block-catches-hidden-work.md).
 - A transaction that was carried over a move [asks its stand-in for every lock](bugs/stand-in-was-not-asked.md).

@@ -12,5 +12,6 @@
 
 **Cost.** The former cell reads the new one's list a few times for each passage, and keeps the record some two seconds longer.
 
-**Still open.** An independent test of the fix found two costs. A database that moves on before its new cell has listed it waits out the 20 s. And a former cell that goes down
-in those seconds keeps it listed through a later drop. See `quick_move_between_cells_waits.py` and `former_cell_keeps_a_dropped_database_listed.py` in `tests/known-issues/archive`.
+An independent test of the fix found that a database which came back before its new cell had listed it made its next move wait out the 20 s. That wait now ends (`a_database_that_keeps_changing_cells_waits_for_no_former_move`).
+
+**Still open.** A former cell that goes down in those seconds keeps the database listed through a later drop: `tests/known-issues/archive/former_cell_keeps_a_dropped_database_listed.py`.

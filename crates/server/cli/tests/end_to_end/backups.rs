@@ -633,3 +633,18 @@ fn a_database_that_changes_cells_is_in_some_archived_list_throughout() {
         cluster.run(&format!("db move wanderer --cell {to} --wait"));
     }
 }
+
+#[test]
+fn a_database_that_keeps_changing_cells_waits_for_no_former_move() {
+    let (cluster, place) =
+        (Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB"), Place::new());
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    cluster.create("wanderer");
+    for _ in 0..14 {
+        let to = 1 - cluster.show("wanderer")["cell"].as_u64().unwrap();
+        let began = std::time::Instant::now();
+        cluster.run(&format!("db move wanderer --cell {to} --wait"));
+        // A cell waits 20 s for the other's list, and a move takes two.
+        assert!(began.elapsed().as_secs() < 18, "{:?}", began.elapsed());
+    }
+}

@@ -40,10 +40,9 @@ impl Index {
         };
         let own = before.last().filter(has_tail).map_or(past.max(time.into()), |it| it.timestamp);
         // A timestamp that is ahead of the time of day may be followed by hours of commits within a step.
-        let exact = Timestamp::from(time);
-        let last = if own <= exact + SMALL_ERROR { exact + NEAR } else { own };
-        let mut soon = (0..).map(|it| own + STEP * it).take_while(|&it| it <= last);
-        let own = soon.find(|&it| !self.is_in_doubt(it));
+        let slack = if own == time.into() { NEAR } else { Duration::ZERO };
+        let soon = (0..).map(|it| STEP * it).take_while(|&it| it <= slack);
+        let own = soon.map(|it| own + it).find(|&it| !self.is_in_doubt(it));
         // A slow clock gives early timestamps to later commits.
         let has_later =
             |it: &CleanCut| it.slowest < it.time - SMALL_ERROR && it.slowest - NEAR <= time;

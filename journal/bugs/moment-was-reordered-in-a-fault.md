@@ -29,4 +29,6 @@ Only a survey before each such commit is answered would mend that when all leade
 others go on committing, those moments are refused.
 
 **Found by the simulator in that fix.** A survey that had waited for a partition took the others' older readings for slow clocks, and a moment came out 1.5 s old (seed 9 of the second test). Each reading is now carried forward to the time of the cut.
-And a moment in doubt was not rounded if its leader's clock was a little ahead (seed 12 of `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order`).
+
+**Also open.** With clocks within 100 ms, a moment in the midst of a failover can be refused, though those a tenth of a second to each side can be had. So `make crash-points` fails at seed 12 of
+`crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order`. Rounding also where the leader's clock is a little ahead was tried, did not help, and was undone.

@@ -148,8 +148,10 @@ fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_
             assert_eq!(bank.last_turn_at(&moment, &ids).await, Ok(250));
         }
     };
-    for skew_micros in [0, 80_000, SECOND_MICROS, -SECOND_MICROS] {
-        play_on(9, 0, |bank| story(bank, skew_micros), |_, _| {});
+    for (seed, skew_micros) in
+        [(0, 0), (0, 80_000), (9, 80_000), (0, SECOND_MICROS), (0, -SECOND_MICROS)]
+    {
+        play_on(9, seed, |bank| story(bank, skew_micros), |_, _| {});
     }
 }
 

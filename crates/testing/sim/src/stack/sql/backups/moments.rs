@@ -306,10 +306,22 @@ fn offered_before(moment: i64, refusal: &str) -> &str {
     offered[0]
 }
 
-/// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
 #[test]
 fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
-    let story = async |bank: Arc<Bank>, jumps: bool| {
+    let (seeds, draws) = if is_thorough() { (100, 20) } else { (4, 5) };
+    (0..seeds).for_each(|seed| restore_moments_among_crashes(seed, draws));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "clocks differed")]
+fn no_moment_of_a_failover_is_refused_while_clocks_are_within_100_ms() {
+    restore_moments_among_crashes(12, 20);
+}
+
+/// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
+fn restore_moments_among_crashes(seed: u64, draws: usize) {
+    let story = async move |bank: Arc<Bank>, jumps: bool| {
         let (dice, commits) = (bank.fleet.dice(), Mutex::new(Vec::new()));
         bank.open(1 + dice.below(3)).await;
         bank.run("UPDATE account SET note = ''; ALTER TABLE entry ADD seen int, ADD began bigint")
@@ -338,7 +350,7 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
         join(upset, join_all((1..=TELLERS).map(serve))).await;
         let span = (bank.time() - start) as usize;
         bank.crashes_left.store(3, Relaxed);
-        let (draws, mut refused) = (if is_thorough() { 20 } else { 5 }, 0);
+        let mut refused = 0;
         for _ in 0..draws {
             let moment = start + dice.below(span) as i64;
             let copy = match bank.restore_at(&written(moment)).await {
@@ -364,19 +376,17 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
             assert!(jumps || commits.lock().iter().all(is_right), "at {moment}");
         }
     };
-    for seed in 0..if is_thorough() { 100 } else { 4 } {
-        println!("seed {seed}");
-        play(
-            seed,
-            |bank| story(bank, seed % 2 == 1),
-            |bank, machine| {
-                if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
-                    bank.crashes_left.fetch_sub(1, Relaxed);
-                    bank.crash(vec![machine]);
-                }
-            },
-        );
-    }
+    println!("seed {seed}");
+    play(
+        seed,
+        |bank| story(bank, seed % 2 == 1),
+        |bank, machine| {
+            if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
+                bank.crashes_left.fetch_sub(1, Relaxed);
+                bank.crash(vec![machine]);
+            }
+        },
+    );
 }
 
 #[test]

@@ -158,18 +158,20 @@ fn attempt_all<'a>(
 }
 
 /// A view may have been filled before one that it reads, and have shown no error. A view changes only after one
-/// that it reads has, so those that change in two rounds alike do so by chance. They may read each other too.
+/// that it reads has, so those that change in every round do so by chance. They may read each other, which takes a round
+/// for each, and one more shows that no other view has yet to change.
 fn fill_until_settled(views: &[Object], target: &mut Client) -> Result<()> {
     let mut digests: Vec<_> = views.iter().map(|it| it.digest(target)).collect::<Result<_>>()?;
-    let mut changed = Vec::new();
-    for round in 1..views.len() {
+    let (mut changed, mut repeats) = (Vec::new(), 0);
+    for _ in 1..views.len() {
         let before = std::mem::take(&mut changed);
         for (view, digest) in views.iter().zip(&mut digests) {
             target.batch_execute(&view.sql).with_context(|| view.title.clone())?;
             let former = std::mem::replace(digest, view.digest(target)?);
             changed.extend((former != *digest).then_some(&view.title));
         }
-        if changed.is_empty() || changed == before && round >= changed.len() {
+        repeats = if changed == before { repeats + 1 } else { 0 };
+        if repeats >= changed.len() {
             break;
         }
     }

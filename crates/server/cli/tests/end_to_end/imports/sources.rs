@@ -211,6 +211,7 @@ fn a_function_that_gets_past_an_unfilled_view_is_found_however_it_is_reached() {
                 "CREATE MATERIALIZED VIEW {view} AS SELECT of_{read}() n, clock_timestamp();"
             )
     };
+    let plain = |view: &str, read: &str| stamped(view, read).replace(", clock_timestamp()", "");
     let asking = "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$BEGIN
         IF (SELECT relispopulated FROM pg_class WHERE relname = 'z') THEN RETURN (TABLE public.z); END IF;
         RETURN -1; END$$; CREATE MATERIALIZED VIEW a AS SELECT f() n";
@@ -222,6 +223,8 @@ fn a_function_that_gets_past_an_unfilled_view_is_found_however_it_is_reached() {
         forgiving("f", "z") + grouped,
         format!("CREATE SCHEMA \"x.y\"; {dotted}"),
         [stamped("c", "z"), stamped("b", "c"), stamped("a", "b")].concat(),
+        stamped("c", "z") + &stamped("b", "c") + &plain("a", "b"),
+        plain("d", "z") + &stamped("c", "d") + &stamped("b", "c") + &stamped("a", "b"),
     ] {
         let (cluster, _postgres, _old, import) =
             start(&format!("CREATE MATERIALIZED VIEW z AS SELECT 5 n; {schema}"));

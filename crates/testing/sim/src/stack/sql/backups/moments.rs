@@ -321,7 +321,7 @@ fn no_moment_of_a_failover_is_refused_while_clocks_are_within_100_ms() {
 
 /// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
 fn restore_moments_among_crashes(seed: u64, draws: usize) {
-    let story = async move |bank: Arc<Bank>, jumps: bool| {
+    let story = async |bank: Arc<Bank>, jumps: bool, draws: usize| {
         let (dice, commits) = (bank.fleet.dice(), Mutex::new(Vec::new()));
         bank.open(1 + dice.below(3)).await;
         bank.run("UPDATE account SET note = ''; ALTER TABLE entry ADD seen int, ADD began bigint")
@@ -379,7 +379,7 @@ fn restore_moments_among_crashes(seed: u64, draws: usize) {
     println!("seed {seed}");
     play(
         seed,
-        |bank| story(bank, seed % 2 == 1),
+        |bank| story(bank, seed % 2 == 1, draws),
         |bank, machine| {
             if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
                 bank.crashes_left.fetch_sub(1, Relaxed);

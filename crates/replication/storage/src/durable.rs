@@ -91,9 +91,12 @@ impl Storage {
     /// Fails with [`Error::Damaged`] if anything that was durable is unreadable or missing.
     pub fn open(directory: &Path, options: StorageOptions) -> Result<Storage> {
         let store = directory.join("store");
-        manifest::undo_cut(&store)?;
         let opened = Storage::start(directory, options, false);
-        if opened.is_ok() { manifest::forget_uncut(&store) } else { manifest::undo_cut(&store) }?;
+        match opened {
+            Ok(_) => manifest::forget_uncut(&store)?,
+            Err(Error::Damaged(_)) => manifest::undo_cut(&store)?,
+            Err(_) => {}
+        }
         opened
     }
 

@@ -50,7 +50,12 @@ pub fn check(store: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Those of a cut that a crash has left undecided stay.
 fn keep_uncut(store: &Path) -> io::Result<()> {
+    if store.join(UNCUT).try_exists()? {
+        return Ok(());
+    }
+    forget_uncut(store)?;
     let draft = store.join(PARTLY_UNCUT);
     fs::create_dir(&draft)?;
     link_files(store, &draft)?;
@@ -58,7 +63,7 @@ fn keep_uncut(store: &Path) -> io::Result<()> {
     sync_directory(store)
 }
 
-/// For a store that is closed, and whose cut has not proved right. It can be begun again after a crash.
+/// For a store that is closed, and has proved damaged. It can be begun again after a crash.
 pub fn undo_cut(store: &Path) -> io::Result<()> {
     let uncut = store.join(UNCUT);
     if uncut.try_exists()? {

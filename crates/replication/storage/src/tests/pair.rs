@@ -264,6 +264,17 @@ fn a_hole_in_the_unflushed_end_of_the_manifest_is_cut_off_whatever_follows_it() 
     }
 }
 
+/// As when an earlier release has run on it after a crash.
+#[test]
+fn a_sound_store_is_not_put_back_to_an_undecided_cut() {
+    let [old, new] = old_and_new();
+    copy_directory(&old.path().join("store"), &new.path().join("store/uncut"));
+    let storage = Storage::open(new.path(), options()).unwrap();
+    let applied = storage.store.snapshot().get(b"applied", Reach::Disk).unwrap();
+    assert_eq!(applied.unwrap()[..], [2]);
+    assert!(!new.path().join("store/uncut").exists());
+}
+
 #[test]
 fn a_torn_end_of_the_manifest_is_damage_only_if_it_had_been_flushed() {
     let [old, new] = old_and_new();

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Once any database is created or changed on old disks, `fleet restore` lacks those that the disks never had.
+"""Once old disks have started, `fleet restore` lacks those that the disks never had.
 
-Cause: any change is taken for the choice of that history. See journal/bugs/old-disks-froze-the-archived-list.md.
+Cause: their list has the higher version, or any change is taken for the choice of their history. See journal/bugs/old-disks-froze-the-archived-list.md.
 """
 from _disks import *
 
@@ -12,8 +12,6 @@ with Lab(*SMALL) as c:
     must(url, "create table t(v text); insert into t values ('first')"), time.sleep(6)
     c.kill(2), time.sleep(3)
     snapshots = [c.copy(i, f"snapshot-{i}") for i in (0, 1)]
-    for i in range(6):
-        c.pause(i % 2), time.sleep(4), c.resume(i % 2), time.sleep(2)
     must(c.door(url, 0), "insert into t values ('second')")
     later = c.create("later", 20, "100MB")
     must(later, "create table t as select 1 v"), time.sleep(12)
@@ -24,7 +22,6 @@ with Lab(*SMALL) as c:
     c.start(0, 1, 2), c.all_up()
     assert until(lambda: "suspended" in str(ask(url, "select v from t")), 40), "the archive did not stop it"
     time.sleep(4)
-    c.create("unrelated", 20, "100MB")
     time.sleep(8), c.kill(0, 1, 2)
     with Cluster(*SMALL, port=PORT + 100) as new:
         print(said := new("fleet", "restore", "--from", where, check=False))

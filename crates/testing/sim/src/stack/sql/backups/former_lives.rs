@@ -1,5 +1,7 @@
 //! The moments from before a new branch, a rewind or the loss of a cluster are restored by the database's name.
 
+use rookery_control::api::ResizeDatabase;
+
 use super::moments::{lose, succeed};
 use super::*;
 
@@ -232,15 +234,34 @@ fn a_database_that_is_brought_back_is_the_latest_again_and_lacks_the_moments_in_
     }
 }
 
-/// The history that they have left had more elections, and so the higher versions.
 #[test]
 fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
-    let first_life = async |bank: Arc<Bank>| {
+    go_on_from_old_disks(false);
+}
+
+/// A known issue. The old disks have another rate than the last backup, and so are backed up at once.
+#[test]
+#[should_panic(expected = "the rewind lacks a commit")]
+fn a_rewind_to_latest_passes_over_a_backup_of_old_disks() {
+    go_on_from_old_disks(true);
+}
+
+/// The history that they have left had more elections, and so the higher versions.
+fn go_on_from_old_disks(stays_resized: bool) {
+    let first_life = async |bank: Arc<Bank>, stays_resized: bool| {
         bank.open_lightly(1).await;
         bank.archive().await;
         bank.wait(200).await;
         let disks = Vec::from_iter(bank.fleet.machines().map(|it| bank.fleet.back_up(it)));
-        for _ in 0..8 {
+        let usual_tps = bank.show(0).await.tps;
+        for turn in 0..8 {
+            // A list's version has the term of its last change.
+            let tps = Some(if turn < 7 || stays_resized { 1000 + turn } else { usual_tps });
+            let resize = |it: Arc<Control>| async move {
+                let order = ResizeDatabase { size_bytes: None, tps };
+                it.resize_database(&Operator, &name(0), order).await
+            };
+            bank.call("resize", resize).await;
             bank.crash(bank.fleet.machines().collect());
             bank.wait(15).await;
         }
@@ -254,6 +275,7 @@ fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
         bank.fleet.insist("be stopped", async || bank.show(0).await.failure).await;
         bank.wait(10).await;
         bank.rewind("latest").await;
+        assert_eq!(bank.entries(0).await, 1, "the rewind lacks a commit");
         bank.pay().await;
         bank.wait(30).await;
         assert!(bank.files().iter().any(|it| it.ends_with(".abandoned")));
@@ -264,6 +286,6 @@ fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
         bank.restore_fleet(false).await.unwrap();
         bank.entries(0).await
     };
-    let remains = play(0, first_life, |_, _| {});
+    let remains = play(0, |bank| first_life(bank, stays_resized), |_, _| {});
     assert_eq!(play(1, |bank| second_life(bank, remains), |_, _| {}), 2);
 }

@@ -33,8 +33,9 @@ impl Format {
     pub const NINE: Format = Format(9);
     pub const TEN: Format = Format(10);
     pub const ELEVEN: Format = Format(11);
+    pub const TWELVE: Format = Format(12);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::ELEVEN;
+    pub const NEWEST: Format = Format::TWELVE;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -1,11 +1,10 @@
 //! What a statement has put on disk for lack of memory.
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 
 use crate::Result;
 
 /// One block of bytes. Dropping it frees its room.
-#[async_trait]
 pub trait Spilled: Send + Sync {
-    async fn read(&self) -> Result<Vec<u8>>;
+    fn read(&self) -> BoxFuture<'_, Result<Vec<u8>>>;
 }

@@ -3,7 +3,6 @@
 //! The work is a *fragment*: bytes that only the SQL engine understands. It runs beside the rows,
 //! within the transaction's own part there, and takes the locks that the plain scan would.
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 
 use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, SequenceId, Transaction};
@@ -40,7 +39,6 @@ pub type Evaluator =
     for<'a> fn(&'a mut dyn Transaction, &'a mut Scan, &'a [u8]) -> BoxFuture<'a, Result<Vec<Pair>>>;
 
 /// What a transaction in a split tenant can do besides.
-#[async_trait]
 pub trait Spread: Send {
     /// Whether some of the range may be at another partition, which it never is if the index is
     /// copied. The other methods are not for such an index.
@@ -53,33 +51,38 @@ pub trait Spread: Send {
     fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64>;
 
     /// Those that the statement has read or written so far.
-    async fn partitions_touched(&mut self) -> Result<Vec<u64>>;
+    fn partitions_touched(&mut self) -> BoxFuture<'_, Result<Vec<u64>>>;
 
     fn partition_count(&self) -> usize;
 
     /// Brings [`Transaction::size`] up to date, as far as the partitions answer in a moment.
-    async fn recount(&mut self);
+    fn recount(&mut self) -> BoxFuture<'_, ()>;
 
     /// Waits for the writes that are still on their way to other partitions. Until then, any call may fail
     /// for one of those. It must come between a write and a [`Transaction::savepoint`].
-    async fn flush_writes(&mut self) -> Result<()>;
+    fn flush_writes(&mut self) -> BoxFuture<'_, Result<()>>;
 
     /// Announces reads that the statement is about to make, so that they share their round trips.
     /// It may take their locks, but waits for none, and changes no answer.
-    async fn prefetch_reads(&mut self, reads: Vec<Read>) -> Result<()>;
+    fn prefetch_reads(&mut self, reads: Vec<Read>) -> BoxFuture<'_, Result<()>>;
 
     /// The same for the start of scans of one index, which only read. It may wait for their locks. If they are of
     /// entries, their `rows` are read too where those lie beside them, and the other entries are returned. It needs format 6.
     /// One that sees the statement's own writes must be of all the keys with some prefix.
-    async fn prefetch_scans(
+    fn prefetch_scans(
         &mut self,
         scans: Vec<Scan>,
         rows: Option<(IndexId, Access)>,
-    ) -> Result<Vec<Vec<u8>>>;
+    ) -> BoxFuture<'_, Result<Vec<Vec<u8>>>>;
 
     /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
     /// them without locks, and will take every one that it can.
-    async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()>;
+    fn claim_rows<'a>(
+        &'a mut self,
+        index: IndexId,
+        keys: &'a [&'a [u8]],
+        access: Access,
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// Whether that has shown another transaction to have claimed the row during this statement.
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;
@@ -95,14 +98,18 @@ pub trait Spread: Send {
     fn outdate_draws(&mut self);
 
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
-    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
+    fn sift<'a>(
+        &'a mut self,
+        scan: &'a mut Scan,
+        fragment: &'a [u8],
+    ) -> BoxFuture<'a, Result<Vec<Pair>>>;
 
     /// Some answers from each partition that has more to read, in no order, and none once all are
     /// done. Every row is in exactly one. `rests` starts empty, and keeps how far each has got.
-    async fn fold(
-        &mut self,
-        scan: &Scan,
-        fragment: &[u8],
-        rests: &mut Vec<(u64, KeyRange)>,
-    ) -> Result<Vec<Pair>>;
+    fn fold<'a>(
+        &'a mut self,
+        scan: &'a Scan,
+        fragment: &'a [u8],
+        rests: &'a mut Vec<(u64, KeyRange)>,
+    ) -> BoxFuture<'a, Result<Vec<Pair>>>;
 }

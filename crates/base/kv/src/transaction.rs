@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +17,6 @@ use crate::{Access, Direction, IndexId, KeyRange, PackedRows, Result, SchemaVers
 ///
 /// Any call may be cancelled by dropping its future. After that or an error, the only things
 /// left to do are to roll back to a savepoint or to drop the transaction.
-#[async_trait]
 pub trait Transaction: Send {
     /// Starts a statement: what was written so far becomes visible to [`Sees::EarlierStatements`].
     fn begin_statement(&mut self);
@@ -26,15 +24,15 @@ pub trait Transaction: Send {
     /// Says that the statement will write or take write locks. Call it before the statement's
     /// first read. A transaction that has only read gives way to writers; from here on it does
     /// not, and if it already has, its reads are locked again and must be unchanged.
-    async fn intend_to_write(&mut self) -> Result<()>;
+    fn intend_to_write(&mut self) -> BoxFuture<'_, Result<()>>;
 
-    async fn get(
-        &mut self,
+    fn get<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         sees: Sees,
-    ) -> Result<Option<Vec<u8>>>;
+    ) -> BoxFuture<'a, Result<Option<Vec<u8>>>>;
 
     /// [`Transaction::get`] of a unique key that is probably free, seeing every write. A split tenant may then
     /// prove it absent without asking each partition.
@@ -51,13 +49,13 @@ pub trait Transaction: Send {
     }
 
     /// [`Transaction::get`] of the first of `keys`, for a query that only reads. It gives at least one, and stops short if they are large.
-    async fn get_many(
-        &mut self,
+    fn get_many<'a>(
+        &'a mut self,
         index: IndexId,
-        keys: &[&[u8]],
+        keys: &'a [&'a [u8]],
         access: Access,
-    ) -> Result<Vec<Option<Vec<u8>>>> {
-        get_each(self, index, keys, access).await
+    ) -> BoxFuture<'a, Result<Vec<Option<Vec<u8>>>>> {
+        Box::pin(async move { get_each(self, index, keys, access).await })
     }
 
     /// A row that was read in order to update it may hold changes that are not yet durable. These
@@ -71,12 +69,15 @@ pub trait Transaction: Send {
     fn vouch(&mut self, _index: IndexId, _key: &[u8]) {}
 
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
-    async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
+    fn scan<'a>(&'a mut self, scan: &'a mut Scan) -> BoxFuture<'a, Result<Vec<Pair>>>;
 
     /// Locks the rest of a scan that only reads, and lets any thread read it, if that can be.
     /// What is read so stays true, but the reader must not be kept for long.
-    async fn share(&mut self, _scan: &Scan) -> Result<Option<Arc<dyn RangeReader>>> {
-        Ok(None)
+    fn share<'a>(
+        &'a mut self,
+        _scan: &'a Scan,
+    ) -> BoxFuture<'a, Result<Option<Arc<dyn RangeReader>>>> {
+        Box::pin(async move { Ok(None) })
     }
 
     /// Only a split tenant has this.
@@ -104,63 +105,82 @@ pub trait Transaction: Send {
 
     /// Locks a key without reading it. Returns false only under [`Wait::No`].
     /// An advisory lock, even a shared one, keeps the transaction from giving way to writers.
-    async fn lock(
-        &mut self,
+    fn lock<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         wait: Wait,
-    ) -> Result<bool>;
+    ) -> BoxFuture<'a, Result<bool>>;
 
     /// Says that the row which was just read with a [conditional](Access::conditional) lock is not
     /// wanted. If the lock was taken for that read, it becomes one for reading the same columns.
-    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()>;
+    fn unclaim<'a>(&'a mut self, index: IndexId, key: &'a [u8]) -> BoxFuture<'a, Result<()>>;
 
     /// Some of the keys and ranges within `range` that others have locked for writing just now. It
     /// takes no lock. Of a single key it always tells, or fails if that merely lies amid very many locks. Those who insert there within `delay` wait
     /// until then for this transaction to end.
-    async fn claims(
-        &mut self,
+    fn claims<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         delay: Duration,
-    ) -> Result<Vec<(KeyRange, Access)>>;
+    ) -> BoxFuture<'a, Result<Vec<(KeyRange, Access)>>>;
 
     /// Takes the locks that have been left for the commit to take, so that it will wait for none.
-    async fn complete_locks(&mut self) -> Result<()>;
+    fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>>;
 
     /// Locks a range without reading it, such as a whole index ahead of a bulk write.
-    async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()>;
+    fn lock_range<'a>(
+        &'a mut self,
+        index: IndexId,
+        range: &'a KeyRange,
+        access: Access,
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// The same under [`Wait::No`].
-    async fn try_lock_range(
-        &mut self,
+    fn try_lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> Result<bool>;
+    ) -> BoxFuture<'a, Result<bool>>;
 
     /// Locks `key` and adds a row there. The caller knows that the key is absent: it has read it
     /// with [`Access::EXCLUSIVE`], or the key holds something unique, such as a primary key.
-    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()>;
+    fn insert<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        row: Vec<u8>,
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// Inserts all of `rows` at once, if their keys are distinct, absent and held by nobody else.
     /// Otherwise it may write nothing and return false, and they must be inserted one by one.
-    async fn insert_together(&mut self, _index: IndexId, _rows: &PackedRows) -> Result<bool> {
-        Ok(false)
+    fn insert_together<'a>(
+        &'a mut self,
+        _index: IndexId,
+        _rows: &'a PackedRows,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move { Ok(false) })
     }
 
     /// Locks and replaces the cells in `patch`, in a row that exists and was read as `old`.
-    async fn update(
-        &mut self,
+    fn update<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
-        old: &[u8],
+        key: &'a [u8],
+        old: &'a [u8],
         patch: Vec<u8>,
-    ) -> Result<()>;
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// Locks and removes a row that exists and was read as `old`.
-    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()>;
+    fn delete<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        old: &'a [u8],
+    ) -> BoxFuture<'a, Result<()>>;
 
     /// Removes a whole index at commit, at a cost that does not grow with its size. The caller
     /// has locked everyone else out through the catalog, and never uses this id again.
@@ -180,14 +200,14 @@ pub trait Transaction: Send {
 
     /// The whole committed catalog at one version, without locks or this transaction's writes.
     /// To rely on an entry, lock it and then check that `schema_version` has not changed.
-    async fn read_catalog(&mut self) -> Result<(SchemaVersion, Vec<Pair>)>;
+    fn read_catalog(&mut self) -> BoxFuture<'_, Result<(SchemaVersion, Vec<Pair>)>>;
 
     /// The committed size of an index, for planning. It takes no lock.
     fn size(&self, index: IndexId) -> IndexSize;
 
     /// Some committed rows of an index, for planning. They are read outside the transaction, and what
     /// cannot be read in a moment is left out. Other partitions are asked only if `everywhere`.
-    async fn sample(&mut self, index: IndexId, everywhere: bool) -> Sample;
+    fn sample(&mut self, index: IndexId, everywhere: bool) -> BoxFuture<'_, Sample>;
 
     /// A number below 2^63 that this tenant never gives out again, whatever aborts or crashes.
     /// Until the tenant is first split, later ones are larger, so rows without a primary key are
@@ -196,33 +216,37 @@ pub trait Transaction: Send {
 
     /// Draws from a sequence, outside the transaction: no rollback or crash gives a value back.
     /// `None` means that the sequence has run out.
-    async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>>;
+    fn sequence_next<'a>(
+        &'a mut self,
+        id: SequenceId,
+        rule: &'a SequenceRule,
+    ) -> BoxFuture<'a, Result<Option<i64>>>;
 
     /// Where a sequence stands, or `None` if it was never drawn from or set.
-    async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>>;
+    fn sequence_state(&mut self, id: SequenceId) -> BoxFuture<'_, Result<Option<SequenceState>>>;
 
     /// Moves a sequence, durably and outside the transaction.
-    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> Result<()>;
+    fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> BoxFuture<'_, Result<()>>;
 
     /// Removes a sequence at commit.
-    async fn sequence_discard(&mut self, id: SequenceId) -> Result<()>;
+    fn sequence_discard(&mut self, id: SequenceId) -> BoxFuture<'_, Result<()>>;
 
     /// This transaction's id, assigned on first use.
-    async fn id(&mut self) -> Result<TransactionId>;
+    fn id(&mut self) -> BoxFuture<'_, Result<TransactionId>>;
 
     fn id_if_assigned(&self) -> Option<TransactionId>;
 
     /// Whether its commit would change anything. To have an id is such a change.
     fn has_writes(&self) -> bool;
 
-    async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus>;
+    fn status_of(&mut self, id: TransactionId) -> BoxFuture<'_, Result<TransactionStatus>>;
 
     /// From now on it reads one snapshot, which others can import by the id that this returns.
     /// `None` if it has written, or locked rows for that.
-    async fn export_snapshot(&mut self) -> Result<Option<u128>>;
+    fn export_snapshot(&mut self) -> BoxFuture<'_, Result<Option<u128>>>;
 
     /// Lets other tenants run. Call it every thousand rows or so of work that reads nothing.
-    async fn yield_now(&mut self);
+    fn yield_now(&mut self) -> BoxFuture<'_, ()>;
 }
 
 /// Which of the transaction's own writes a read sees.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -135,7 +135,6 @@ pub enum CallError {
 }
 
 /// One node's view of the others. A node may address itself, which costs no I/O.
-#[async_trait]
 pub trait Network: Send + Sync + 'static {
     fn me(&self) -> NodeId;
 
@@ -156,8 +155,8 @@ pub trait Network: Send + Sync + 'static {
     }
 
     /// Durably makes this node the first of a new cluster, unless it belongs to one.
-    async fn found_cluster(&self) -> std::io::Result<()> {
-        Ok(())
+    fn found_cluster(&self) -> BoxFuture<'_, std::io::Result<()>> {
+        Box::pin(async move { Ok(()) })
     }
 
     /// The links that this node keeps refusing though they prove the secret, each with the reason.
@@ -172,10 +171,10 @@ pub trait Network: Send + Sync + 'static {
     fn introduce(&self, node: &NodeInfo);
 
     /// The other node that now answers at the address of `node`, if there is one.
-    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo>;
+    fn successor_of<'a>(&'a self, node: &'a NodeInfo) -> BoxFuture<'a, Option<NodeInfo>>;
 
     /// The nodes of other cells that answer at the addresses which this one was told to join.
-    async fn far_seeds(&self) -> Vec<NodeInfo>;
+    fn far_seeds(&self) -> BoxFuture<'_, Vec<NodeInfo>>;
 
     /// Whether `node` was introduced as one of another cell.
     fn is_foreign(&self, node: NodeId) -> bool;
@@ -189,12 +188,12 @@ pub trait Network: Send + Sync + 'static {
     /// Sends a request at most once and waits for its reply. A link that falls silent for about a
     /// second is broken, so a call to a dead, paused or cut-off node ends without a timer.
     /// Dropping the future abandons the reply; the request still runs to its end.
-    async fn call(
+    fn call(
         &self,
         to: NodeId,
         service: ServiceId,
         request: Bytes,
-    ) -> Result<Bytes, CallError>;
+    ) -> BoxFuture<'_, Result<Bytes, CallError>>;
 
     /// Takes back the large requests that were made on this thread's budget, and have yet to leave
     /// in full for `to`. Their calls end as `NotSent`, on a sound link. Says whether there were any.
@@ -212,11 +211,10 @@ pub trait Network: Send + Sync + 'static {
 
 pub type SharedNetwork = Arc<dyn Network>;
 
-#[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Answers a [`Network::call`]. Calls run concurrently, in no particular order.
-    async fn answer(&self, _caller: Caller, _request: Bytes) -> Bytes {
-        Bytes::new()
+    fn answer(&self, _caller: Caller, _request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move { Bytes::new() })
     }
 
     /// Takes a [`Network::send`]. It runs on the link's reader, so it must not wait.

@@ -7,8 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_backend::protocol::{Reply, TxnOutcome, Work};
 use rookery_backend::resend::{is_among, words};
 use rookery_runtime::panic::Mutex;
@@ -97,13 +97,14 @@ impl Lanes {
     }
 }
 
-#[async_trait]
 impl Service for Lanes {
     /// The request may overtake the notice that it would come.
-    async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
-        let open = [Consent::Needless, Consent::Needed];
-        let give = |ticket| self.state.lock().change_consent(ticket, &open, Consent::Given);
-        format::encode(&format::decode(&request).is_ok_and(give)).into()
+    fn answer(&self, _caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let open = [Consent::Needless, Consent::Needed];
+            let give = |ticket| self.state.lock().change_consent(ticket, &open, Consent::Given);
+            format::encode(&format::decode(&request).is_ok_and(give)).into()
+        })
     }
 
     fn receive(&self, _from: NodeId, notice: Bytes) {

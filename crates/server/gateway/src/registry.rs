@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_backend::Crashes;
 use rookery_backend::survey::{Interruption, SessionStatus};
 use rookery_budget::Budget;
@@ -256,23 +256,24 @@ impl SessionRegistry {
 /// A session's process id and secret, and whether to pass them on within the cell.
 type Cancellation = (i32, i32, bool);
 
-#[async_trait]
 impl Service for SessionRegistry {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        if request == FATAL_PANIC {
-            self.receive(caller.node, request);
-            return Bytes::new();
-        }
-        let was_found = match format::decode::<Cancellation>(&request) {
-            Ok((pid, secret, true)) => self.cancel_nearby(pid, secret).await,
-            Ok((pid, offered, false)) => {
-                let state = self.state.lock();
-                let session = state.signals.get(&pid).filter(|entry| entry.secret == offered);
-                session.is_some_and(|entry| entry.signal.cancel())
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            if request == FATAL_PANIC {
+                self.receive(caller.node, request);
+                return Bytes::new();
             }
-            Err(_) => false,
-        };
-        format::encode(&was_found).into()
+            let was_found = match format::decode::<Cancellation>(&request) {
+                Ok((pid, secret, true)) => self.cancel_nearby(pid, secret).await,
+                Ok((pid, offered, false)) => {
+                    let state = self.state.lock();
+                    let session = state.signals.get(&pid).filter(|entry| entry.secret == offered);
+                    session.is_some_and(|entry| entry.signal.cancel())
+                }
+                Err(_) => false,
+            };
+            format::encode(&was_found).into()
+        })
     }
 
     fn receive(&self, _from: NodeId, message: Bytes) {

@@ -7,8 +7,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -51,87 +51,106 @@ fn failure<E: std::fmt::Display>(verb: &'static str, address: &Address) -> impl 
     move |error| Error::BackupStore(format!("cannot {verb} {address}: {error}"))
 }
 
-#[async_trait]
 impl BackupStore for ObjectVault {
-    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
-        let put = async {
-            let (store, path) = self.open(file)?;
-            store.put(&path, bytes.into()).await
-        };
-        put.await.map(drop).map_err(failure("write", file))
-    }
-
-    async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
-        let get = async {
-            let (store, path) = self.open(file)?;
-            let found = store.get(&path).await?;
-            if found.meta.size > FILE_BYTES_MAX {
-                return Err(object_store::Error::NotSupported { source: "it is too large".into() });
-            }
-            found.bytes().await
-        };
-        match get.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            bytes => bytes.map(Some).map_err(failure("read", file)),
-        }
-    }
-
-    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>> {
-        let get = async {
-            let (store, path) = self.open(file)?;
-            store.get_range(&path, 0..bytes).await
-        };
-        match get.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            bytes => bytes.map(Some).map_err(failure("read", file)),
-        }
-    }
-
-    async fn copy(&self, from: &Address, to: &Address) -> Result<()> {
-        let copy = async {
-            let ((store, from), (_, to)) = (self.open(from)?, self.open(to)?);
-            store.copy(&from, &to).await
-        };
-        copy.await.map_err(failure("write", to))
-    }
-
-    async fn list(&self, folder: &Address) -> Result<Listing> {
-        let list = async {
-            let (store, path) = self.open(folder)?;
-            store.list_with_delimiter(Some(&path)).await
-        };
-        let found = list.await.map_err(failure("list", folder))?;
-        let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
-        Ok(Listing {
-            folders: found.common_prefixes.iter().map(name).collect(),
-            files: found.objects.iter().map(|it| (name(&it.location), it.size)).collect(),
+    fn put<'a>(&'a self, file: &'a Address, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let put = async {
+                let (store, path) = self.open(file)?;
+                store.put(&path, bytes.into()).await
+            };
+            put.await.map(drop).map_err(failure("write", file))
         })
     }
 
-    async fn remove(&self, file: &Address) -> Result<()> {
-        let remove = async {
-            let (store, path) = self.open(file)?;
-            store.delete(&path).await
-        };
-        match remove.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            removed => removed.map_err(failure("remove", file)),
-        }
+    fn get<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            let get = async {
+                let (store, path) = self.open(file)?;
+                let found = store.get(&path).await?;
+                if found.meta.size > FILE_BYTES_MAX {
+                    return Err(object_store::Error::NotSupported {
+                        source: "it is too large".into(),
+                    });
+                }
+                found.bytes().await
+            };
+            match get.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                bytes => bytes.map(Some).map_err(failure("read", file)),
+            }
+        })
     }
 
-    async fn remove_folder(&self, folder: &Address) -> Result<()> {
-        if let (None, path) = folder.parts() {
-            // The library neither lists nor removes the half-written file that a crash leaves.
-            return match tokio::fs::remove_dir_all(path).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-                removed => removed.map_err(failure("remove", folder)),
+    fn get_start<'a>(
+        &'a self,
+        file: &'a Address,
+        bytes: u64,
+    ) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            let get = async {
+                let (store, path) = self.open(file)?;
+                store.get_range(&path, 0..bytes).await
             };
-        }
-        let remove = async {
-            let (store, path) = self.open(folder)?;
-            let within = store.list(Some(&path)).map_ok(|it| it.location).boxed();
-            store.delete_stream(within).try_for_each(async |_| Ok(())).await
-        };
-        remove.await.map_err(failure("remove", folder))
+            match get.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                bytes => bytes.map(Some).map_err(failure("read", file)),
+            }
+        })
+    }
+
+    fn copy<'a>(&'a self, from: &'a Address, to: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let copy = async {
+                let ((store, from), (_, to)) = (self.open(from)?, self.open(to)?);
+                store.copy(&from, &to).await
+            };
+            copy.await.map_err(failure("write", to))
+        })
+    }
+
+    fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>> {
+        Box::pin(async move {
+            let list = async {
+                let (store, path) = self.open(folder)?;
+                store.list_with_delimiter(Some(&path)).await
+            };
+            let found = list.await.map_err(failure("list", folder))?;
+            let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
+            Ok(Listing {
+                folders: found.common_prefixes.iter().map(name).collect(),
+                files: found.objects.iter().map(|it| (name(&it.location), it.size)).collect(),
+            })
+        })
+    }
+
+    fn remove<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let remove = async {
+                let (store, path) = self.open(file)?;
+                store.delete(&path).await
+            };
+            match remove.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                removed => removed.map_err(failure("remove", file)),
+            }
+        })
+    }
+
+    fn remove_folder<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if let (None, path) = folder.parts() {
+                // The library neither lists nor removes the half-written file that a crash leaves.
+                return match tokio::fs::remove_dir_all(path).await {
+                    Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                    removed => removed.map_err(failure("remove", folder)),
+                };
+            }
+            let remove = async {
+                let (store, path) = self.open(folder)?;
+                let within = store.list(Some(&path)).map_ok(|it| it.location).boxed();
+                store.delete_stream(within).try_for_each(async |_| Ok(())).await
+            };
+            remove.await.map_err(failure("remove", folder))
+        })
     }
 }

@@ -25,7 +25,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::{Mutex, RwLock};
@@ -178,7 +177,6 @@ impl Drop for InlineCall<'_> {
     }
 }
 
-#[async_trait]
 impl Network for TcpNetwork {
     fn me(&self) -> NodeId {
         self.id
@@ -206,8 +204,8 @@ impl Network for TcpNetwork {
         self.cluster_identity.cluster().is_some()
     }
 
-    async fn found_cluster(&self) -> std::io::Result<()> {
-        self.this().join_cluster(ClusterId::Drawn(rand::random())).await
+    fn found_cluster(&self) -> BoxFuture<'_, std::io::Result<()>> {
+        Box::pin(async move { self.this().join_cluster(ClusterId::Drawn(rand::random())).await })
     }
 
     fn refusals(&self) -> Vec<String> {
@@ -226,12 +224,12 @@ impl Network for TcpNetwork {
         }
     }
 
-    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo> {
-        self.this().find_successor(node).await
+    fn successor_of<'a>(&'a self, node: &'a NodeInfo) -> BoxFuture<'a, Option<NodeInfo>> {
+        Box::pin(async move { self.this().find_successor(node).await })
     }
 
-    async fn far_seeds(&self) -> Vec<NodeInfo> {
-        self.this().find_far_seeds().await
+    fn far_seeds(&self) -> BoxFuture<'_, Vec<NodeInfo>> {
+        Box::pin(async move { self.this().find_far_seeds().await })
     }
 
     fn is_foreign(&self, node: NodeId) -> bool {
@@ -256,21 +254,23 @@ impl Network for TcpNetwork {
         }
     }
 
-    async fn call(
+    fn call(
         &self,
         to: NodeId,
         service: ServiceId,
         request: Bytes,
-    ) -> Result<Bytes, CallError> {
-        if to == self.me() {
-            return self.call_self(service, request).await;
-        }
-        let peer = match self.peer(to) {
-            Some(peer) => peer,
-            None => Box::pin(self.this().reach(to)).await.ok_or(CallError::NotSent)?,
-        };
-        let reply = peer.call(service, request)?;
-        reply.await.unwrap_or(Err(CallError::Lost))
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        Box::pin(async move {
+            if to == self.me() {
+                return self.call_self(service, request).await;
+            }
+            let peer = match self.peer(to) {
+                Some(peer) => peer,
+                None => Box::pin(self.this().reach(to)).await.ok_or(CallError::NotSent)?,
+            };
+            let reply = peer.call(service, request)?;
+            reply.await.unwrap_or(Err(CallError::Lost))
+        })
     }
 
     fn withdraw_calls(&self, to: NodeId) -> bool {

@@ -53,8 +53,8 @@ mod work;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_admission::Shares;
 use rookery_budget::Budget;
 use rookery_cluster::{Cluster, CopyThrottle, Delays, LeaderService};
@@ -187,71 +187,76 @@ impl Backend {
     }
 }
 
-#[async_trait]
 impl LeaderService for Backend {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
-        let take = |step, account| self.remote_step(&leader, &caller, account, step, &request);
-        let mut reply = Vec::new();
-        match format::decode::<Request<Action<Step>>>(&request) {
-            Ok(Request { account, action }) => match action {
-                Action::Step(step) => return take(step, account).await.encode(),
-                Action::StepAfter(clock, step) => {
-                    leader.hear_clock(clock);
-                    return take(step, account).await.encode_at(leader.clock());
-                }
-                Action::Cancel(step) => self.stop(account, step, Budget::cancel),
-                Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
-                Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
-                Action::ListMovedLocks { session } => {
-                    reply = format::encode(&self.open_txns.moved_locks(session))
-                }
-                Action::AdoptLocks { session, pid, locks } => {
-                    let adopt = self.adopt_locks(&leader, &caller, account, (session, pid), locks);
-                    reply = format::encode(&Box::pin(adopt).await.is_some());
-                }
-                Action::Rollback(transaction) => {
-                    if let Some(open) = self.withdraw(transaction) {
-                        _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
+    fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let take = |step, account| self.remote_step(&leader, &caller, account, step, &request);
+            let mut reply = Vec::new();
+            match format::decode::<Request<Action<Step>>>(&request) {
+                Ok(Request { account, action }) => match action {
+                    Action::Step(step) => return take(step, account).await.encode(),
+                    Action::StepAfter(clock, step) => {
+                        leader.hear_clock(clock);
+                        return take(step, account).await.encode_at(leader.clock());
                     }
-                }
-                Action::Undo { transaction, last_step, depth } => {
-                    let mut undo = Box::pin(self.undo(transaction, last_step, depth));
-                    _ = self.env.contain(undo.as_mut()).await;
-                }
-                Action::ResolveLayout(declaration, partitions) => {
-                    let scheme = declared::answer(&leader, account, &declaration, partitions);
-                    let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
-                    reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
-                }
-                Action::Cut(goal) => {
-                    let mut cut = Box::pin(self.cut(&leader, account, goal));
-                    reply = format::encode(&self.examine(account, cut.as_mut()).await.flatten());
-                }
-                Action::DiscardLeftovers => {
-                    let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
-                    reply = format::encode(&discard.await);
-                }
-                Action::Channels(action) => {
-                    reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
-                }
-                Action::FindLogin { role, owner } => {
-                    let now = self.env.wall_clock();
-                    let mut found = Box::pin(logins::answer(&leader, account, &role, &owner, now));
-                    reply =
-                        format::encode(&self.examine(account, found.as_mut()).await.ok().flatten());
-                }
-                Action::Wake => {
-                    let mut loading = Box::pin(waking::load_catalog(&leader, account));
-                    _ = self.examine(account, loading.as_mut()).await;
-                }
-                Action::Resolve(ticket) => {
-                    self.coordinator.attend(&leader);
-                    reply = format::encode(&leader.resolve(ticket).await.map(verdict));
-                }
-            },
-            Err(_) => self.network.sever(caller.node),
-        }
-        reply.into()
+                    Action::Cancel(step) => self.stop(account, step, Budget::cancel),
+                    Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
+                    Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
+                    Action::ListMovedLocks { session } => {
+                        reply = format::encode(&self.open_txns.moved_locks(session))
+                    }
+                    Action::AdoptLocks { session, pid, locks } => {
+                        let adopt =
+                            self.adopt_locks(&leader, &caller, account, (session, pid), locks);
+                        reply = format::encode(&Box::pin(adopt).await.is_some());
+                    }
+                    Action::Rollback(transaction) => {
+                        if let Some(open) = self.withdraw(transaction) {
+                            _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
+                        }
+                    }
+                    Action::Undo { transaction, last_step, depth } => {
+                        let mut undo = Box::pin(self.undo(transaction, last_step, depth));
+                        _ = self.env.contain(undo.as_mut()).await;
+                    }
+                    Action::ResolveLayout(declaration, partitions) => {
+                        let scheme = declared::answer(&leader, account, &declaration, partitions);
+                        let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
+                        reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
+                    }
+                    Action::Cut(goal) => {
+                        let mut cut = Box::pin(self.cut(&leader, account, goal));
+                        reply =
+                            format::encode(&self.examine(account, cut.as_mut()).await.flatten());
+                    }
+                    Action::DiscardLeftovers => {
+                        let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
+                        reply = format::encode(&discard.await);
+                    }
+                    Action::Channels(action) => {
+                        reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
+                    }
+                    Action::FindLogin { role, owner } => {
+                        let now = self.env.wall_clock();
+                        let mut found =
+                            Box::pin(logins::answer(&leader, account, &role, &owner, now));
+                        reply = format::encode(
+                            &self.examine(account, found.as_mut()).await.ok().flatten(),
+                        );
+                    }
+                    Action::Wake => {
+                        let mut loading = Box::pin(waking::load_catalog(&leader, account));
+                        _ = self.examine(account, loading.as_mut()).await;
+                    }
+                    Action::Resolve(ticket) => {
+                        self.coordinator.attend(&leader);
+                        reply = format::encode(&leader.resolve(ticket).await.map(verdict));
+                    }
+                },
+                Err(_) => self.network.sever(caller.node),
+            }
+            reply.into()
+        })
     }
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -14,27 +14,30 @@ const ADDRESS_BYTES_MAX: usize = 1024;
 pub const FILE_BYTES_MAX: u64 = 1 << 30;
 
 /// Files in folders, which every node sees alike. A folder exists while it has something in it.
-#[async_trait]
 pub trait BackupStore: Send + Sync + 'static {
     /// The file appears whole or not at all, and is durable when this returns.
-    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()>;
+    fn put<'a>(&'a self, file: &'a Address, bytes: Bytes) -> BoxFuture<'a, Result<()>>;
 
     /// It fails for one of more than [`FILE_BYTES_MAX`].
-    async fn get(&self, file: &Address) -> Result<Option<Bytes>>;
+    fn get<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
     /// Its first bytes, or as many as it has.
-    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>>;
+    fn get_start<'a>(
+        &'a self,
+        file: &'a Address,
+        bytes: u64,
+    ) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
     /// Like [`BackupStore::put`], of a file in the same place. Its bytes do not pass through this node.
-    async fn copy(&self, from: &Address, to: &Address) -> Result<()>;
+    fn copy<'a>(&'a self, from: &'a Address, to: &'a Address) -> BoxFuture<'a, Result<()>>;
 
-    async fn list(&self, folder: &Address) -> Result<Listing>;
+    fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>>;
 
     /// That there is none is no error.
-    async fn remove(&self, file: &Address) -> Result<()>;
+    fn remove<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<()>>;
 
     /// The same, with all that is in it.
-    async fn remove_folder(&self, folder: &Address) -> Result<()>;
+    fn remove_folder<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<()>>;
 }
 
 /// What is directly in a folder, by name.

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
@@ -205,46 +205,50 @@ impl Backups {
     }
 }
 
-#[async_trait]
 impl LeaderService for Services {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
-        let Ok(task) = format::decode(&request) else { return Bytes::new() };
-        let (backups, (sender, reply)) = (self.0.clone(), oneshot::channel());
-        // On a task of its own, where nothing cancels it and it is not metered as the tenant's load.
-        self.0.cluster.env().spawn(async move {
-            _ = sender.send(backups.perform(&leader, &caller, task).await);
-        });
-        reply.await.unwrap_or_default().into()
+    fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(task) = format::decode(&request) else { return Bytes::new() };
+            let (backups, (sender, reply)) = (self.0.clone(), oneshot::channel());
+            // On a task of its own, where nothing cancels it and it is not metered as the tenant's load.
+            self.0.cluster.env().spawn(async move {
+                _ = sender.send(backups.perform(&leader, &caller, task).await);
+            });
+            reply.await.unwrap_or_default().into()
+        })
     }
 }
 
-#[async_trait]
 impl Service for Services {
     fn receive(&self, _: NodeId, message: Bytes) {
         self.0.archiver.hear(&message);
     }
 
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        match format::decode(&request) {
-            Ok(Question::Revision(partition)) => {
-                format::encode(&self.0.cluster.revision_at_rest(partition).await).into()
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            match format::decode(&request) {
+                Ok(Question::Revision(partition)) => {
+                    format::encode(&self.0.cluster.revision_at_rest(partition).await).into()
+                }
+                Ok(Question::Marker(root)) => {
+                    format::encode(&self.0.read_marker(&root).await).into()
+                }
+                Ok(Question::Has(folder)) => format::encode(
+                    &self.0.backup_store.list(&folder).await.map(|it| !it.is_empty()),
+                )
+                .into(),
+                Ok(Question::SetAsideContents(source)) => {
+                    let replica = self.0.cluster.open_set_aside(&source).await;
+                    format::encode(&replica.map(|it| it.contents.clone())).into()
+                }
+                Ok(Question::SetAsideRows { source, index, start }) => {
+                    format::encode(&self.0.set_aside_rows(&source, index, start).await).into()
+                }
+                Ok(Question::LogEnds) => format::encode(&self.0.cluster.log_ends().await).into(),
+                Ok(Question::Stalls) => format::encode(&self.0.own_stalls()).into(),
+                Ok(Question::Site) => format::encode(&self.0.site).into(),
+                Err(_) => Bytes::new(),
             }
-            Ok(Question::Marker(root)) => format::encode(&self.0.read_marker(&root).await).into(),
-            Ok(Question::Has(folder)) => {
-                format::encode(&self.0.backup_store.list(&folder).await.map(|it| !it.is_empty()))
-                    .into()
-            }
-            Ok(Question::SetAsideContents(source)) => {
-                let replica = self.0.cluster.open_set_aside(&source).await;
-                format::encode(&replica.map(|it| it.contents.clone())).into()
-            }
-            Ok(Question::SetAsideRows { source, index, start }) => {
-                format::encode(&self.0.set_aside_rows(&source, index, start).await).into()
-            }
-            Ok(Question::LogEnds) => format::encode(&self.0.cluster.log_ends().await).into(),
-            Ok(Question::Stalls) => format::encode(&self.0.own_stalls()).into(),
-            Ok(Question::Site) => format::encode(&self.0.site).into(),
-            Err(_) => Bytes::new(),
-        }
+        })
     }
 }

@@ -17,9 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_multiraft::View;
@@ -316,22 +315,26 @@ impl Cluster {
 
 pub(crate) struct Services(pub Arc<Cluster>);
 
-#[async_trait]
 impl LeaderService for Services {
-    async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let Ok(begins) = format::decode(&request) else { return Bytes::new() };
-        format::encode_in(Format::FIVE, &self.0.take_ordered_turn(&leader, begins).await).into()
+    fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(begins) = format::decode(&request) else { return Bytes::new() };
+            format::encode_in(Format::FIVE, &self.0.take_ordered_turn(&leader, begins).await).into()
+        })
     }
 }
 
-#[async_trait]
 impl Service for Services {
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        let Ok(request) = format::decode::<ChecksumRequest>(&request) else { return Bytes::new() };
-        let checksum = self
-            .0
-            .env
-            .timeout(Effort::of(request.pass.is_ordered).patience, self.0.checksum(request));
-        format::encode_in(Format::FIVE, &checksum.await.ok().flatten()).into()
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(request) = format::decode::<ChecksumRequest>(&request) else {
+                return Bytes::new();
+            };
+            let checksum = self
+                .0
+                .env
+                .timeout(Effort::of(request.pass.is_ordered).patience, self.0.checksum(request));
+            format::encode_in(Format::FIVE, &checksum.await.ok().flatten()).into()
+        })
     }
 }

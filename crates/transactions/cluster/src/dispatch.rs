@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::BoxFuture;
 use rookery_layout::PartitionId;
 use rookery_multiraft::Event;
 use rookery_runtime::{Caller, NodeId, Service, ServiceId};
@@ -22,9 +22,8 @@ use crate::Cluster;
 const ELECTION_WAIT_MAX: Duration = Duration::from_millis(700);
 
 /// A service that runs at the leaders of partitions.
-#[async_trait]
 pub trait LeaderService: Send + Sync + 'static {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes;
+    fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes>;
 
     /// Whether a leader that is about to hand over needs these requests to finish what it has begun.
     fn serves_while_draining(&self) -> bool {
@@ -107,35 +106,36 @@ struct LeaderDispatch {
     is_for_sessions: bool,
 }
 
-#[async_trait]
 impl Service for LeaderDispatch {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        let Some((knock, partition, request)) = RequestMode::unseal(request) else {
-            self.cluster.network.sever(caller.node);
-            return Verdict::Elsewhere(None).seal();
-        };
-        if knock == RequestMode::Bootstrap {
-            self.cluster.found(partition, &request);
-            return Verdict::Answered(Bytes::new()).seal();
-        }
-        // What continues finds its transaction ended, and may have a snapshot to give back.
-        if self.is_for_sessions
-            && knock == RequestMode::Fresh
-            && self.cluster.refusing.read().contains(&partition)
-        {
-            return Verdict::Gone.seal();
-        }
-        let pressing = knock == RequestMode::Continuing || self.service.serves_while_draining();
-        match self.cluster.find_leader(partition, knock, pressing).await {
-            Found::Here(leader) if leader.open().await.is_err() => Verdict::Elsewhere(None),
-            Found::Here(leader) => {
-                let answer = self.service.answer(leader.clone(), caller, request);
-                Verdict::Answered(leader.meter().time(&*self.cluster.env, answer).await)
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Some((knock, partition, request)) = RequestMode::unseal(request) else {
+                self.cluster.network.sever(caller.node);
+                return Verdict::Elsewhere(None).seal();
+            };
+            if knock == RequestMode::Bootstrap {
+                self.cluster.found(partition, &request);
+                return Verdict::Answered(Bytes::new()).seal();
             }
-            Found::Elsewhere(leader) => Verdict::Elsewhere(leader),
-            Found::Gone => Verdict::Gone,
-        }
-        .seal()
+            // What continues finds its transaction ended, and may have a snapshot to give back.
+            if self.is_for_sessions
+                && knock == RequestMode::Fresh
+                && self.cluster.refusing.read().contains(&partition)
+            {
+                return Verdict::Gone.seal();
+            }
+            let pressing = knock == RequestMode::Continuing || self.service.serves_while_draining();
+            match self.cluster.find_leader(partition, knock, pressing).await {
+                Found::Here(leader) if leader.open().await.is_err() => Verdict::Elsewhere(None),
+                Found::Here(leader) => {
+                    let answer = self.service.answer(leader.clone(), caller, request);
+                    Verdict::Answered(leader.meter().time(&*self.cluster.env, answer).await)
+                }
+                Found::Elsewhere(leader) => Verdict::Elsewhere(leader),
+                Found::Gone => Verdict::Gone,
+            }
+            .seal()
+        })
     }
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_layout::PartitionId;
@@ -229,12 +228,13 @@ impl Cluster {
 
 struct Inbox(Arc<Cluster>);
 
-#[async_trait]
 impl Service for Inbox {
     /// Says how far this node has applied a partition's log.
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        let Ok(partition) = format::decode(&request) else { return Bytes::new() };
-        format::encode(&self.0.ask(move |host| host.applied(partition)).await).into()
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(partition) = format::decode(&request) else { return Bytes::new() };
+            format::encode(&self.0.ask(move |host| host.applied(partition)).await).into()
+        })
     }
 
     fn receive(&self, from: NodeId, message: Bytes) {

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use rookery_kv as kv;
 use rookery_layout::{PartitionId, TenantNonce};
 use rookery_multiraft::{Event, Goal, Members, Quarantine, Refusal, Zones};
@@ -349,16 +348,19 @@ fn must_wait(leader: &Leader, insistence: MovePriority) -> bool {
 
 pub(crate) struct Membership(pub Arc<Cluster>);
 
-#[async_trait]
 impl LeaderService for Membership {
-    async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let reply = match format::decode(&request) {
-            Ok(Request::Approach(shape)) => self.0.approach(&leader, shape).await,
-            Ok(Request::Bind(tenant)) => return format::encode(&leader.bind(tenant).await).into(),
-            Err(_) => Reply::Underway,
-        };
-        // A leader that was replaced while its group slept still has the members of its day (R1).
-        let is_true = matches!(reply, Reply::Underway) || leader.confirm().await.is_ok();
-        format::encode(&if is_true { reply } else { Reply::Underway }).into()
+    fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let reply = match format::decode(&request) {
+                Ok(Request::Approach(shape)) => self.0.approach(&leader, shape).await,
+                Ok(Request::Bind(tenant)) => {
+                    return format::encode(&leader.bind(tenant).await).into();
+                }
+                Err(_) => Reply::Underway,
+            };
+            // A leader that was replaced while its group slept still has the members of its day (R1).
+            let is_true = matches!(reply, Reply::Underway) || leader.confirm().await.is_ok();
+            format::encode(&if is_true { reply } else { Reply::Underway }).into()
+        })
     }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
 use rookery_storage::Room;
 use rookery_transaction::Disks;
@@ -50,10 +50,9 @@ impl Reporter {
 
 pub(crate) struct Listener(pub Arc<Disks>);
 
-#[async_trait]
 impl Service for Listener {
-    async fn answer(&self, _: Caller, _: Bytes) -> Bytes {
-        Bytes::new()
+    fn answer(&self, _: Caller, _: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move { Bytes::new() })
     }
 
     fn receive(&self, from: NodeId, message: Bytes) {

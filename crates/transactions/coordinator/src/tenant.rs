@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, Layout, PartitionId};
@@ -118,58 +118,66 @@ impl Coordinator {
     }
 }
 
-#[async_trait]
 impl PresentLeaders for Coordinator {
-    async fn sequence_state(
+    fn sequence_state(
         &self,
         partition: PartitionId,
         id: kv::SequenceId,
-    ) -> kv::Result<Option<kv::SequenceState>> {
-        self.ask(partition, &Request::SequenceState(id)).await
+    ) -> BoxFuture<'_, kv::Result<Option<kv::SequenceState>>> {
+        Box::pin(async move { self.ask(partition, &Request::SequenceState(id)).await })
     }
 
-    async fn status_of(
+    fn status_of(
         &self,
         partition: PartitionId,
         id: kv::TransactionId,
-    ) -> kv::Result<kv::TransactionStatus> {
-        self.ask(partition, &Request::StatusOf(id)).await
+    ) -> BoxFuture<'_, kv::Result<kv::TransactionStatus>> {
+        Box::pin(async move { self.ask(partition, &Request::StatusOf(id)).await })
     }
 
-    async fn sequence_draw(
+    fn sequence_draw(
         &self,
         partition: PartitionId,
         id: kv::SequenceId,
         rule: kv::SequenceRule,
-    ) -> kv::Result<Option<Drawn>> {
-        self.ask(partition, &Request::SequenceDraw(id, rule, 0, self.cluster.witness(partition)))
+    ) -> BoxFuture<'_, kv::Result<Option<Drawn>>> {
+        Box::pin(async move {
+            self.ask(
+                partition,
+                &Request::SequenceDraw(id, rule, 0, self.cluster.witness(partition)),
+            )
             .await
+        })
     }
 
-    async fn sequence_set(
+    fn sequence_set(
         &self,
         partition: PartitionId,
         id: kv::SequenceId,
         state: kv::SequenceState,
-    ) -> kv::Result<()> {
-        self.ask(partition, &Request::SequenceSet(id, state)).await
+    ) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move { self.ask(partition, &Request::SequenceSet(id, state)).await })
     }
 
-    async fn forward(
+    fn forward(
         &self,
         partition: PartitionId,
         request: Forwarded,
-    ) -> kv::Result<(NodeId, Returned)> {
-        let (leader, request) = (request.address.leader, Request::Forward(request));
-        let answer = match leader {
-            Some((node, _)) => self.ask_at(node, partition, &request).await.map(|it| (node, it)),
-            None => self.locate(partition, &[], &request, SEARCH_MAX).await,
-        };
-        match answer {
-            Ok((node, returned)) => Ok((node, returned?)),
-            Err(RouteError::Lost) => Err(kv::Error::OutcomeUnknown),
-            Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
-        }
+    ) -> BoxFuture<'_, kv::Result<(NodeId, Returned)>> {
+        Box::pin(async move {
+            let (leader, request) = (request.address.leader, Request::Forward(request));
+            let answer = match leader {
+                Some((node, _)) => {
+                    self.ask_at(node, partition, &request).await.map(|it| (node, it))
+                }
+                None => self.locate(partition, &[], &request, SEARCH_MAX).await,
+            };
+            match answer {
+                Ok((node, returned)) => Ok((node, returned?)),
+                Err(RouteError::Lost) => Err(kv::Error::OutcomeUnknown),
+                Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
+            }
+        })
     }
 }
 

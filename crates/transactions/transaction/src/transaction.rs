@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{
     self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
     Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
@@ -1103,7 +1103,6 @@ impl Drop for Relocking<'_> {
     }
 }
 
-#[async_trait]
 impl Transaction for LocalTransaction {
     fn change_lock_timeout(&mut self, limit: Option<Duration>) {
         self.set_lock_timeout(limit);
@@ -1119,93 +1118,103 @@ impl Transaction for LocalTransaction {
         (self.forwarded_ids, self.was_held_up) = (0..0, false);
     }
 
-    async fn intend_to_write(&mut self) -> kv::Result<()> {
-        match self.mode {
-            Mode::Writing if self.leader.is_deposed() => return Box::pin(self.stock_ids()).await,
-            Mode::Writing => return Ok(()),
-            Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
-            Mode::Reading | Mode::GaveWay(_) => self.check_not_fenced_off()?,
-        }
-        // A part of a larger transaction has waited at its anchor.
-        if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
-            Box::pin(self.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
-        }
-        let has_moved = {
-            let leader = self.leader.clone();
-            let mut shared = leader.lock_unless_moved()?.unwrap_or_else(|| leader.shared());
-            shared.check_unwounded(self.owner)?;
-            self.kept_view(&mut shared);
-            shared.readers.viewers.remove(&self.owner);
-            shared.locks.set_role(self.owner, Role::Writer);
-            if self.account.is_some() {
-                shared.locks.allow_overtaking(self.owner);
+    fn intend_to_write(&mut self) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            match self.mode {
+                Mode::Writing if self.leader.is_deposed() => {
+                    return Box::pin(self.stock_ids()).await;
+                }
+                Mode::Writing => return Ok(()),
+                Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
+                Mode::Reading | Mode::GaveWay(_) => self.check_not_fenced_off()?,
             }
-            shared.deposed
-        };
-        // Its stand-in may have given way, and so may fail to write, and go on reading.
-        if has_moved && !self.reads_one_view() {
-            self.forward(ForwardedCall::IntendToWrite).await?;
-        }
-        let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
-            return if has_moved { Box::pin(self.stock_ids()).await } else { Ok(()) };
-        };
-        let mut relocking = Relocking { transaction: self, kept: Some(kept) };
-        if has_moved {
-            relocking.transaction.forward(ForwardedCall::IntendToWrite).await?;
-        }
-        let kept = relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
-        relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
-        relocking.kept = None;
-        Box::pin(relocking.transaction.stock_ids()).await
+            // A part of a larger transaction has waited at its anchor.
+            if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
+                Box::pin(self.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
+            }
+            let has_moved = {
+                let leader = self.leader.clone();
+                let mut shared = leader.lock_unless_moved()?.unwrap_or_else(|| leader.shared());
+                shared.check_unwounded(self.owner)?;
+                self.kept_view(&mut shared);
+                shared.readers.viewers.remove(&self.owner);
+                shared.locks.set_role(self.owner, Role::Writer);
+                if self.account.is_some() {
+                    shared.locks.allow_overtaking(self.owner);
+                }
+                shared.deposed
+            };
+            // Its stand-in may have given way, and so may fail to write, and go on reading.
+            if has_moved && !self.reads_one_view() {
+                self.forward(ForwardedCall::IntendToWrite).await?;
+            }
+            let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
+                return if has_moved { Box::pin(self.stock_ids()).await } else { Ok(()) };
+            };
+            let mut relocking = Relocking { transaction: self, kept: Some(kept) };
+            if has_moved {
+                relocking.transaction.forward(ForwardedCall::IntendToWrite).await?;
+            }
+            let kept =
+                relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
+            relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
+            relocking.kept = None;
+            Box::pin(relocking.transaction.stock_ids()).await
+        })
     }
 
-    async fn get(
-        &mut self,
+    fn get<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         sees: Sees,
-    ) -> kv::Result<Option<Vec<u8>>> {
-        self.staging.await_index(index).await?;
-        let updates =
-            !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
-        let row = if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
-            self.borrow(index, key, access, sees).await
-        } else {
-            match self.acquire(LockRequest::key(index, key, access).seeing(sees)).await {
-                Ok(view) => self.reader(&view, sees).get(index, key).await,
-                Err(error) => Err(error),
+    ) -> BoxFuture<'a, kv::Result<Option<Vec<u8>>>> {
+        Box::pin(async move {
+            self.staging.await_index(index).await?;
+            let updates =
+                !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
+            let row = if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
+                self.borrow(index, key, access, sees).await
+            } else {
+                match self.acquire(LockRequest::key(index, key, access).seeing(sees)).await {
+                    Ok(view) => self.reader(&view, sees).get(index, key).await,
+                    Err(error) => Err(error),
+                }
+            };
+            if matches!((&row, sees), (Err(kv::Error::IdleHolder(_)), Sees::EarlierStatements))
+                && Box::pin(self.lock_absence(index, key)).await?
+            {
+                return Ok(None);
             }
-        };
-        if matches!((&row, sees), (Err(kv::Error::IdleHolder(_)), Sees::EarlierStatements))
-            && Box::pin(self.lock_absence(index, key)).await?
-        {
-            return Ok(None);
-        }
-        let row = row?;
-        let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
-        if row.is_none() && has_rows && !access.writes().is_empty() {
-            self.set_standing(index, key, Standing::Absent);
-            self.lists_writes |= !self.is_in_own_range(index, key);
-        }
-        Ok(row)
+            let row = row?;
+            let has_rows = index >= IndexId::FIRST_USER && index != IndexId::ADVISORY_LOCKS;
+            if row.is_none() && has_rows && !access.writes().is_empty() {
+                self.set_standing(index, key, Standing::Absent);
+                self.lists_writes |= !self.is_in_own_range(index, key);
+            }
+            Ok(row)
+        })
     }
 
     fn needs_no_locks(&self) -> bool {
         matches!(self.mode, Mode::ReadOnly(_))
     }
 
-    async fn get_many(
-        &mut self,
+    fn get_many<'a>(
+        &'a mut self,
         index: IndexId,
-        keys: &[&[u8]],
+        keys: &'a [&'a [u8]],
         access: Access,
-    ) -> kv::Result<Vec<Option<Vec<u8>>>> {
-        self.read_many(index, keys, access).await
+    ) -> BoxFuture<'a, kv::Result<Vec<Option<Vec<u8>>>>> {
+        Box::pin(async move { self.read_many(index, keys, access).await })
     }
 
-    async fn share(&mut self, scan: &Scan) -> kv::Result<Option<Arc<dyn kv::RangeReader>>> {
-        self.share_range(scan).await
+    fn share<'a>(
+        &'a mut self,
+        scan: &'a Scan,
+    ) -> BoxFuture<'a, kv::Result<Option<Arc<dyn kv::RangeReader>>>> {
+        Box::pin(async move { self.share_range(scan).await })
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
@@ -1216,135 +1225,166 @@ impl Transaction for LocalTransaction {
         self.dependencies.vouch(index, key);
     }
 
-    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
-        let Scan { index, access, limit, .. } = *scan;
-        self.staging.await_index(index).await?;
-        while !scan.range.is_empty() {
-            let rows = match limit {
-                Some(limit) => {
-                    self.scan_locking_behind(scan, limit.clamp(1, BATCH_ROWS_MAX)).await?
+    fn scan<'a>(&'a mut self, scan: &'a mut Scan) -> BoxFuture<'a, kv::Result<Vec<Pair>>> {
+        Box::pin(async move {
+            let Scan { index, access, limit, .. } = *scan;
+            self.staging.await_index(index).await?;
+            while !scan.range.is_empty() {
+                let rows = match limit {
+                    Some(limit) => {
+                        self.scan_locking_behind(scan, limit.clamp(1, BATCH_ROWS_MAX)).await?
+                    }
+                    None => {
+                        let view = self
+                            .acquire(LockRequest::range(index, scan.range.clone(), access))
+                            .await?;
+                        self.scan_locked(scan, view).await?
+                    }
+                };
+                if rows.len() == BATCH_ROWS_MAX {
+                    self.yield_now().await;
                 }
-                None => {
-                    let view =
-                        self.acquire(LockRequest::range(index, scan.range.clone(), access)).await?;
-                    self.scan_locked(scan, view).await?
+                if !rows.is_empty() {
+                    return Ok(rows);
                 }
-            };
-            if rows.len() == BATCH_ROWS_MAX {
-                self.yield_now().await;
             }
-            if !rows.is_empty() {
-                return Ok(rows);
-            }
-        }
-        Ok(Vec::new())
+            Ok(Vec::new())
+        })
     }
 
-    async fn lock(
-        &mut self,
+    fn lock<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         wait: Wait,
-    ) -> kv::Result<bool> {
-        if index == IndexId::ADVISORY_LOCKS {
-            self.intend_to_write().await?;
-            self.may_hold_advisory_lock = true;
-        }
-        let claim = LockRequest::key(index, key, access);
-        if wait == Wait::Yes {
-            return self.acquire(claim).await.map(|_| true);
-        }
-        self.lock_unless_taken(claim).await
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            if index == IndexId::ADVISORY_LOCKS {
+                self.intend_to_write().await?;
+                self.may_hold_advisory_lock = true;
+            }
+            let claim = LockRequest::key(index, key, access);
+            if wait == Wait::Yes {
+                return self.acquire(claim).await.map(|_| true);
+            }
+            self.lock_unless_taken(claim).await
+        })
     }
 
-    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
-        self.give_up_claim(index, key).await
+    fn unclaim<'a>(&'a mut self, index: IndexId, key: &'a [u8]) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move { self.give_up_claim(index, key).await })
     }
 
-    async fn claims(
-        &mut self,
+    fn claims<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         delay: Duration,
-    ) -> kv::Result<Vec<(KeyRange, Access)>> {
-        if let Some(claims) = unless_moved(self.claims_here(index, range, delay))? {
-            return Ok(claims);
-        }
-        match self.forward(ForwardedCall::Claims(index, range.clone(), delay)).await? {
-            ForwardedAnswer::Ranges(claims) => Ok(claims),
-            _ => unreachable!("they were asked for"),
-        }
+    ) -> BoxFuture<'a, kv::Result<Vec<(KeyRange, Access)>>> {
+        Box::pin(async move {
+            if let Some(claims) = unless_moved(self.claims_here(index, range, delay))? {
+                return Ok(claims);
+            }
+            match self.forward(ForwardedCall::Claims(index, range.clone(), delay)).await? {
+                ForwardedAnswer::Ranges(claims) => Ok(claims),
+                _ => unreachable!("they were asked for"),
+            }
+        })
     }
 
-    async fn complete_locks(&mut self) -> kv::Result<()> {
-        if self.has_writes() { self.certify().await } else { Ok(()) }
+    fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move { if self.has_writes() { self.certify().await } else { Ok(()) } })
     }
 
-    async fn lock_range(
-        &mut self,
+    fn lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> kv::Result<()> {
-        if !range.is_empty() {
-            self.acquire(LockRequest::range(index, range.clone(), access)).await?;
-        }
-        Ok(())
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            if !range.is_empty() {
+                self.acquire(LockRequest::range(index, range.clone(), access)).await?;
+            }
+            Ok(())
+        })
     }
 
-    async fn try_lock_range(
-        &mut self,
+    fn try_lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> kv::Result<bool> {
-        Ok(range.is_empty()
-            || self.lock_unless_taken(LockRequest::range(index, range.clone(), access)).await?)
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            Ok(range.is_empty()
+                || self.lock_unless_taken(LockRequest::range(index, range.clone(), access)).await?)
+        })
     }
 
-    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
-        check_row_size(row.len())?;
-        let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
-        let claim = LockRequest::key(index, key, Access::EXCLUSIVE);
-        self.write(claim, (key, &[]), Pending::Put(row), growth).await
-    }
-
-    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
-        self.insert_packed(index, rows).await
-    }
-
-    async fn update(
-        &mut self,
+    fn insert<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
-        old: &[u8],
+        key: &'a [u8],
+        row: Vec<u8>,
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            check_row_size(row.len())?;
+            let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+            let claim = LockRequest::key(index, key, Access::EXCLUSIVE);
+            self.write(claim, (key, &[]), Pending::Put(row), growth).await
+        })
+    }
+
+    fn insert_together<'a>(
+        &'a mut self,
+        index: IndexId,
+        rows: &'a PackedRows,
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move { self.insert_packed(index, rows).await })
+    }
+
+    fn update<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        old: &'a [u8],
         patch: Vec<u8>,
-    ) -> kv::Result<()> {
-        let columns: ColumnSet = cells::iter(&patch).map(|(column, _)| column).collect();
-        let new_bytes = cells::merge(old, &patch).len();
-        check_row_size(new_bytes)?;
-        let growth = IndexSize { rows: 0, bytes: new_bytes as i64 - old.len() as i64 };
-        let claim = LockRequest::key(index, key, Access::new(ColumnSet::NONE, columns));
-        if patch.is_empty() {
-            return Ok(());
-        }
-        if growth.bytes > 0 && new_bytes > INLINE_ROW_BYTES_MAX {
-            let others_growth = Box::pin(self.lock_growth(index, key, old, &patch)).await?;
-            check_row_size(new_bytes.saturating_add_signed(others_growth))?;
-        }
-        self.write(claim, (key, old), Pending::Patch(patch), growth).await
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            let columns: ColumnSet = cells::iter(&patch).map(|(column, _)| column).collect();
+            let new_bytes = cells::merge(old, &patch).len();
+            check_row_size(new_bytes)?;
+            let growth = IndexSize { rows: 0, bytes: new_bytes as i64 - old.len() as i64 };
+            let claim = LockRequest::key(index, key, Access::new(ColumnSet::NONE, columns));
+            if patch.is_empty() {
+                return Ok(());
+            }
+            if growth.bytes > 0 && new_bytes > INLINE_ROW_BYTES_MAX {
+                let others_growth = Box::pin(self.lock_growth(index, key, old, &patch)).await?;
+                check_row_size(new_bytes.saturating_add_signed(others_growth))?;
+            }
+            self.write(claim, (key, old), Pending::Patch(patch), growth).await
+        })
     }
 
-    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
-        let growth = IndexSize { rows: -1, bytes: -((key.len() + old.len()) as i64) };
-        self.write(
-            LockRequest::key(index, key, Access::EXCLUSIVE),
-            (key, old),
-            Pending::Delete,
-            growth,
-        )
-        .await
+    fn delete<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        old: &'a [u8],
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            let growth = IndexSize { rows: -1, bytes: -((key.len() + old.len()) as i64) };
+            self.write(
+                LockRequest::key(index, key, Access::EXCLUSIVE),
+                (key, old),
+                Pending::Delete,
+                growth,
+            )
+            .await
+        })
     }
 
     fn discard(&mut self, index: IndexId) {
@@ -1380,89 +1420,113 @@ impl Transaction for LocalTransaction {
         Ok(self.peek()?.state.schema)
     }
 
-    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
-        let view = self.look().await?;
-        let reader = Reader::committed(&self.leader, &view);
-        Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
+    fn read_catalog(&mut self) -> BoxFuture<'_, kv::Result<(SchemaVersion, Vec<Pair>)>> {
+        Box::pin(async move {
+            let view = self.look().await?;
+            let reader = Reader::committed(&self.leader, &view);
+            Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
+        })
     }
 
     fn size(&self, index: IndexId) -> IndexSize {
         self.state.sizes.get(&index).copied().unwrap_or_default()
     }
 
-    async fn sample(&mut self, index: IndexId, _everywhere: bool) -> kv::sample::Sample {
-        let runs = self.leader.sample(index, crate::SAMPLE_RUNS).await.unwrap_or_default();
-        kv::sample::Sample { runs, is_partial: false }
+    fn sample(&mut self, index: IndexId, _everywhere: bool) -> BoxFuture<'_, kv::sample::Sample> {
+        Box::pin(async move {
+            let runs = self.leader.sample(index, crate::SAMPLE_RUNS).await.unwrap_or_default();
+            kv::sample::Sample { runs, is_partial: false }
+        })
     }
 
     fn unique_id(&mut self) -> kv::Result<u64> {
         self.forwarded_ids.next().map_or_else(|| self.leader.unique_id(), Ok)
     }
 
-    async fn sequence_next(
+    fn sequence_next<'a>(
+        &'a mut self,
+        id: SequenceId,
+        rule: &'a SequenceRule,
+    ) -> BoxFuture<'a, kv::Result<Option<i64>>> {
+        Box::pin(async move {
+            self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
+            self.leader.sequence_next(id, rule).await
+        })
+    }
+
+    fn sequence_state(
         &mut self,
         id: SequenceId,
-        rule: &SequenceRule,
-    ) -> kv::Result<Option<i64>> {
-        self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
-        self.leader.sequence_next(id, rule).await
-    }
-
-    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        let state = if let Some(leaders) = self.leaders_for_a_viewer() {
-            leaders.sequence_state(self.leader.partition(), id).await?
-        } else {
-            self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
-            let here =
-                self.leader.sequence_state(id).await.and_then(|it| self.leader.lock().map(|_| it));
-            match self.leader.successors_after(&here) {
-                Some(leaders) => leaders.sequence_state(self.leader.partition(), id).await?,
-                None => here?,
+    ) -> BoxFuture<'_, kv::Result<Option<SequenceState>>> {
+        Box::pin(async move {
+            let state = if let Some(leaders) = self.leaders_for_a_viewer() {
+                leaders.sequence_state(self.leader.partition(), id).await?
+            } else {
+                self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
+                let here = self
+                    .leader
+                    .sequence_state(id)
+                    .await
+                    .and_then(|it| self.leader.lock().map(|_| it));
+                match self.leader.successors_after(&here) {
+                    Some(leaders) => leaders.sequence_state(self.leader.partition(), id).await?,
+                    None => here?,
+                }
+            };
+            match state {
+                None => self.sequence_in_view(id).await,
+                state => Ok(state),
             }
-        };
-        match state {
-            None => self.sequence_in_view(id).await,
-            state => Ok(state),
-        }
+        })
     }
 
-    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
-        match (self.leader.sequence_set(id, state).await, self.leader.present_leaders()) {
-            (Err(kv::Error::LeaderMoved), Some(leaders)) => {
-                leaders.sequence_set(self.leader.partition(), id, state).await
+    fn sequence_set(
+        &mut self,
+        id: SequenceId,
+        state: SequenceState,
+    ) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            match (self.leader.sequence_set(id, state).await, self.leader.present_leaders()) {
+                (Err(kv::Error::LeaderMoved), Some(leaders)) => {
+                    leaders.sequence_set(self.leader.partition(), id, state).await
+                }
+                (set, _) => set,
             }
-            (set, _) => set,
-        }
+        })
     }
 
-    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
-        // No lock, or after a rollback to a savepoint our own draws would wait for us.
-        self.buffer.statement().write(
-            sequence::SEQUENCES,
-            sequence::key(id).to_vec(),
-            Pending::Delete,
-        );
-        Ok(())
+    fn sequence_discard(&mut self, id: SequenceId) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            // No lock, or after a rollback to a savepoint our own draws would wait for us.
+            self.buffer.statement().write(
+                sequence::SEQUENCES,
+                sequence::key(id).to_vec(),
+                Pending::Delete,
+            );
+            Ok(())
+        })
     }
 
-    async fn id(&mut self) -> kv::Result<TransactionId> {
-        if let Some(id) = self.id_if_assigned() {
-            return Ok(id);
-        }
-        let here = self.leader.lock().and_then(|mut shared| {
-            let id = TransactionId(self.leader.unique_id()?);
-            shared.transactions.running.insert(id, self.owner);
+    fn id(&mut self) -> BoxFuture<'_, kv::Result<TransactionId>> {
+        Box::pin(async move {
+            if let Some(id) = self.id_if_assigned() {
+                return Ok(id);
+            }
+            let here = self.leader.lock().and_then(|mut shared| {
+                let id = TransactionId(self.leader.unique_id()?);
+                shared.transactions.running.insert(id, self.owner);
+                Ok(id)
+            });
+            let id = match unless_moved(here)? {
+                Some(id) => id,
+                None => match self.forward(ForwardedCall::Id).await? {
+                    ForwardedAnswer::Id(id) => id,
+                    _ => unreachable!("it was asked for"),
+                },
+            };
+            self.hold = Some(Hold { owner: self.owner, id: Some(id) });
             Ok(id)
-        });
-        let id = match unless_moved(here)? {
-            Some(id) => id,
-            None => match self.forward(ForwardedCall::Id).await? {
-                ForwardedAnswer::Id(id) => id,
-                _ => unreachable!("it was asked for"),
-            },
-        };
-        self.hold = Some(Hold { owner: self.owner, id: Some(id) });
-        Ok(id)
+        })
     }
 
     fn id_if_assigned(&self) -> Option<TransactionId> {
@@ -1473,27 +1537,33 @@ impl Transaction for LocalTransaction {
         LocalTransaction::has_writes(self)
     }
 
-    async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
-        if matches!(self.mode, Mode::Writing) {
-            return Ok(None);
-        }
-        self.export_view().await.map(|()| Some(self.owner.snapshot_id()))
-    }
-
-    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
-        let here = self.leader.status_of(id).await;
-        let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here));
-        match (here, leaders) {
-            (Err(kv::Error::LeaderLost | kv::Error::LeaderMoved), Some(leaders))
-                if self.leader.is_deposed() =>
-            {
-                leaders.status_of(self.leader.partition(), id).await
+    fn export_snapshot(&mut self) -> BoxFuture<'_, kv::Result<Option<u128>>> {
+        Box::pin(async move {
+            if matches!(self.mode, Mode::Writing) {
+                return Ok(None);
             }
-            (status, _) => status,
-        }
+            self.export_view().await.map(|()| Some(self.owner.snapshot_id()))
+        })
     }
 
-    async fn yield_now(&mut self) {
-        self.leader.env.yield_now().await;
+    fn status_of(&mut self, id: TransactionId) -> BoxFuture<'_, kv::Result<TransactionStatus>> {
+        Box::pin(async move {
+            let here = self.leader.status_of(id).await;
+            let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here));
+            match (here, leaders) {
+                (Err(kv::Error::LeaderLost | kv::Error::LeaderMoved), Some(leaders))
+                    if self.leader.is_deposed() =>
+                {
+                    leaders.status_of(self.leader.partition(), id).await
+                }
+                (status, _) => status,
+            }
+        })
+    }
+
+    fn yield_now(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.leader.env.yield_now().await;
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{NodeEnum, RangeVar};
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -377,23 +377,24 @@ fn table_item(catalog: &Catalog, row: &TableRow) -> Item {
     Item { columns: columns.collect(), table, lockable, ..Item::default() }
 }
 
-#[async_trait]
 impl Rows for Sequence {
     fn name(&self) -> &str {
         &self.name
     }
 
-    async fn batch(
-        &self,
-        context: &mut Context<'_>,
-        position: &mut u32,
-    ) -> Result<Option<Vec<Vec<Value>>>> {
-        if std::mem::replace(position, 1) > 0 {
-            return Ok(None);
-        }
-        let state = context.kv.sequence_state(self.counter).await.sql()?;
-        let (last_value, is_called) =
-            state.map_or((self.rule.start, false), |state| (state.last_value, state.is_called));
-        Ok(Some(vec![vec![last_value.into(), 0.into(), is_called.into()]]))
+    fn batch<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        position: &'a mut u32,
+    ) -> BoxFuture<'a, Result<Option<Vec<Vec<Value>>>>> {
+        Box::pin(async move {
+            if std::mem::replace(position, 1) > 0 {
+                return Ok(None);
+            }
+            let state = context.kv.sequence_state(self.counter).await.sql()?;
+            let (last_value, is_called) =
+                state.map_or((self.rule.start, false), |state| (state.last_value, state.is_called));
+            Ok(Some(vec![vec![last_value.into(), 0.into(), is_called.into()]]))
+        })
     }
 }

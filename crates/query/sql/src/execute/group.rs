@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_function::Accumulator;
 use rookery_value::{Result, Value};
 
@@ -212,26 +212,33 @@ impl Grouper {
     }
 }
 
-#[async_trait]
 impl Operator for Grouper {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.groups == 0 && self.rest.is_some() {
-            Box::pin(self.gather_one(context, frame)).await?;
-        }
-        if self.groups == 0 && !self.input.as_ref().is_some_and(Ties::has_ended) {
-            self.gather(context, frame).await?;
-        }
-        let Some(groups) = self.groups.checked_sub(1) else { return Ok(false) };
-        self.groups = groups;
-        frame.fill(&self.plan.carried, self.first_rows.drain(..self.plan.carried.len()));
-        for (slot, call) in &self.plan.task.grouping.calls {
-            let tally = self.tallies.pop_front().expect("each group has one for each call");
-            frame[*slot] = match tally.held {
-                None => tally.accumulator.finish()?,
-                Some(_) => Box::pin(tally.finish(call, &mut self.charge, context, frame)).await?,
-            };
-        }
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if self.groups == 0 && self.rest.is_some() {
+                Box::pin(self.gather_one(context, frame)).await?;
+            }
+            if self.groups == 0 && !self.input.as_ref().is_some_and(Ties::has_ended) {
+                self.gather(context, frame).await?;
+            }
+            let Some(groups) = self.groups.checked_sub(1) else { return Ok(false) };
+            self.groups = groups;
+            frame.fill(&self.plan.carried, self.first_rows.drain(..self.plan.carried.len()));
+            for (slot, call) in &self.plan.task.grouping.calls {
+                let tally = self.tallies.pop_front().expect("each group has one for each call");
+                frame[*slot] = match tally.held {
+                    None => tally.accumulator.finish()?,
+                    Some(_) => {
+                        Box::pin(tally.finish(call, &mut self.charge, context, frame)).await?
+                    }
+                };
+            }
+            Ok(true)
+        })
     }
 }
 

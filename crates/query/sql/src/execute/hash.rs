@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_value::{Result, Value};
 
@@ -248,10 +248,13 @@ impl Probing {
     }
 }
 
-#[async_trait]
 impl Operator for Probing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        Ok(self.advance(context, frame).await?.is_some())
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move { Ok(self.advance(context, frame).await?.is_some()) })
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_value::{Result, Value};
 
 use super::hash::{HashTable, Probing};
@@ -99,21 +99,26 @@ impl Joining {
     }
 }
 
-#[async_trait]
 impl Operator for Joining {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        loop {
-            let is_due = |it: &&Arc<Hashed>| {
-                !self.is_matching && (self.sorted.is_some() || it.has_spilled(frame))
-            };
-            let found = match self.plan.sorts_for.as_ref().filter(is_due).cloned() {
-                Some(hashed) => Box::pin(self.next_sorted(&hashed, context, frame)).await?,
-                None => self.side().next(context, frame).await?,
-            };
-            if let Some(found) = self.go_on(found, frame) {
-                return Ok(found);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            loop {
+                let is_due = |it: &&Arc<Hashed>| {
+                    !self.is_matching && (self.sorted.is_some() || it.has_spilled(frame))
+                };
+                let found = match self.plan.sorts_for.as_ref().filter(is_due).cloned() {
+                    Some(hashed) => Box::pin(self.next_sorted(&hashed, context, frame)).await?,
+                    None => self.side().next(context, frame).await?,
+                };
+                if let Some(found) = self.go_on(found, frame) {
+                    return Ok(found);
+                }
             }
-        }
+        })
     }
 
     fn states(&self) -> &[Value] {
@@ -154,44 +159,50 @@ impl FullJoining {
     }
 }
 
-#[async_trait]
 impl Operator for FullJoining {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let plan = &*self.plan;
-        let (table, given) = match &mut self.given {
-            Some(given) => given,
-            None => {
-                plan.drawn.into_iter().for_each(|cache| frame.forget(cache));
-                let table = plan.right.table(context, frame).await?;
-                let given = vec![false; table.row_count()];
-                self.given.insert((table, given))
-            }
-        };
-        loop {
-            if let Some(right) = &mut self.right {
-                while let Some(position) = right.advance(context, frame).await? {
-                    if all_hold(&plan.condition, context, frame).await? {
-                        (given[position], self.left_matched) = (true, true);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let plan = &*self.plan;
+            let (table, given) = match &mut self.given {
+                Some(given) => given,
+                None => {
+                    plan.drawn.into_iter().for_each(|cache| frame.forget(cache));
+                    let table = plan.right.table(context, frame).await?;
+                    let given = vec![false; table.row_count()];
+                    self.given.insert((table, given))
+                }
+            };
+            loop {
+                if let Some(right) = &mut self.right {
+                    while let Some(position) = right.advance(context, frame).await? {
+                        if all_hold(&plan.condition, context, frame).await? {
+                            (given[position], self.left_matched) = (true, true);
+                            return Ok(true);
+                        }
+                        frame.take_turns(context).await;
+                    }
+                    self.right = None;
+                    if !self.left_matched {
+                        frame.clear(&plan.right.carried);
                         return Ok(true);
                     }
-                    frame.take_turns(context).await;
                 }
-                self.right = None;
-                if !self.left_matched {
-                    frame.clear(&plan.right.carried);
-                    return Ok(true);
+                if !self.left.next(context, frame).await? {
+                    break;
                 }
+                (self.right, self.left_matched) = (Some(Probing::new(&plan.right)), false);
             }
-            if !self.left.next(context, frame).await? {
-                break;
-            }
-            (self.right, self.left_matched) = (Some(Probing::new(&plan.right)), false);
-        }
-        let Some(position) = (self.swept..given.len()).find(|&position| !given[position]) else {
-            return Ok(false);
-        };
-        self.swept = position + 1;
-        frame.clear(&plan.left_slots);
-        table.restore(&plan.right, position, None, frame).await
+            let Some(position) = (self.swept..given.len()).find(|&position| !given[position])
+            else {
+                return Ok(false);
+            };
+            self.swept = position + 1;
+            frame.clear(&plan.left_slots);
+            table.restore(&plan.right, position, None, frame).await
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{Access, KeyRange, Wait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashSet;
@@ -101,43 +101,49 @@ impl Locking {
     }
 }
 
-#[async_trait]
 impl Operator for Locking {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let may_repeat = !matches!(self.plan.input.step, Step::Scan(_));
-        let plan = self.plan.clone();
-        let Locks { rows, order } = &plan.task;
-        let mut searches = SmallVec::<[_; 1]>::new();
-        for lock in rows {
-            searches.extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
-        }
-        if rows.iter().any(|lock| lock.once)
-            && let Some(key) = frame.changed.take_cancelled()
-        {
-            self.given.remove(&key);
-        }
-        'rows: while self.next_candidate(context, frame).await? {
-            searches.iter().for_each(|search| search.come_to(frame));
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let may_repeat = !matches!(self.plan.input.step, Step::Scan(_));
+            let plan = self.plan.clone();
+            let Locks { rows, order } = &plan.task;
+            let mut searches = SmallVec::<[_; 1]>::new();
             for lock in rows {
-                if lock.once && may_repeat {
-                    let key = frame[lock.row.key()].clone();
-                    if !self.given.insert(key.clone()) {
+                searches
+                    .extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
+            }
+            if rows.iter().any(|lock| lock.once)
+                && let Some(key) = frame.changed.take_cancelled()
+            {
+                self.given.remove(&key);
+            }
+            'rows: while self.next_candidate(context, frame).await? {
+                searches.iter().for_each(|search| search.come_to(frame));
+                for lock in rows {
+                    if lock.once && may_repeat {
+                        let key = frame[lock.row.key()].clone();
+                        if !self.given.insert(key.clone()) {
+                            continue 'rows;
+                        }
+                        self.charge.add_row(frame, [&key])?;
+                    }
+                    let is_claimed = claim(lock, context, frame).await?;
+                    let search = lock.search.and_then(|cache| Search::begun(cache, frame));
+                    search.inspect(|search| search.note_try(frame.key(&lock.row), is_claimed));
+                    if !is_claimed {
                         continue 'rows;
                     }
-                    self.charge.add_row(frame, [&key])?;
                 }
-                let is_claimed = claim(lock, context, frame).await?;
-                let search = lock.search.and_then(|cache| Search::begun(cache, frame));
-                search.inspect(|search| search.note_try(frame.key(&lock.row), is_claimed));
-                if !is_claimed {
-                    continue 'rows;
-                }
+                self.wanted = self.wanted.saturating_sub(1);
+                return Ok(true);
             }
-            self.wanted = self.wanted.saturating_sub(1);
-            return Ok(true);
-        }
-        searches.iter().for_each(|search| search.run_out());
-        Ok(false)
+            searches.iter().for_each(|search| search.run_out());
+            Ok(false)
+        })
     }
 }
 

@@ -42,7 +42,7 @@ mod subquery;
 mod ties;
 mod window;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_value::{Result, Value};
 
 pub use byte_sort::ByteSorter;
@@ -67,9 +67,12 @@ pub struct Cursor {
 }
 
 /// One step's share of a run. It is not called again once it has said that there is no next row.
-#[async_trait]
 trait Operator: Send {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool>;
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>>;
 
     /// The same, or `None` if `next` must go on from here.
     fn ready(&mut self, _: &mut Context<'_>, _: &mut Frame) -> Result<Option<bool>> {
@@ -82,8 +85,13 @@ trait Operator: Send {
     }
 
     /// Passes over the first of `count` rows as far as it can do so without making them, and says how many.
-    async fn skip(&mut self, _count: usize, _: &mut Context<'_>, _: &mut Frame) -> Result<usize> {
-        Ok(0)
+    fn skip<'a>(
+        &'a mut self,
+        _count: usize,
+        _: &'a mut Context<'_>,
+        _: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<usize>> {
+        Box::pin(async move { Ok(0) })
     }
 
     /// Makes it as good as new, if that is cheaper than opening another.

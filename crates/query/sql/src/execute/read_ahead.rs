@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{self as kv, Access, Sees, Stretch};
 use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, Value};
@@ -155,22 +155,27 @@ impl Scan {
     }
 }
 
-#[async_trait]
 impl Operator for ReadingAhead {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if context.kv.spread().is_none() {
-            self.batch_rows = 0;
-        }
-        if self.batch_rows == 0 {
-            return self.input.next(context, frame).await;
-        }
-        if self.rows == 0 && self.error.is_none() {
-            Box::pin(self.read(context, frame)).await?;
-        }
-        match self.ready(context, frame)? {
-            Some(found) => Ok(found),
-            None => self.error.take().map_or(Ok(false), Err),
-        }
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if context.kv.spread().is_none() {
+                self.batch_rows = 0;
+            }
+            if self.batch_rows == 0 {
+                return self.input.next(context, frame).await;
+            }
+            if self.rows == 0 && self.error.is_none() {
+                Box::pin(self.read(context, frame)).await?;
+            }
+            match self.ready(context, frame)? {
+                Some(found) => Ok(found),
+                None => self.error.take().map_or(Ok(false), Err),
+            }
+        })
     }
 
     fn states(&self) -> &[Value] {

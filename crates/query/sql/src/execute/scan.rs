@@ -5,7 +5,7 @@ mod skip;
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -520,78 +520,85 @@ impl Scanning {
     }
 }
 
-#[async_trait]
 impl Operator for Scanning {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.stretches.is_none() && self.start(context, frame).await? {
-            self.push_down(context, frame);
-        }
-        self.follow_cursor(frame);
-        loop {
-            if let Some(passed) = self.passed.take()
-                && all_hold(&self.plan.filter[passed..], context, frame).await?
-            {
-                return Ok(true);
+    #[expect(clippy::too_many_lines, reason = "one loop, which reads in order")]
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if self.stretches.is_none() && self.start(context, frame).await? {
+                self.push_down(context, frame);
             }
-            if self.is_plain() && self.batch.len() > 0 {
-                if self.follows_entries() && self.rows.len() == 0 {
-                    Box::pin(self.fetch_rows(context)).await?;
+            self.follow_cursor(frame);
+            loop {
+                if let Some(passed) = self.passed.take()
+                    && all_hold(&self.plan.filter[passed..], context, frame).await?
+                {
+                    return Ok(true);
+                }
+                if self.is_plain() && self.batch.len() > 0 {
+                    if self.follows_entries() && self.rows.len() == 0 {
+                        Box::pin(self.fetch_rows(context)).await?;
+                    }
+                    frame.take_turns(context).await;
+                    match self.ready(context, frame)? {
+                        Some(found) => return Ok(found),
+                        None => continue,
+                    }
+                }
+                if self.reads_morsels() && Box::pin(self.next_of_morsels(context, frame)).await? {
+                    return Ok(true);
+                }
+                self.push_down_if_long(context, frame);
+                let (entry_key, entry) = match self.next_entry(context).await {
+                    Ok(Some(entry)) => entry,
+                    Ok(None) if self.folds_at_once => continue,
+                    Ok(None) => break,
+                    Err(error) => {
+                        self.recover(error, None, context, frame).await?;
+                        continue;
+                    }
+                };
+                self.count_entries(1, context, frame);
+                let plan = &*self.plan;
+                let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
+                let fetched;
+                if plan.reads_entries() {
+                    key = row::pointer(&entry);
+                    if self.follows_entries() {
+                        // Only a look without locks can find an entry whose row has gone.
+                        let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
+                        fetched = match get(plan, snapshot, row, plan.access, context).await {
+                            Ok(Some(row)) => row,
+                            Ok(None) => continue,
+                            Err(error) => {
+                                self.recover(error, Some((entry_key, entry)), context, frame)
+                                    .await?;
+                                continue;
+                            }
+                        };
+                        stored = &fetched;
+                    }
+                }
+                plan.decode(&entry_key, (key, stored), frame)?;
+                let is_new = self.admits((&entry_key, key), frame);
+                if is_new && all_hold(&plan.filter, context, frame).await? {
+                    if plan.meets_claim() && !plan.claim_picked(key, context, frame).await? {
+                        continue;
+                    }
+                    plan.keep_stored(stored, frame);
+                    return Ok(true);
+                }
+                if plan.access.is_conditional() {
+                    context.kv.unclaim(table.rows, key).await.sql()?;
                 }
                 frame.take_turns(context).await;
-                match self.ready(context, frame)? {
-                    Some(found) => return Ok(found),
-                    None => continue,
-                }
             }
-            if self.reads_morsels() && Box::pin(self.next_of_morsels(context, frame)).await? {
-                return Ok(true);
-            }
-            self.push_down_if_long(context, frame);
-            let (entry_key, entry) = match self.next_entry(context).await {
-                Ok(Some(entry)) => entry,
-                Ok(None) if self.folds_at_once => continue,
-                Ok(None) => break,
-                Err(error) => {
-                    self.recover(error, None, context, frame).await?;
-                    continue;
-                }
-            };
-            self.count_entries(1, context, frame);
-            let plan = &*self.plan;
-            let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
-            let fetched;
-            if plan.reads_entries() {
-                key = row::pointer(&entry);
-                if self.follows_entries() {
-                    // Only a look without locks can find an entry whose row has gone.
-                    let (snapshot, row) = (self.snapshot.as_deref(), (table.rows, key));
-                    fetched = match get(plan, snapshot, row, plan.access, context).await {
-                        Ok(Some(row)) => row,
-                        Ok(None) => continue,
-                        Err(error) => {
-                            self.recover(error, Some((entry_key, entry)), context, frame).await?;
-                            continue;
-                        }
-                    };
-                    stored = &fetched;
-                }
-            }
-            plan.decode(&entry_key, (key, stored), frame)?;
-            let is_new = self.admits((&entry_key, key), frame);
-            if is_new && all_hold(&plan.filter, context, frame).await? {
-                if plan.meets_claim() && !plan.claim_picked(key, context, frame).await? {
-                    continue;
-                }
-                plan.keep_stored(stored, frame);
-                return Ok(true);
-            }
-            if plan.access.is_conditional() {
-                context.kv.unclaim(table.rows, key).await.sql()?;
-            }
-            frame.take_turns(context).await;
-        }
-        self.look.iter().for_each(|look| look.end());
-        Ok(false)
+            self.look.iter().for_each(|look| look.end());
+            Ok(false)
+        })
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
@@ -616,35 +623,37 @@ impl Operator for Scanning {
     }
 
     /// An entry's lock is enough to vouch that its row exists, so no row is fetched.
-    async fn skip(
-        &mut self,
+    fn skip<'a>(
+        &'a mut self,
         count: usize,
-        context: &mut Context<'_>,
-        frame: &mut Frame,
-    ) -> Result<usize> {
-        if !self.plan.is_plain
-            || !self.plan.filter.is_empty()
-            || self.stretches.is_some()
-            || self.is_fetched
-        {
-            return Ok(0);
-        }
-        if self.start(context, frame).await? {
-            self.push_down(context, frame);
-        }
-        let mut skipped = 0;
-        while skipped < count && self.is_plain() {
-            self.to_skip = count - skipped;
-            skipped += match self.skip_many(context).await? {
-                Some(rows) => rows,
-                None if self.next_entry(context).await?.is_some() => 1,
-                None => break,
-            };
-            frame.take_turns(context).await;
-        }
-        self.to_skip = 0;
-        self.count_entries(skipped as u64, context, frame);
-        Ok(skipped)
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<usize>> {
+        Box::pin(async move {
+            if !self.plan.is_plain
+                || !self.plan.filter.is_empty()
+                || self.stretches.is_some()
+                || self.is_fetched
+            {
+                return Ok(0);
+            }
+            if self.start(context, frame).await? {
+                self.push_down(context, frame);
+            }
+            let mut skipped = 0;
+            while skipped < count && self.is_plain() {
+                self.to_skip = count - skipped;
+                skipped += match self.skip_many(context).await? {
+                    Some(rows) => rows,
+                    None if self.next_entry(context).await?.is_some() => 1,
+                    None => break,
+                };
+                frame.take_turns(context).await;
+            }
+            self.to_skip = 0;
+            self.count_entries(skipped as u64, context, frame);
+            Ok(skipped)
+        })
     }
 
     fn states(&self) -> &[Value] {

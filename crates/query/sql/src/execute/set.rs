@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_value::{Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,18 +31,23 @@ impl Appending {
     }
 }
 
-#[async_trait]
 impl Operator for Appending {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        while let Some(arm) = self.plan.arms.get(self.arm) {
-            let cursor = self.cursor.get_or_insert_with(|| arm.plan.open_for(self.appetite));
-            if let Some(row) = arm.next_row(cursor, context, frame).await? {
-                frame.fill(&self.plan.slots, row);
-                return Ok(true);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            while let Some(arm) = self.plan.arms.get(self.arm) {
+                let cursor = self.cursor.get_or_insert_with(|| arm.plan.open_for(self.appetite));
+                if let Some(row) = arm.next_row(cursor, context, frame).await? {
+                    frame.fill(&self.plan.slots, row);
+                    return Ok(true);
+                }
+                (self.arm, self.cursor) = (self.arm + 1, None);
             }
-            (self.arm, self.cursor) = (self.arm + 1, None);
-        }
-        Ok(false)
+            Ok(false)
+        })
     }
 }
 
@@ -64,24 +69,29 @@ impl Merging {
     }
 }
 
-#[async_trait]
 impl Operator for Merging {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let Append { arms, slots, order } = &*self.plan;
-        for arm in self.due.clone() {
-            let Some(row) = arms[arm].next_row(&mut self.cursors[arm], context, frame).await?
-            else {
-                continue;
-            };
-            frame.fill(slots, row.iter().cloned());
-            let keys =
-                order.iter().map(|key| Ok(Ranked(key.expr.eval(context, frame)?, key.order)));
-            self.heads.push(Reverse((keys.collect::<Result<_>>()?, arm, row)));
-        }
-        let Some(Reverse((_, arm, row))) = self.heads.pop() else { return Ok(false) };
-        self.due = arm..arm + 1;
-        frame.fill(slots, row);
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let Append { arms, slots, order } = &*self.plan;
+            for arm in self.due.clone() {
+                let Some(row) = arms[arm].next_row(&mut self.cursors[arm], context, frame).await?
+                else {
+                    continue;
+                };
+                frame.fill(slots, row.iter().cloned());
+                let keys =
+                    order.iter().map(|key| Ok(Ranked(key.expr.eval(context, frame)?, key.order)));
+                self.heads.push(Reverse((keys.collect::<Result<_>>()?, arm, row)));
+            }
+            let Some(Reverse((_, arm, row))) = self.heads.pop() else { return Ok(false) };
+            self.due = arm..arm + 1;
+            frame.fill(slots, row);
+            Ok(true)
+        })
     }
 }
 
@@ -186,42 +196,47 @@ impl Combine {
     }
 }
 
-#[async_trait]
 impl Operator for Combining {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let plan = self.plan.clone();
-        while let Some(row) = plan.right.next_row(&mut self.right, context, frame).await? {
-            if let Some(count) = self.unpaired.get_mut(&row) {
-                *count += 1;
-            } else if self.knows_left {
-                continue;
-            } else if let Some(rest) = self.admit(&row, frame)? {
-                Box::pin(rest.push_under(row, vec![false.into()], context, frame)).await?;
-            } else {
-                self.unpaired.insert(row, 1);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let plan = self.plan.clone();
+            while let Some(row) = plan.right.next_row(&mut self.right, context, frame).await? {
+                if let Some(count) = self.unpaired.get_mut(&row) {
+                    *count += 1;
+                } else if self.knows_left {
+                    continue;
+                } else if let Some(rest) = self.admit(&row, frame)? {
+                    Box::pin(rest.push_under(row, vec![false.into()], context, frame)).await?;
+                } else {
+                    self.unpaired.insert(row, 1);
+                }
+                let has_room = self.rest.is_none() && self.ahead.len() < LEFT_ROWS_AHEAD_MAX;
+                if has_room && !self.knows_left && !self.charge.should_spill() {
+                    self.read_ahead(context, frame).await?;
+                }
             }
-            let has_room = self.rest.is_none() && self.ahead.len() < LEFT_ROWS_AHEAD_MAX;
-            if has_room && !self.knows_left && !self.charge.should_spill() {
-                self.read_ahead(context, frame).await?;
+            while let Some(row) = self.next_of_left(context, frame).await? {
+                let is_wanted = if let Some(count) = self.unpaired.get_mut(&row) {
+                    plan.pair(count)
+                } else if self.rest.is_none() && (plan.all || plan.intersect) {
+                    !plan.intersect
+                } else if let Some(rest) = self.admit(&row, frame)? {
+                    Box::pin(rest.push_under(row, vec![true.into()], context, frame)).await?;
+                    continue;
+                } else {
+                    plan.pair(self.unpaired.entry(row.clone()).or_default())
+                };
+                if is_wanted {
+                    frame.fill(&plan.slots, row);
+                    return Ok(true);
+                }
             }
-        }
-        while let Some(row) = self.next_of_left(context, frame).await? {
-            let is_wanted = if let Some(count) = self.unpaired.get_mut(&row) {
-                plan.pair(count)
-            } else if self.rest.is_none() && (plan.all || plan.intersect) {
-                !plan.intersect
-            } else if let Some(rest) = self.admit(&row, frame)? {
-                Box::pin(rest.push_under(row, vec![true.into()], context, frame)).await?;
-                continue;
-            } else {
-                plan.pair(self.unpaired.entry(row.clone()).or_default())
-            };
-            if is_wanted {
-                frame.fill(&plan.slots, row);
-                return Ok(true);
-            }
-        }
-        self.next_of_rest(context, frame).await
+            self.next_of_rest(context, frame).await
+        })
     }
 }
 
@@ -244,29 +259,34 @@ impl Recursing {
     }
 }
 
-#[async_trait]
 impl Operator for Recursing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let plan = &*self.plan;
-        loop {
-            let query = if self.is_initial { &plan.initial } else { &plan.step };
-            match query.next_row(&mut self.cursor, context, frame).await? {
-                Some(row) if plan.distinct && !self.seen.insert(row.clone()) => {}
-                Some(row) => {
-                    if plan.distinct {
-                        self.seen_charge.add_row(frame, &row)?;
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let plan = &*self.plan;
+            loop {
+                let query = if self.is_initial { &plan.initial } else { &plan.step };
+                match query.next_row(&mut self.cursor, context, frame).await? {
+                    Some(row) if plan.distinct && !self.seen.insert(row.clone()) => {}
+                    Some(row) => {
+                        if plan.distinct {
+                            self.seen_charge.add_row(frame, &row)?;
+                        }
+                        frame.fill(&plan.slots, row.iter().cloned());
+                        self.found.push(row, context, frame).await?;
+                        return Ok(true);
                     }
-                    frame.fill(&plan.slots, row.iter().cloned());
-                    self.found.push(row, context, frame).await?;
-                    return Ok(true);
-                }
-                None if self.found.count() == 0 => return Ok(false),
-                None => {
-                    frame.keep(plan.work, &[], std::mem::take(&mut self.found));
-                    frame[plan.round] = frame.new_round();
-                    (self.cursor, self.is_initial) = (plan.step.plan.open(), false);
+                    None if self.found.count() == 0 => return Ok(false),
+                    None => {
+                        frame.keep(plan.work, &[], std::mem::take(&mut self.found));
+                        frame[plan.round] = frame.new_round();
+                        (self.cursor, self.is_initial) = (plan.step.plan.open(), false);
+                    }
                 }
             }
-        }
+        })
     }
 }

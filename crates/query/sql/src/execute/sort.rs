@@ -9,7 +9,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_value::key::Order;
 use rookery_value::{Result, Value};
 use serde::{Deserialize, Serialize};
@@ -263,20 +263,25 @@ impl Sorting {
     }
 }
 
-#[async_trait]
 impl Operator for Sorting {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let Over { task: Sort { keys, presorted }, carried, .. } = &*self.plan;
-        if self.sorter.is_drained() && !self.input.has_ended() {
-            self.sorter = Sorter { wanted: self.sorter.wanted, ..Sorter::default() };
-            while self.input.next((presorted, carried), context, frame).await? {
-                if !self.sorter.is_hopeless(keys, context, frame)? {
-                    self.sorter.push(keys, frame.save(carried), context, frame).await?;
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let Over { task: Sort { keys, presorted }, carried, .. } = &*self.plan;
+            if self.sorter.is_drained() && !self.input.has_ended() {
+                self.sorter = Sorter { wanted: self.sorter.wanted, ..Sorter::default() };
+                while self.input.next((presorted, carried), context, frame).await? {
+                    if !self.sorter.is_hopeless(keys, context, frame)? {
+                        self.sorter.push(keys, frame.save(carried), context, frame).await?;
+                    }
                 }
             }
-        }
-        let Some(entry) = self.sorter.pop().await? else { return Ok(false) };
-        frame.fill(carried, entry.row);
-        Ok(true)
+            let Some(entry) = self.sorter.pop().await? else { return Ok(false) };
+            frame.fill(carried, entry.row);
+            Ok(true)
+        })
     }
 }

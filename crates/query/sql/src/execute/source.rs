@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_value::{Error, Result, Value};
 
@@ -23,15 +23,20 @@ impl Listing {
     }
 }
 
-#[async_trait]
 impl Operator for Listing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let Some(row) = self.plan.rows.get(self.position) else { return Ok(false) };
-        self.position += 1;
-        for (expr, &slot) in row.iter().zip(&self.plan.slots) {
-            frame[slot] = expr.value(context, frame).await?;
-        }
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let Some(row) = self.plan.rows.get(self.position) else { return Ok(false) };
+            self.position += 1;
+            for (expr, &slot) in row.iter().zip(&self.plan.slots) {
+                frame[slot] = expr.value(context, frame).await?;
+            }
+            Ok(true)
+        })
     }
 }
 
@@ -47,33 +52,38 @@ impl Computing {
     }
 }
 
-#[async_trait]
 impl Operator for Computing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        loop {
-            if let Some(row) = self.rows.next() {
-                frame.fill(&self.plan.slots, row);
-                return Ok(true);
-            }
-            let batch = match &self.plan.name {
-                None => {
-                    let then = context.look_back(frame.catalog.as_deref());
-                    self.plan.rows.batch(then.context, &mut self.position).await?
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            loop {
+                if let Some(row) = self.rows.next() {
+                    frame.fill(&self.plan.slots, row);
+                    return Ok(true);
                 }
-                Some(_) if std::mem::replace(&mut self.position, 1) > 0 => None,
-                Some(name) => match name.value(context, frame).await?.as_str() {
-                    Some(name) => {
+                let batch = match &self.plan.name {
+                    None => {
                         let then = context.look_back(frame.catalog.as_deref());
-                        Some(self.plan.rows.named(then.context, name).await?)
+                        self.plan.rows.batch(then.context, &mut self.position).await?
                     }
-                    None => None,
-                },
-            };
-            match batch {
-                Some(rows) => self.rows = rows.into_iter(),
-                None => return Ok(false),
+                    Some(_) if std::mem::replace(&mut self.position, 1) > 0 => None,
+                    Some(name) => match name.value(context, frame).await?.as_str() {
+                        Some(name) => {
+                            let then = context.look_back(frame.catalog.as_deref());
+                            Some(self.plan.rows.named(then.context, name).await?)
+                        }
+                        None => None,
+                    },
+                };
+                match batch {
+                    Some(rows) => self.rows = rows.into_iter(),
+                    None => return Ok(false),
+                }
             }
-        }
+        })
     }
 }
 
@@ -177,19 +187,25 @@ impl Replaying {
     }
 }
 
-#[async_trait]
 impl Operator for Replaying {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        self.advance(context, frame).await?;
-        let kept = frame.recall::<Kept>(self.plan.cache, &[]);
-        let kept = kept.ok_or_else(|| Error::internal("a WITH query was read before it ran"))?;
-        let row = match self.position.checked_sub(kept.spilled_count()) {
-            Some(index) => kept.rows.get(index).cloned(),
-            None => self.read_spilled(&kept.spilled).await?,
-        };
-        let Some(row) = row else { return Ok(false) };
-        self.position += 1;
-        frame.fill(&self.plan.slots, row);
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            self.advance(context, frame).await?;
+            let kept = frame.recall::<Kept>(self.plan.cache, &[]);
+            let kept =
+                kept.ok_or_else(|| Error::internal("a WITH query was read before it ran"))?;
+            let row = match self.position.checked_sub(kept.spilled_count()) {
+                Some(index) => kept.rows.get(index).cloned(),
+                None => self.read_spilled(&kept.spilled).await?,
+            };
+            let Some(row) = row else { return Ok(false) };
+            self.position += 1;
+            frame.fill(&self.plan.slots, row);
+            Ok(true)
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_function::Rows;
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -31,15 +31,22 @@ impl Filtering {
     }
 }
 
-#[async_trait]
 impl Operator for Filtering {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        while self.passed.is_some() || self.input.next(context, frame).await? {
-            if all_hold(&self.plan.task[self.passed.take().unwrap_or(0)..], context, frame).await? {
-                return Ok(true);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            while self.passed.is_some() || self.input.next(context, frame).await? {
+                if all_hold(&self.plan.task[self.passed.take().unwrap_or(0)..], context, frame)
+                    .await?
+                {
+                    return Ok(true);
+                }
             }
-        }
-        Ok(false)
+            Ok(false)
+        })
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
@@ -80,16 +87,21 @@ impl Projecting {
     }
 }
 
-#[async_trait]
 impl Operator for Projecting {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.computed.is_none() && !self.input.next(context, frame).await? {
-            return Ok(false);
-        }
-        for (slot, expr) in &self.plan.task[self.computed.take().unwrap_or(0)..] {
-            frame[*slot] = expr.value(context, frame).await?;
-        }
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if self.computed.is_none() && !self.input.next(context, frame).await? {
+                return Ok(false);
+            }
+            for (slot, expr) in &self.plan.task[self.computed.take().unwrap_or(0)..] {
+                frame[*slot] = expr.value(context, frame).await?;
+            }
+            Ok(true)
+        })
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {
@@ -121,44 +133,50 @@ impl Expanding {
     }
 }
 
-#[async_trait]
 impl Operator for Expanding {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let Expansion { calls, ordinality } = &self.plan.task;
-        loop {
-            let mut any = false;
-            for (set, call) in self.sets.iter_mut().zip(calls) {
-                let item = set.next().transpose()?;
-                any |= item.is_some();
-                match (item, &call.slots[..]) {
-                    (Some(Value::Record(fields, None)), &[slot])
-                        if !call.function.columns().is_empty() =>
-                    {
-                        let names = call.function.columns().iter().map(|column| column.0.into());
-                        frame[slot] = Value::Record(fields, Some(Arc::new(names.collect())));
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let Expansion { calls, ordinality } = &self.plan.task;
+            loop {
+                let mut any = false;
+                for (set, call) in self.sets.iter_mut().zip(calls) {
+                    let item = set.next().transpose()?;
+                    any |= item.is_some();
+                    match (item, &call.slots[..]) {
+                        (Some(Value::Record(fields, None)), &[slot])
+                            if !call.function.columns().is_empty() =>
+                        {
+                            let names =
+                                call.function.columns().iter().map(|column| column.0.into());
+                            frame[slot] = Value::Record(fields, Some(Arc::new(names.collect())));
+                        }
+                        (Some(value), &[slot]) => frame[slot] = value,
+                        (Some(Value::Record(fields, _)), slots) => {
+                            frame.fill(slots, fields.iter().map(|(_, field)| field.clone()));
+                        }
+                        (_, slots) => frame.clear(slots),
                     }
-                    (Some(value), &[slot]) => frame[slot] = value,
-                    (Some(Value::Record(fields, _)), slots) => {
-                        frame.fill(slots, fields.iter().map(|(_, field)| field.clone()));
-                    }
-                    (_, slots) => frame.clear(slots),
+                }
+                if any {
+                    self.ordinal += 1;
+                    frame.fill(ordinality.as_slice(), [Value::Int(self.ordinal)]);
+                    return Ok(true);
+                }
+                if !self.input.next(context, frame).await? {
+                    return Ok(false);
+                }
+                self.sets.clear();
+                self.ordinal = 0;
+                for call in calls {
+                    let arguments = values(&call.arguments, context, frame).await?;
+                    self.sets.push(call.function.rows(&arguments, context.functions())?.fuse());
                 }
             }
-            if any {
-                self.ordinal += 1;
-                frame.fill(ordinality.as_slice(), [Value::Int(self.ordinal)]);
-                return Ok(true);
-            }
-            if !self.input.next(context, frame).await? {
-                return Ok(false);
-            }
-            self.sets.clear();
-            self.ordinal = 0;
-            for call in calls {
-                let arguments = values(&call.arguments, context, frame).await?;
-                self.sets.push(call.function.rows(&arguments, context.functions())?.fuse());
-            }
-        }
+        })
     }
 }
 
@@ -206,25 +224,30 @@ impl Deduplicating {
     }
 }
 
-#[async_trait]
 impl Operator for Deduplicating {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.charge.should_spill() {
-            Box::pin(self.sort_rest(context, frame)).await?;
-        }
-        if let Some(rest) = &mut self.rest {
-            let entry = rest.pop().await?;
-            return Ok(entry.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some());
-        }
-        while self.input.next(context, frame).await? {
-            refill(&mut self.key, &self.plan.task, context, frame).await?;
-            if let Err(vacancy) = self.seen.find(&self.key) {
-                self.charge.add_row(frame, &self.key)?;
-                self.seen.insert(vacancy, &self.key);
-                return Ok(true);
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if self.charge.should_spill() {
+                Box::pin(self.sort_rest(context, frame)).await?;
             }
-        }
-        Ok(false)
+            if let Some(rest) = &mut self.rest {
+                let entry = rest.pop().await?;
+                return Ok(entry.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some());
+            }
+            while self.input.next(context, frame).await? {
+                refill(&mut self.key, &self.plan.task, context, frame).await?;
+                if let Err(vacancy) = self.seen.find(&self.key) {
+                    self.charge.add_row(frame, &self.key)?;
+                    self.seen.insert(vacancy, &self.key);
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 }
 
@@ -269,40 +292,44 @@ impl Limiting {
     }
 }
 
-#[async_trait]
 impl Operator for Limiting {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let input = match &mut self.input {
-            Some(input) => input,
-            None => {
-                let input = self.start(context, frame).await?;
-                self.input.insert(input)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let input = match &mut self.input {
+                Some(input) => input,
+                None => {
+                    let input = self.start(context, frame).await?;
+                    self.input.insert(input)
+                }
+            };
+            if let (Appetite::Fetched, Some(rows)) = (self.appetite, &mut frame.rows_to_fetch) {
+                *rows = self.to_give.min(*rows);
             }
-        };
-        if let (Appetite::Fetched, Some(rows)) = (self.appetite, &mut frame.rows_to_fetch) {
-            *rows = self.to_give.min(*rows);
-        }
-        let ties = &self.plan.task.ties;
-        if self.to_give == 0 {
-            let Some(last) = &self.last_ties else { return Ok(false) };
-            return Ok(
-                input.next(context, frame).await? && values(ties, context, frame).await? == *last
-            );
-        }
-        if self.to_skip > 0 {
-            let skipped = input.operator.skip(self.to_skip, context, frame).await?;
-            frame.count_rows(input.step, skipped as u64);
-            self.to_skip -= skipped;
-        }
-        while self.to_skip > 0 && input.next(context, frame).await? {
-            self.to_skip -= 1;
-        }
-        let found = input.next(context, frame).await?;
-        self.to_give -= 1;
-        if found && self.to_give == 0 && !ties.is_empty() {
-            self.last_ties = Some(values(ties, context, frame).await?);
-        }
-        Ok(found)
+            let ties = &self.plan.task.ties;
+            if self.to_give == 0 {
+                let Some(last) = &self.last_ties else { return Ok(false) };
+                return Ok(input.next(context, frame).await?
+                    && values(ties, context, frame).await? == *last);
+            }
+            if self.to_skip > 0 {
+                let skipped = input.operator.skip(self.to_skip, context, frame).await?;
+                frame.count_rows(input.step, skipped as u64);
+                self.to_skip -= skipped;
+            }
+            while self.to_skip > 0 && input.next(context, frame).await? {
+                self.to_skip -= 1;
+            }
+            let found = input.next(context, frame).await?;
+            self.to_give -= 1;
+            if found && self.to_give == 0 && !ties.is_empty() {
+                self.last_ties = Some(values(ties, context, frame).await?);
+            }
+            Ok(found)
+        })
     }
 
     fn ready(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<bool>> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_function::{Accumulator, Call};
 use rookery_value::key::Order;
 use rookery_value::{Error, Interval, Result, SqlState, Value};
@@ -135,38 +135,43 @@ impl Windowing {
     }
 }
 
-#[async_trait]
 impl Operator for Windowing {
-    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.position == self.partition.rows.len() {
-            self.load(context, frame).await?;
-        } else if let Some(key) =
-            self.unfinished.take_if(|_| self.partition.starts.last() == Some(&self.position))
-        {
-            let last = self.partition.rows.get(self.position).await?;
-            frame.fill(&self.plan.carried, last.carried.iter().cloned());
-            self.load_more(key, context, frame).await?;
-        }
-        let (partition, at, window) = (&mut self.partition, self.position, &self.plan.task);
-        if at == partition.rows.len() {
-            return Ok(false);
-        }
-        let row = partition.rows.get(at).await?;
-        partition.peers = row.peers;
-        frame.fill(&self.plan.carried, row.carried.iter().cloned());
-        let start = partition.edge(window, false, at, context, frame).await?;
-        let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
-        let rows = partition.without(window.exclusion, at, rows);
-        for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
-            frame[*slot] = match function {
-                WindowFunction::Aggregate(call) => {
-                    partition.aggregate(call, number, rows.clone(), context, frame).await?
-                }
-                _ => partition.compute(function, number, at, rows.clone()).await?,
-            };
-        }
-        self.position += 1;
-        Ok(true)
+    fn next<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if self.position == self.partition.rows.len() {
+                self.load(context, frame).await?;
+            } else if let Some(key) =
+                self.unfinished.take_if(|_| self.partition.starts.last() == Some(&self.position))
+            {
+                let last = self.partition.rows.get(self.position).await?;
+                frame.fill(&self.plan.carried, last.carried.iter().cloned());
+                self.load_more(key, context, frame).await?;
+            }
+            let (partition, at, window) = (&mut self.partition, self.position, &self.plan.task);
+            if at == partition.rows.len() {
+                return Ok(false);
+            }
+            let row = partition.rows.get(at).await?;
+            partition.peers = row.peers;
+            frame.fill(&self.plan.carried, row.carried.iter().cloned());
+            let start = partition.edge(window, false, at, context, frame).await?;
+            let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
+            let rows = partition.without(window.exclusion, at, rows);
+            for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
+                frame[*slot] = match function {
+                    WindowFunction::Aggregate(call) => {
+                        partition.aggregate(call, number, rows.clone(), context, frame).await?
+                    }
+                    _ => partition.compute(function, number, at, rows.clone()).await?,
+                };
+            }
+            self.position += 1;
+            Ok(true)
+        })
     }
 }
 

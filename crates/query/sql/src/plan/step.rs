@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
@@ -178,7 +178,6 @@ pub struct Values {
 }
 
 /// A relation that is not stored as rows, such as a sequence or a table of `pg_catalog`.
-#[async_trait]
 pub trait Rows: Send + Sync {
     fn name(&self) -> &str;
 
@@ -193,16 +192,20 @@ pub trait Rows: Send + Sync {
     }
 
     /// Only the rows that have this name. It takes its own locks.
-    async fn named(&self, _: &mut Context<'_>, _name: &str) -> Result<Vec<Vec<Value>>> {
-        Ok(Vec::new())
+    fn named<'a>(
+        &'a self,
+        _: &'a mut Context<'_>,
+        _name: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<Vec<Value>>>> {
+        Box::pin(async move { Ok(Vec::new()) })
     }
 
     /// The next rows, until there are `None`. `position` starts at zero, and is its own to use.
-    async fn batch(
-        &self,
-        context: &mut Context<'_>,
-        position: &mut u32,
-    ) -> Result<Option<Vec<Vec<Value>>>>;
+    fn batch<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        position: &'a mut u32,
+    ) -> BoxFuture<'a, Result<Option<Vec<Vec<Value>>>>>;
 }
 
 pub struct Computed {

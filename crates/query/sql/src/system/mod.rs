@@ -46,7 +46,6 @@ mod trigger;
 mod types;
 mod view;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
@@ -207,7 +206,6 @@ impl SystemTable {
 }
 
 /// Each row ends with the table's own oid, which is the hidden column `tableoid`.
-#[async_trait]
 impl Rows for &'static SystemTable {
     fn name(&self) -> &str {
         self.name
@@ -221,41 +219,49 @@ impl Rows for &'static SystemTable {
         matches!(self.body, Body::Whole(_) | Body::Each(_))
     }
 
-    async fn named(&self, context: &mut Context<'_>, name: &str) -> Result<Vec<Vec<Value>>> {
-        self.rows_named(context, name).await
+    fn named<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        name: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<Vec<Value>>>> {
+        Box::pin(async move { self.rows_named(context, name).await })
     }
 
     /// What is built in comes first, and then one entry of the catalog at a time.
-    async fn batch(
-        &self,
-        context: &mut Context<'_>,
-        position: &mut u32,
-    ) -> Result<Option<Vec<Vec<Value>>>> {
-        let mut sheet = Sheet { table: self, rows: Vec::new() };
-        match (self.body, std::mem::replace(position, 1)) {
-            (Body::Fixed(fill) | Body::Whole(fill), 0) => fill(context, &mut sheet),
-            (Body::Live(fill), 0) => fill(context, &mut sheet).await?,
-            (Body::Each(fill), 0) => {
-                TABLES.iter().for_each(|table| fill(context, Class::System(table), &mut sheet));
-            }
-            (Body::Each(fill), last) => {
-                context.kv.yield_now().await;
-                let Some(entry) = context.catalog().entry_after(Oid(last)) else { return Ok(None) };
-                // The standard shows a role only what it has some privilege on.
-                let role = context.role();
-                if self.schema() == PG_CATALOG
-                    || role == crate::catalog::Roles::OWNER
-                    || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0]
-                {
-                    entry
-                        .shown_relations()
-                        .for_each(|one| fill(context, Class::Own(one), &mut sheet));
+    fn batch<'a>(
+        &'a self,
+        context: &'a mut Context<'_>,
+        position: &'a mut u32,
+    ) -> BoxFuture<'a, Result<Option<Vec<Vec<Value>>>>> {
+        Box::pin(async move {
+            let mut sheet = Sheet { table: self, rows: Vec::new() };
+            match (self.body, std::mem::replace(position, 1)) {
+                (Body::Fixed(fill) | Body::Whole(fill), 0) => fill(context, &mut sheet),
+                (Body::Live(fill), 0) => fill(context, &mut sheet).await?,
+                (Body::Each(fill), 0) => {
+                    TABLES.iter().for_each(|table| fill(context, Class::System(table), &mut sheet));
                 }
-                *position = entry.oid().0;
+                (Body::Each(fill), last) => {
+                    context.kv.yield_now().await;
+                    let Some(entry) = context.catalog().entry_after(Oid(last)) else {
+                        return Ok(None);
+                    };
+                    // The standard shows a role only what it has some privilege on.
+                    let role = context.role();
+                    if self.schema() == PG_CATALOG
+                        || role == crate::catalog::Roles::OWNER
+                        || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0]
+                    {
+                        entry
+                            .shown_relations()
+                            .for_each(|one| fill(context, Class::Own(one), &mut sheet));
+                    }
+                    *position = entry.oid().0;
+                }
+                _ => return Ok(None),
             }
-            _ => return Ok(None),
-        }
-        Ok(Some(sheet.rows))
+            Ok(Some(sheet.rows))
+        })
     }
 }
 

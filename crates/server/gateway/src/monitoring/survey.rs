@@ -14,8 +14,8 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rookery_backend::Owners;
@@ -69,18 +69,21 @@ struct Latest {
     reply: Bytes,
 }
 
-#[async_trait]
 impl Service for Surveys {
-    async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
-        let Ok(request) = format::decode::<SurveyRequest>(&request) else { return Bytes::new() };
-        let answer = pin!(async {
-            match request.extent {
-                Extent::Fleet(surveyor) => self.take_turn(surveyor, request).await,
-                Extent::Cell => format::encode(&self.ask_own_cell(&request).await).into(),
-                Extent::Node => self.answer_here(request).into(),
-            }
-        });
-        self.cluster.env().contain(answer).await.unwrap_or_default()
+    fn answer(&self, _caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(request) = format::decode::<SurveyRequest>(&request) else {
+                return Bytes::new();
+            };
+            let answer = pin!(async {
+                match request.extent {
+                    Extent::Fleet(surveyor) => self.take_turn(surveyor, request).await,
+                    Extent::Cell => format::encode(&self.ask_own_cell(&request).await).into(),
+                    Extent::Node => self.answer_here(request).into(),
+                }
+            });
+            self.cluster.env().contain(answer).await.unwrap_or_default()
+        })
     }
 }
 

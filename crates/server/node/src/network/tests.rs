@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::executor::block_on;
@@ -86,15 +85,16 @@ struct Echo {
     finished: Mutex<Vec<Bytes>>,
 }
 
-#[async_trait]
 impl Service for Echo {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        if request == "wait" {
-            *self.waiting.lock() = Some(caller.link);
-            self.release.notified().await;
-            self.finished.lock().push(request.clone());
-        }
-        request
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            if request == "wait" {
+                *self.waiting.lock() = Some(caller.link);
+                self.release.notified().await;
+                self.finished.lock().push(request.clone());
+            }
+            request
+        })
     }
 
     fn receive(&self, _: NodeId, message: Bytes) {

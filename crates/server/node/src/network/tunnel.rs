@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rookery_runtime::format::{self, Format};
@@ -43,26 +43,27 @@ pub struct Tunnels(pub(super) Mutex<BTreeMap<u64, Inlet>>);
 
 pub struct TunnelService(pub Weak<TcpNetwork>);
 
-#[async_trait]
 impl Service for TunnelService {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        let done = async {
-            let network = self.0.upgrade()?;
-            match format::decode(&request).ok()? {
-                TunnelRequest::Open { id, address } => {
-                    network.accept_tunnel(network.peer(caller.node)?, id, address).await
-                }
-                TunnelRequest::Piece { id, bytes } => {
-                    let inlet = network.tunnels.0.lock().get(&id)?.clone();
-                    let mut inlet = inlet.lock().await;
-                    match bytes.is_empty() {
-                        true => inlet.shutdown().await.ok(),
-                        false => inlet.write_all(&bytes).await.ok(),
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let done = async {
+                let network = self.0.upgrade()?;
+                match format::decode(&request).ok()? {
+                    TunnelRequest::Open { id, address } => {
+                        network.accept_tunnel(network.peer(caller.node)?, id, address).await
+                    }
+                    TunnelRequest::Piece { id, bytes } => {
+                        let inlet = network.tunnels.0.lock().get(&id)?.clone();
+                        let mut inlet = inlet.lock().await;
+                        match bytes.is_empty() {
+                            true => inlet.shutdown().await.ok(),
+                            false => inlet.write_all(&bytes).await.ok(),
+                        }
                     }
                 }
-            }
-        };
-        format::encode(&done.await.is_some()).into()
+            };
+            format::encode(&done.await.is_some()).into()
+        })
     }
 }
 

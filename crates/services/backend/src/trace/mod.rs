@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_kv::SchemaVersion;
 use rookery_layout::TenantId;
@@ -242,28 +242,31 @@ impl Sample {
 }
 
 /// Answers a tenant, the number of a chunk and a limit on bytes with a piece of trace, and the number to ask for next.
-#[async_trait]
 impl Service for Traces {
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        let Ok((tenant, from, bytes_max)) = format::decode::<(TenantId, usize, usize)>(&request)
-        else {
-            return Bytes::new();
-        };
-        let (mut piece, mut next) = (Trace::default(), None);
-        if let Some(tail) = self.state.lock().tenants.get(&tenant) {
-            let first = tail.chunks.len().saturating_sub(bytes_max / CHUNK_BYTES);
-            let start = if from == 0 { first } else { from.saturating_sub(tail.chunks_dropped) };
-            piece.is_cut_short = first > 0 || tail.bytes > TENANT_BYTES_MAX - 4 * CHUNK_BYTES;
-            let chunks = tail.chunks.iter().skip(start).take(CHUNKS_PER_REPLY);
-            piece.chunks = chunks.map(|(_, chunk)| ByteBuf::from(&chunk[..])).collect();
-            let end = start.saturating_add(CHUNKS_PER_REPLY);
-            if end < tail.chunks.len() {
-                next = Some(tail.chunks_dropped + end);
-            } else {
-                piece.statements.clone_from(&tail.statements);
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok((tenant, from, bytes_max)) =
+                format::decode::<(TenantId, usize, usize)>(&request)
+            else {
+                return Bytes::new();
+            };
+            let (mut piece, mut next) = (Trace::default(), None);
+            if let Some(tail) = self.state.lock().tenants.get(&tenant) {
+                let first = tail.chunks.len().saturating_sub(bytes_max / CHUNK_BYTES);
+                let start =
+                    if from == 0 { first } else { from.saturating_sub(tail.chunks_dropped) };
+                piece.is_cut_short = first > 0 || tail.bytes > TENANT_BYTES_MAX - 4 * CHUNK_BYTES;
+                let chunks = tail.chunks.iter().skip(start).take(CHUNKS_PER_REPLY);
+                piece.chunks = chunks.map(|(_, chunk)| ByteBuf::from(&chunk[..])).collect();
+                let end = start.saturating_add(CHUNKS_PER_REPLY);
+                if end < tail.chunks.len() {
+                    next = Some(tail.chunks_dropped + end);
+                } else {
+                    piece.statements.clone_from(&tail.statements);
+                }
             }
-        }
-        format::encode(&(piece, next)).into()
+            format::encode(&(piece, next)).into()
+        })
     }
 }
 

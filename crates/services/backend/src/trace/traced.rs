@@ -4,7 +4,6 @@ use std::ops::{Deref, DerefMut};
 
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use rookery_coordinator::TenantTransaction;
 use rookery_kv::{
@@ -131,7 +130,6 @@ impl DerefMut for Traced {
     }
 }
 
-#[async_trait]
 impl Spread for Traced {
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
         self.inner.spread_ref().is_some_and(|spread| spread.is_remote(index, range))
@@ -145,36 +143,43 @@ impl Spread for Traced {
         self.inner.spread_ref().map_or(Vec::new(), |spread| spread.partitions_for(index, stretch))
     }
 
-    async fn partitions_touched(&mut self) -> Result<Vec<u64>> {
-        self.inner_spread().partitions_touched().await
+    fn partitions_touched(&mut self) -> BoxFuture<'_, Result<Vec<u64>>> {
+        Box::pin(async move { self.inner_spread().partitions_touched().await })
     }
 
     fn partition_count(&self) -> usize {
         self.inner.spread_ref().map_or(1, Spread::partition_count)
     }
 
-    async fn recount(&mut self) {
-        self.inner_spread().recount().await;
+    fn recount(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.inner_spread().recount().await;
+        })
     }
 
-    async fn flush_writes(&mut self) -> Result<()> {
-        self.inner_spread().flush_writes().await
+    fn flush_writes(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner_spread().flush_writes().await })
     }
 
-    async fn prefetch_reads(&mut self, reads: Vec<rookery_kv::Read>) -> Result<()> {
-        self.inner_spread().prefetch_reads(reads).await
+    fn prefetch_reads(&mut self, reads: Vec<rookery_kv::Read>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner_spread().prefetch_reads(reads).await })
     }
 
-    async fn prefetch_scans(
+    fn prefetch_scans(
         &mut self,
         scans: Vec<Scan>,
         rows: Option<(IndexId, Access)>,
-    ) -> Result<Vec<Vec<u8>>> {
-        self.inner_spread().prefetch_scans(scans, rows).await
+    ) -> BoxFuture<'_, Result<Vec<Vec<u8>>>> {
+        Box::pin(async move { self.inner_spread().prefetch_scans(scans, rows).await })
     }
 
-    async fn claim_rows(&mut self, index: IndexId, keys: &[&[u8]], access: Access) -> Result<()> {
-        self.inner_spread().claim_rows(index, keys, access).await
+    fn claim_rows<'a>(
+        &'a mut self,
+        index: IndexId,
+        keys: &'a [&'a [u8]],
+        access: Access,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.inner_spread().claim_rows(index, keys, access).await })
     }
 
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
@@ -193,21 +198,29 @@ impl Spread for Traced {
         self.inner_spread().outdate_draws();
     }
 
-    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
-        self.note_scan(scan);
-        let rows = self.inner_spread().sift(scan, fragment).await?;
-        self.note_rows(scan, &rows);
-        Ok(rows)
+    fn sift<'a>(
+        &'a mut self,
+        scan: &'a mut Scan,
+        fragment: &'a [u8],
+    ) -> BoxFuture<'a, Result<Vec<Pair>>> {
+        Box::pin(async move {
+            self.note_scan(scan);
+            let rows = self.inner_spread().sift(scan, fragment).await?;
+            self.note_rows(scan, &rows);
+            Ok(rows)
+        })
     }
 
-    async fn fold(
-        &mut self,
-        scan: &Scan,
-        fragment: &[u8],
-        rests: &mut Vec<(u64, KeyRange)>,
-    ) -> Result<Vec<Pair>> {
-        self.note_scan(scan);
-        self.inner_spread().fold(scan, fragment, rests).await
+    fn fold<'a>(
+        &'a mut self,
+        scan: &'a Scan,
+        fragment: &'a [u8],
+        rests: &'a mut Vec<(u64, KeyRange)>,
+    ) -> BoxFuture<'a, Result<Vec<Pair>>> {
+        Box::pin(async move {
+            self.note_scan(scan);
+            self.inner_spread().fold(scan, fragment, rests).await
+        })
     }
 }
 
@@ -228,22 +241,23 @@ impl Traced {
     }
 }
 
-#[async_trait]
 impl Transaction for Traced {
-    async fn get(
-        &mut self,
+    fn get<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         sees: Sees,
-    ) -> Result<Option<Vec<u8>>> {
-        if let Some(reconnaissance) = &mut self.reconnaissance {
-            let access = reconnaissance.peek_key(index, key, access);
-            return self.inner.kv().get(index, key, access, sees).await;
-        }
-        let found = self.inner.kv().get(index, key, access, sees).await;
-        self.note_lookup(index, key, access, &found);
-        found
+    ) -> BoxFuture<'a, Result<Option<Vec<u8>>>> {
+        Box::pin(async move {
+            if let Some(reconnaissance) = &mut self.reconnaissance {
+                let access = reconnaissance.peek_key(index, key, access);
+                return self.inner.kv().get(index, key, access, sees).await;
+            }
+            let found = self.inner.kv().get(index, key, access, sees).await;
+            self.note_lookup(index, key, access, &found);
+            found
+        })
     }
 
     fn claim_new<'a>(
@@ -262,22 +276,26 @@ impl Transaction for Traced {
         })
     }
 
-    async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {
-        if let Some(reconnaissance) = &mut self.reconnaissance {
-            return reconnaissance.scan(self.inner.kv(), scan).await;
-        }
-        self.note_scan(scan);
-        let rows = self.inner.kv().scan(scan).await?;
-        self.note_rows(scan, &rows);
-        Ok(rows)
+    fn scan<'a>(&'a mut self, scan: &'a mut Scan) -> BoxFuture<'a, Result<Vec<Pair>>> {
+        Box::pin(async move {
+            if let Some(reconnaissance) = &mut self.reconnaissance {
+                return reconnaissance.scan(self.inner.kv(), scan).await;
+            }
+            self.note_scan(scan);
+            let rows = self.inner.kv().scan(scan).await?;
+            self.note_rows(scan, &rows);
+            Ok(rows)
+        })
     }
 
     /// The scan has been noted at its first step.
-    async fn share(
-        &mut self,
-        scan: &Scan,
-    ) -> Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>> {
-        if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
+    fn share<'a>(
+        &'a mut self,
+        scan: &'a Scan,
+    ) -> BoxFuture<'a, Result<Option<std::sync::Arc<dyn rookery_kv::RangeReader>>>> {
+        Box::pin(async move {
+            if self.reconnaissance.is_some() { Ok(None) } else { self.inner.kv().share(scan).await }
+        })
     }
 
     fn set_plain_read(&mut self, is_plain: bool) {
@@ -298,82 +316,113 @@ impl Transaction for Traced {
         if self.inner.is_split() && self.reconnaissance.is_none() { Some(self) } else { None }
     }
 
-    async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()> {
-        self.note_range(index, range);
-        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
-        self.inner.kv().lock_range(index, range, access).await
-    }
-
-    async fn try_lock_range(
-        &mut self,
+    fn lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> Result<bool> {
-        self.note_range(index, range);
-        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
-        self.inner.kv().try_lock_range(index, range, access).await
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            self.note_range(index, range);
+            self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
+            self.inner.kv().lock_range(index, range, access).await
+        })
     }
 
-    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
-        self.note(Act::Insert, index, key, &row);
-        self.note_key_lock(index, key, Access::EXCLUSIVE, true);
-        self.inner.kv().insert(index, key, row).await
+    fn try_lock_range<'a>(
+        &'a mut self,
+        index: IndexId,
+        range: &'a KeyRange,
+        access: Access,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            self.note_range(index, range);
+            self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
+            self.inner.kv().try_lock_range(index, range, access).await
+        })
     }
 
-    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> Result<bool> {
-        let inserted = self.inner.kv().insert_together(index, rows).await?;
-        for (key, row) in rows.iter().take_while(|_| inserted) {
-            self.note(Act::Insert, index, key, row);
+    fn insert<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        row: Vec<u8>,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            self.note(Act::Insert, index, key, &row);
             self.note_key_lock(index, key, Access::EXCLUSIVE, true);
-        }
-        Ok(inserted)
+            self.inner.kv().insert(index, key, row).await
+        })
     }
 
-    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
-        self.note(Act::Delete, index, key, old);
-        self.note_key_lock(index, key, Access::EXCLUSIVE, false);
-        self.inner.kv().delete(index, key, old).await
+    fn insert_together<'a>(
+        &'a mut self,
+        index: IndexId,
+        rows: &'a PackedRows,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let inserted = self.inner.kv().insert_together(index, rows).await?;
+            for (key, row) in rows.iter().take_while(|_| inserted) {
+                self.note(Act::Insert, index, key, row);
+                self.note_key_lock(index, key, Access::EXCLUSIVE, true);
+            }
+            Ok(inserted)
+        })
+    }
+
+    fn delete<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        old: &'a [u8],
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            self.note(Act::Delete, index, key, old);
+            self.note_key_lock(index, key, Access::EXCLUSIVE, false);
+            self.inner.kv().delete(index, key, old).await
+        })
     }
 
     /// Its row was read with a write lock, and noted then.
-    async fn update(
-        &mut self,
+    fn update<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
-        old: &[u8],
+        key: &'a [u8],
+        old: &'a [u8],
         patch: Vec<u8>,
-    ) -> Result<()> {
-        self.inner.kv().update(index, key, old, patch).await
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.inner.kv().update(index, key, old, patch).await })
     }
 
     /// A row that is locked by itself is read next, and noted then.
-    async fn lock(
-        &mut self,
+    fn lock<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         wait: Wait,
-    ) -> Result<bool> {
-        self.note_key_lock(index, key, access, false);
-        self.inner.kv().lock(index, key, access, wait).await
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            self.note_key_lock(index, key, access, false);
+            self.inner.kv().lock(index, key, access, wait).await
+        })
     }
 
-    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> Result<()> {
-        self.inner.kv().unclaim(index, key).await
+    fn unclaim<'a>(&'a mut self, index: IndexId, key: &'a [u8]) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.inner.kv().unclaim(index, key).await })
     }
 
-    async fn claims(
-        &mut self,
+    fn claims<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         delay: Duration,
-    ) -> Result<Vec<(KeyRange, Access)>> {
-        self.inner.kv().claims(index, range, delay).await
+    ) -> BoxFuture<'a, Result<Vec<(KeyRange, Access)>>> {
+        Box::pin(async move { self.inner.kv().claims(index, range, delay).await })
     }
 
-    async fn complete_locks(&mut self) -> Result<()> {
-        self.inner.kv().complete_locks().await
+    fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner.kv().complete_locks().await })
     }
 
     fn needs_no_locks(&self) -> bool {
@@ -392,8 +441,8 @@ impl Transaction for Traced {
         self.inner.kv().begin_statement();
     }
 
-    async fn intend_to_write(&mut self) -> Result<()> {
-        self.inner.kv().intend_to_write().await
+    fn intend_to_write(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner.kv().intend_to_write().await })
     }
 
     fn discard(&mut self, index: IndexId) {
@@ -416,12 +465,16 @@ impl Transaction for Traced {
         self.inner.kv().schema_version()
     }
 
-    async fn read_catalog(&mut self) -> Result<(SchemaVersion, Vec<Pair>)> {
-        self.inner.kv().read_catalog().await
+    fn read_catalog(&mut self) -> BoxFuture<'_, Result<(SchemaVersion, Vec<Pair>)>> {
+        Box::pin(async move { self.inner.kv().read_catalog().await })
     }
 
-    async fn sample(&mut self, index: IndexId, everywhere: bool) -> rookery_kv::sample::Sample {
-        self.inner.kv().sample(index, everywhere).await
+    fn sample(
+        &mut self,
+        index: IndexId,
+        everywhere: bool,
+    ) -> BoxFuture<'_, rookery_kv::sample::Sample> {
+        Box::pin(async move { self.inner.kv().sample(index, everywhere).await })
     }
 
     fn size(&self, index: IndexId) -> IndexSize {
@@ -432,30 +485,36 @@ impl Transaction for Traced {
         self.inner.kv().unique_id()
     }
 
-    async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
-        let drawn = self.inner.kv().sequence_next(id, rule).await?;
-        if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
-            let mut bytes = Vec::new();
-            key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);
-            sample.recording.make_up(&bytes);
-        }
-        Ok(drawn)
+    fn sequence_next<'a>(
+        &'a mut self,
+        id: SequenceId,
+        rule: &'a SequenceRule,
+    ) -> BoxFuture<'a, Result<Option<i64>>> {
+        Box::pin(async move {
+            let drawn = self.inner.kv().sequence_next(id, rule).await?;
+            if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
+                let mut bytes = Vec::new();
+                key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);
+                sample.recording.make_up(&bytes);
+            }
+            Ok(drawn)
+        })
     }
 
-    async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>> {
-        self.inner.kv().sequence_state(id).await
+    fn sequence_state(&mut self, id: SequenceId) -> BoxFuture<'_, Result<Option<SequenceState>>> {
+        Box::pin(async move { self.inner.kv().sequence_state(id).await })
     }
 
-    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> Result<()> {
-        self.inner.kv().sequence_set(id, state).await
+    fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner.kv().sequence_set(id, state).await })
     }
 
-    async fn sequence_discard(&mut self, id: SequenceId) -> Result<()> {
-        self.inner.kv().sequence_discard(id).await
+    fn sequence_discard(&mut self, id: SequenceId) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner.kv().sequence_discard(id).await })
     }
 
-    async fn id(&mut self) -> Result<TransactionId> {
-        self.inner.kv().id().await
+    fn id(&mut self) -> BoxFuture<'_, Result<TransactionId>> {
+        Box::pin(async move { self.inner.kv().id().await })
     }
 
     fn id_if_assigned(&self) -> Option<TransactionId> {
@@ -466,15 +525,17 @@ impl Transaction for Traced {
         self.inner.has_writes()
     }
 
-    async fn export_snapshot(&mut self) -> Result<Option<u128>> {
-        self.inner.kv().export_snapshot().await
+    fn export_snapshot(&mut self) -> BoxFuture<'_, Result<Option<u128>>> {
+        Box::pin(async move { self.inner.kv().export_snapshot().await })
     }
 
-    async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus> {
-        self.inner.kv().status_of(id).await
+    fn status_of(&mut self, id: TransactionId) -> BoxFuture<'_, Result<TransactionStatus>> {
+        Box::pin(async move { self.inner.kv().status_of(id).await })
     }
 
-    async fn yield_now(&mut self) {
-        self.inner.kv().yield_now().await;
+    fn yield_now(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.inner.kv().yield_now().await;
+        })
     }
 }

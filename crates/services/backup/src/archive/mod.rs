@@ -43,7 +43,7 @@ mod timing;
 mod upload;
 mod witness;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_layout::{PartitionId, TenantId};
 
 pub use attestation::Rest;
@@ -65,7 +65,6 @@ const DAMAGED: &str = "damaged";
 const INCOMING: &str = "incoming";
 
 /// What the archive needs of the control plane.
-#[async_trait]
 pub trait ArchivePolicy: Send + Sync + 'static {
     /// Whether logs are to be archived, as far as this node has heard.
     fn is_on(&self) -> bool;
@@ -74,10 +73,10 @@ pub trait ArchivePolicy: Send + Sync + 'static {
     fn terms(&self) -> Option<(Address, Retention)>;
 
     /// Returns once this node has heard the latest, or cannot.
-    async fn refresh(&self);
+    fn refresh(&self) -> BoxFuture<'_, ()>;
 
     /// `None` until this node knows which branch is its cluster's.
-    async fn folder(&self) -> Option<Address>;
+    fn folder(&self) -> BoxFuture<'_, Option<Address>>;
 
     /// The archives of its cluster's branches, the latest last.
     fn branch_folders(&self) -> Vec<Address>;
@@ -86,10 +85,10 @@ pub trait ArchivePolicy: Send + Sync + 'static {
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)>;
 
     /// Has the partition's tenant backed up, since its archive has a gap. Says whether that is recorded.
-    async fn order_backup(&self, partition: PartitionId) -> bool;
+    fn order_backup(&self, partition: PartitionId) -> BoxFuture<'_, bool>;
 
     /// Has the partition's tenant stopped, since it lacks commits that the archive has (WITNESS-2).
-    async fn stop_tenant(&self, partition: PartitionId);
+    fn stop_tenant(&self, partition: PartitionId) -> BoxFuture<'_, ()>;
 }
 
 impl Writer {

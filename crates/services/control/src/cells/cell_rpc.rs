@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
@@ -96,62 +95,64 @@ impl CellRequest {
     }
 }
 
-#[async_trait]
 impl Service for Runner {
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        let (control, agent) = (&self.0, &self.0.agent);
-        match format::decode(&request) {
-            Err(error) => reply::<()>(Err(error.into())),
-            Ok(CellRequest::Directory(request)) => directory::pass_on(agent, request).await,
-            Ok(CellRequest::Admit(node)) => reply(agent.sponsor(node).await),
-            Ok(CellRequest::Convene(nodes)) => reply(agent.convene(&nodes).await),
-            Ok(CellRequest::Settle(berth)) => reply(agent.settle(berth).await),
-            Ok(CellRequest::Find { name, id }) => reply(agent.find(&name, id).await),
-            Ok(CellRequest::Locate(ids)) => reply(Ok(agent.locate(&ids).await)),
-            Ok(CellRequest::Recognize(name)) => reply(Ok(agent.recognizes(&name))),
-            Ok(CellRequest::Introduce(nodes)) => reply(Ok(control.introduce(&nodes).await)),
-            Ok(CellRequest::List(scope)) => reply(control.list_here(&scope).await),
-            Ok(CellRequest::Spread) => reply(control.spread_here().await),
-            Ok(CellRequest::Audit(query)) => reply(Ok(control.audited_here(query).await)),
-            Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
-            Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
-            Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
-            Ok(CellRequest::SetAside) => reply(Ok(control.set_aside_here().await)),
-            Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
-            Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
-            Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
-            Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
-            Ok(CellRequest::Resolve(label)) => {
-                let found = Box::pin(async { control.names()?.resolve_here(label).await }).await;
-                reply(found.map(Resolution::from))
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let (control, agent) = (&self.0, &self.0.agent);
+            match format::decode(&request) {
+                Err(error) => reply::<()>(Err(error.into())),
+                Ok(CellRequest::Directory(request)) => directory::pass_on(agent, request).await,
+                Ok(CellRequest::Admit(node)) => reply(agent.sponsor(node).await),
+                Ok(CellRequest::Convene(nodes)) => reply(agent.convene(&nodes).await),
+                Ok(CellRequest::Settle(berth)) => reply(agent.settle(berth).await),
+                Ok(CellRequest::Find { name, id }) => reply(agent.find(&name, id).await),
+                Ok(CellRequest::Locate(ids)) => reply(Ok(agent.locate(&ids).await)),
+                Ok(CellRequest::Recognize(name)) => reply(Ok(agent.recognizes(&name))),
+                Ok(CellRequest::Introduce(nodes)) => reply(Ok(control.introduce(&nodes).await)),
+                Ok(CellRequest::List(scope)) => reply(control.list_here(&scope).await),
+                Ok(CellRequest::Spread) => reply(control.spread_here().await),
+                Ok(CellRequest::Audit(query)) => reply(Ok(control.audited_here(query).await)),
+                Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
+                Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
+                Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
+                Ok(CellRequest::SetAside) => reply(Ok(control.set_aside_here().await)),
+                Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
+                Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
+                Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
+                Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
+                Ok(CellRequest::Resolve(label)) => {
+                    let found =
+                        Box::pin(async { control.names()?.resolve_here(label).await }).await;
+                    reply(found.map(Resolution::from))
+                }
+                Ok(CellRequest::Candidacies(home, ids)) => {
+                    reply(control.names().and_then(|it| it.candidacies(home, ids)))
+                }
+                Ok(CellRequest::Steer(label, to)) => {
+                    reply(control.names().map(|it| it.expect(label, to)))
+                }
+                Ok(CellRequest::Screen(labels)) => {
+                    let is_here = |label| agent.mirror.labelled(label).is_some();
+                    reply(Ok(Vec::from_iter(labels.into_iter().map(is_here))))
+                }
+                Ok(CellRequest::Endpoints(label)) => {
+                    reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
+                }
+                Ok(CellRequest::Candidacy(id)) => {
+                    reply(control.names().and_then(|it| it.candidacy(id)))
+                }
+                Ok(CellRequest::ExpectClients(id)) => {
+                    reply(control.names().map(|it| it.expect_clients(id)))
+                }
+                Ok(CellRequest::Confirm(number, age_max)) => {
+                    reply(Ok(agent.calls.confirm(number, age_max, agent.cluster.env().now())))
+                }
+                Ok(CellRequest::OpenCalls) => reply(Ok(agent.calls.numbers())),
+                Ok(CellRequest::Call(parcel, call)) => {
+                    reply(Box::pin(parcel.deliver(control.clone(), call)).await)
+                }
             }
-            Ok(CellRequest::Candidacies(home, ids)) => {
-                reply(control.names().and_then(|it| it.candidacies(home, ids)))
-            }
-            Ok(CellRequest::Steer(label, to)) => {
-                reply(control.names().map(|it| it.expect(label, to)))
-            }
-            Ok(CellRequest::Screen(labels)) => {
-                let is_here = |label| agent.mirror.labelled(label).is_some();
-                reply(Ok(Vec::from_iter(labels.into_iter().map(is_here))))
-            }
-            Ok(CellRequest::Endpoints(label)) => {
-                reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
-            }
-            Ok(CellRequest::Candidacy(id)) => {
-                reply(control.names().and_then(|it| it.candidacy(id)))
-            }
-            Ok(CellRequest::ExpectClients(id)) => {
-                reply(control.names().map(|it| it.expect_clients(id)))
-            }
-            Ok(CellRequest::Confirm(number, age_max)) => {
-                reply(Ok(agent.calls.confirm(number, age_max, agent.cluster.env().now())))
-            }
-            Ok(CellRequest::OpenCalls) => reply(Ok(agent.calls.numbers())),
-            Ok(CellRequest::Call(parcel, call)) => {
-                reply(Box::pin(parcel.deliver(control.clone(), call)).await)
-            }
-        }
+        })
     }
 }
 

@@ -43,8 +43,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService, Members};
@@ -416,33 +416,34 @@ impl Directory {
     }
 }
 
-#[async_trait]
 impl LeaderService for Service {
-    async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let controller =
-            DirectoryLeader { directory: self.0.clone(), leader: Authority::own(leader) };
-        if let Err(error) = controller.ensure_recovered().await {
-            return reply::<()>(Err(error));
-        }
-        // Every node waits here for news, so a new leader is soon asked something.
-        controller.ensure_steward();
-        let (order, request) = match format::decode(&request) {
-            Ok(Request::Order { order, request }) => (Some(order), format::decode(&request)),
-            request => (None, request),
-        };
-        match (order, request) {
-            (_, Err(error)) => reply::<()>(Err(error.into())),
-            (None, Ok(request)) => Service::dispatch(controller, request).await,
-            (Some(order), Ok(request)) => {
-                let creates = matches!(
-                    request,
-                    Request::Create(_)
-                        | Request::Drops(DropRequest::Undrop { .. })
-                        | Request::Archive(ArchiveRequest::Recreate { .. })
-                );
-                Service::dispatch(controller.under(*order, creates), request).await
+    fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let controller =
+                DirectoryLeader { directory: self.0.clone(), leader: Authority::own(leader) };
+            if let Err(error) = controller.ensure_recovered().await {
+                return reply::<()>(Err(error));
             }
-        }
+            // Every node waits here for news, so a new leader is soon asked something.
+            controller.ensure_steward();
+            let (order, request) = match format::decode(&request) {
+                Ok(Request::Order { order, request }) => (Some(order), format::decode(&request)),
+                request => (None, request),
+            };
+            match (order, request) {
+                (_, Err(error)) => reply::<()>(Err(error.into())),
+                (None, Ok(request)) => Service::dispatch(controller, request).await,
+                (Some(order), Ok(request)) => {
+                    let creates = matches!(
+                        request,
+                        Request::Create(_)
+                            | Request::Drops(DropRequest::Undrop { .. })
+                            | Request::Archive(ArchiveRequest::Recreate { .. })
+                    );
+                    Service::dispatch(controller.under(*order, creates), request).await
+                }
+            }
+        })
     }
 }
 

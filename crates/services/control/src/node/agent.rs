@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, Quarantine, Status, UnprovedStarts};
 use rookery_layout::PartitionId;
@@ -161,61 +160,64 @@ pub struct Agent {
     forgetting: tokio::sync::Mutex<()>,
 }
 
-#[async_trait]
 impl Service for Agent {
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        match format::decode(&request) {
-            Err(error) => reply::<()>(Err(error.into())),
-            Ok(Request::Report) => reply(Ok(self.report().await)),
-            Ok(Request::Alerts) => reply(Ok(self.alerts().await)),
-            Ok(Request::Room) => {
-                let machine = self.machine.clone();
-                let free_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
-                let spare_bytes = self.cluster.room().map(|it| it.spare_bytes.max(0) as u64);
-                reply(Ok(spare_bytes.map_or(free_bytes, |it| it.min(free_bytes))))
+    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            match format::decode(&request) {
+                Err(error) => reply::<()>(Err(error.into())),
+                Ok(Request::Report) => reply(Ok(self.report().await)),
+                Ok(Request::Alerts) => reply(Ok(self.alerts().await)),
+                Ok(Request::Room) => {
+                    let machine = self.machine.clone();
+                    let free_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
+                    let spare_bytes = self.cluster.room().map(|it| it.spare_bytes.max(0) as u64);
+                    reply(Ok(spare_bytes.map_or(free_bytes, |it| it.min(free_bytes))))
+                }
+                Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
+                Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),
+                Ok(Request::Forget(disks)) => reply(self.forget(disks).await),
+                Ok(Request::LastMembers(ids)) => reply(Ok(self.cluster.last_members(ids).await)),
+                Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
+                Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
+                Ok(Request::AwaitsRoom) => reply(Ok(self.cluster.awaits_room())),
+                Ok(Request::Bar(disk)) => reply(Ok(self.cluster.durable_bar(disk).await)),
+                Ok(Request::Sweep) => reply(self.sweep().await),
+                Ok(Request::Members(partitions)) => {
+                    reply(Ok(self.cluster.members(partitions).await))
+                }
+                Ok(Request::Found) => reply(self.found().await),
+                Ok(Request::Require(format)) => reply(self.answer_require(format).await),
+                Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
+                Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
+                Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
+                Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
+                Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
+                Ok(Request::SetAside) => {
+                    reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
+                }
+                Ok(Request::RemoveSetAside(file)) => {
+                    reply(self.cluster.remove_set_aside(file).await.map_err(Error::Refused))
+                }
+                Ok(Request::Probe) => reply(Ok(())),
+                Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
+                Ok(Request::Prospect { name, disk, age }) => {
+                    reply(Ok(self.prospect(&name, disk, age).await))
+                }
+                Ok(Request::Audited(query)) => {
+                    let machine = self.machine.clone();
+                    reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
+                }
+                Ok(Request::AuditCopy(entry)) => {
+                    let machine = self.machine.clone();
+                    reply(Ok(self
+                        .cluster
+                        .env()
+                        .offload(move || machine.audit_copy(&entry).is_ok())
+                        .await))
+                }
+                Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
             }
-            Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
-            Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),
-            Ok(Request::Forget(disks)) => reply(self.forget(disks).await),
-            Ok(Request::LastMembers(ids)) => reply(Ok(self.cluster.last_members(ids).await)),
-            Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
-            Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
-            Ok(Request::AwaitsRoom) => reply(Ok(self.cluster.awaits_room())),
-            Ok(Request::Bar(disk)) => reply(Ok(self.cluster.durable_bar(disk).await)),
-            Ok(Request::Sweep) => reply(self.sweep().await),
-            Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
-            Ok(Request::Found) => reply(self.found().await),
-            Ok(Request::Require(format)) => reply(self.answer_require(format).await),
-            Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
-            Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
-            Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
-            Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
-            Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
-            Ok(Request::SetAside) => {
-                reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
-            }
-            Ok(Request::RemoveSetAside(file)) => {
-                reply(self.cluster.remove_set_aside(file).await.map_err(Error::Refused))
-            }
-            Ok(Request::Probe) => reply(Ok(())),
-            Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
-            Ok(Request::Prospect { name, disk, age }) => {
-                reply(Ok(self.prospect(&name, disk, age).await))
-            }
-            Ok(Request::Audited(query)) => {
-                let machine = self.machine.clone();
-                reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
-            }
-            Ok(Request::AuditCopy(entry)) => {
-                let machine = self.machine.clone();
-                reply(Ok(self
-                    .cluster
-                    .env()
-                    .offload(move || machine.audit_copy(&entry).is_ok())
-                    .await))
-            }
-            Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
-        }
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_backup::{Address, ArchivePolicy, Placed, Retention};
 use rookery_layout::PartitionId;
 
@@ -27,7 +27,6 @@ impl Archiving {
     }
 }
 
-#[async_trait]
 impl ArchivePolicy for Archiving {
     fn is_on(&self) -> bool {
         self.agent.mirror.read().fleet_settings.archives_logs()
@@ -43,17 +42,21 @@ impl ArchivePolicy for Archiving {
             .map(|it| (it.root.clone(), it.retention()))
     }
 
-    async fn refresh(&self) {
-        _ = self.agent.mirror.catch_up(PATIENCE).await;
+    fn refresh(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            _ = self.agent.mirror.catch_up(PATIENCE).await;
+        })
     }
 
-    async fn folder(&self) -> Option<Address> {
-        if !self.knows_branch.load(Relaxed) {
-            self.ask(ArchiveRequest::CheckSites).await.ok()?;
-            self.agent.mirror.catch_up(PATIENCE).await.ok()?;
-            self.knows_branch.store(true, Relaxed);
-        }
-        Archive::of(&self.agent.mirror.read()).map(|it| it.folder())
+    fn folder(&self) -> BoxFuture<'_, Option<Address>> {
+        Box::pin(async move {
+            if !self.knows_branch.load(Relaxed) {
+                self.ask(ArchiveRequest::CheckSites).await.ok()?;
+                self.agent.mirror.catch_up(PATIENCE).await.ok()?;
+                self.knows_branch.store(true, Relaxed);
+            }
+            Archive::of(&self.agent.mirror.read()).map(|it| it.folder())
+        })
     }
 
     fn branch_folders(&self) -> Vec<Address> {
@@ -66,22 +69,27 @@ impl ArchivePolicy for Archiving {
         Some((record.home().placed(), record.partitions.len() > 1))
     }
 
-    async fn order_backup(&self, partition: PartitionId) -> bool {
-        let Some(record) = self.agent.mirror.read().own.get(&partition).cloned() else {
-            return true;
-        };
-        let (name, id) = (record.name.to_string(), record.id);
-        self.ask(ArchiveRequest::MendGap { name, id }).await.is_ok()
+    fn order_backup(&self, partition: PartitionId) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Some(record) = self.agent.mirror.read().own.get(&partition).cloned() else {
+                return true;
+            };
+            let (name, id) = (record.name.to_string(), record.id);
+            self.ask(ArchiveRequest::MendGap { name, id }).await.is_ok()
+        })
     }
 
-    async fn stop_tenant(&self, partition: PartitionId) {
-        let record = self.agent.mirror.read().own.get(&partition).cloned();
-        if let Some(record) = record.filter(|it| !it.lacks_archived_commits() && !it.is_restoring())
-        {
-            tracing::error!(%partition, "a replica lacks commits that the archive has, so its database is stopped");
-            _ = self
-                .ask(ArchiveRequest::Stop { name: record.name.to_string(), id: record.id })
-                .await;
-        }
+    fn stop_tenant(&self, partition: PartitionId) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let record = self.agent.mirror.read().own.get(&partition).cloned();
+            if let Some(record) =
+                record.filter(|it| !it.lacks_archived_commits() && !it.is_restoring())
+            {
+                tracing::error!(%partition, "a replica lacks commits that the archive has, so its database is stopped");
+                _ = self
+                    .ask(ArchiveRequest::Stop { name: record.name.to_string(), id: record.id })
+                    .await;
+            }
+        })
     }
 }

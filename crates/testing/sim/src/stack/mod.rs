@@ -8,7 +8,7 @@ mod sql;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_checker::{Answer, Failure, Row, Step};
 use rookery_cluster::{Cluster, DiskOrigin};
 use rookery_kv::IndexId;
@@ -49,7 +49,6 @@ pub struct Hardware {
 }
 
 /// Tenants are numbered from zero. What returns an `Option` tries once, and may be called again.
-#[async_trait]
 pub trait Stack: Send + Sync {
     /// Starts a node.
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster>;
@@ -62,41 +61,45 @@ pub trait Stack: Send + Sync {
     }
 
     /// Does what the node does on SIGTERM, short of exiting.
-    async fn retire(&self, fleet: &Fleet, machine: usize);
+    fn retire<'a>(&'a self, fleet: &'a Fleet, machine: usize) -> BoxFuture<'a, ()>;
 
     /// Creates the tenants, on a fleet that has just started.
-    async fn found(&self, fleet: &Arc<Fleet>);
+    fn found<'a>(&'a self, fleet: &'a Arc<Fleet>) -> BoxFuture<'a, ()>;
 
     /// The tenant's, as last heard, whether or not they hold rows. The home is first.
     fn partitions(&self, tenant: usize) -> Vec<PartitionId>;
 
     fn session(&self, fleet: &Arc<Fleet>, tenant: usize) -> Box<dyn Session>;
 
-    async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>;
+    fn voters<'a>(
+        &'a self,
+        fleet: &'a Fleet,
+        partition: PartitionId,
+    ) -> BoxFuture<'a, Option<Vec<NodeId>>>;
 
     /// Asks that the partition's voters be `voters`, and that `lead` lead them.
-    async fn reshape(
-        &self,
-        fleet: &Fleet,
+    fn reshape<'a>(
+        &'a self,
+        fleet: &'a Fleet,
         partition: PartitionId,
         voters: Vec<NodeId>,
         lead: Option<NodeId>,
-    ) -> Option<()>;
+    ) -> BoxFuture<'a, Option<()>>;
 
     /// Says that a disk is gone for good.
-    async fn forget(&self, fleet: &Fleet, node: NodeId) -> Option<()>;
+    fn forget<'a>(&'a self, fleet: &'a Fleet, node: NodeId) -> BoxFuture<'a, Option<()>>;
 
     /// Replaces the replicas on disks that are gone. Succeeds once there are none.
-    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+    fn repair<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>>;
 
     /// Ignored while another split is under way.
     fn order_split(&self, tenant: usize, cut: Cut);
 
     /// Succeeds once the last split that was ordered is done.
-    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+    fn pursue_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>>;
 
     /// Calls off that split, if it still can be. To pursue it is then to order it again.
-    async fn cancel_split(&self, fleet: &Fleet, tenant: usize);
+    fn cancel_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()>;
 
     /// Asserts that a tenant with these rows and this many witnesses can have indexes of these sizes.
     fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize);
@@ -107,39 +110,56 @@ pub trait Stack: Send + Sync {
     }
 }
 
-#[async_trait]
 pub trait Operator: Send + Sync {
     /// A connection through `machine`, for a story that has statements of its own.
     #[cfg(test)]
     fn connect(&self, fleet: &Arc<Fleet>, machine: usize) -> SqlSession;
 
-    async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()>;
+    fn run_script<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+        script: &'a str,
+    ) -> BoxFuture<'a, Option<()>>;
 
     /// Makes some change that no client's statement minds.
-    async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
+    fn change_schema<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+    ) -> BoxFuture<'a, Option<()>>;
 
     /// Gives a unique key to another row between two reads of one transaction, which writes in
     /// between. It panics if they find different rows.
-    async fn pass_unique_key(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
+    fn pass_unique_key<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+    ) -> BoxFuture<'a, Option<()>>;
 
-    async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()>;
+    fn set_draining<'a>(
+        &'a self,
+        fleet: &'a Fleet,
+        machine: usize,
+        draining: bool,
+    ) -> BoxFuture<'a, Option<()>>;
 
     /// Succeeds if `fleet status` has a node for each machine, and all are up.
-    async fn check_all_up(&self, fleet: &Fleet) -> Option<()>;
+    fn check_all_up<'a>(&'a self, fleet: &'a Fleet) -> BoxFuture<'a, Option<()>>;
 
     /// Has a machine report almost no capacity, so that the autopilot moves tenants off it.
     fn squeeze(&self, machine: usize, is_squeezed: bool);
 
-    async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+    fn drop_tenant<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>>;
 
     /// Orders the tenant to some cell.
-    async fn change_cell(&self, fleet: &Fleet, tenant: usize);
+    fn change_cell<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()>;
 
     /// Tries to have two tenants of one name, or one tenant in two cells, and panics if it can.
-    async fn contest_names(&self, fleet: &Fleet, tenant: usize);
+    fn contest_names<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()>;
 
     /// Drops whatever that has left.
-    async fn end_contest(&self, fleet: &Fleet) -> Option<()>;
+    fn end_contest<'a>(&'a self, fleet: &'a Fleet) -> BoxFuture<'a, Option<()>>;
 }
 
 /// One of the ways to put a step, which all mean the same. A session ignores one that does not fit.
@@ -157,7 +177,6 @@ pub enum Manner {
 }
 
 /// One client's way to one tenant. After a failure, or a call that was dropped, comes `abandon`.
-#[async_trait]
 pub trait Session: Send + Sync {
     /// The machine that later transactions enter by.
     fn enter_by(&mut self, machine: usize);
@@ -169,21 +188,35 @@ pub trait Session: Send + Sync {
         None
     }
 
-    async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
+    fn step<'a>(
+        &'a mut self,
+        step: &'a Step,
+        manner: Manner,
+    ) -> BoxFuture<'a, Result<Answer, Failure>>;
 
     /// Sends all before it waits, if it can. Adds to `answers` those that come before any failure.
-    async fn pipeline(&mut self, steps: &[Step], answers: &mut Vec<Answer>) -> Result<(), Failure> {
-        for step in steps {
-            answers.push(self.step(step, Manner::Plain).await?);
-        }
-        Ok(())
+    fn pipeline<'a>(
+        &'a mut self,
+        steps: &'a [Step],
+        answers: &'a mut Vec<Answer>,
+    ) -> BoxFuture<'a, Result<(), Failure>> {
+        Box::pin(async move {
+            for step in steps {
+                answers.push(self.step(step, Manner::Plain).await?);
+            }
+            Ok(())
+        })
     }
 
-    async fn commit(&mut self) -> Result<(), Failure>;
+    fn commit(&mut self) -> BoxFuture<'_, Result<(), Failure>>;
 
     /// One statement that commits by itself.
-    async fn step_alone(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
+    fn step_alone<'a>(
+        &'a mut self,
+        step: &'a Step,
+        manner: Manner,
+    ) -> BoxFuture<'a, Result<Answer, Failure>>;
 
     /// Rolls back whatever is open, or hangs up.
-    async fn abandon(&mut self);
+    fn abandon(&mut self) -> BoxFuture<'_, ()>;
 }

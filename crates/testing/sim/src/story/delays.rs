@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_cluster::Shape;
 use rookery_kv::{IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
@@ -54,10 +55,9 @@ fn slow_down(fleet: &Fleet, machine: usize, job_time_max: Duration) {
 /// It takes the log like any replica, and says that it has applied none of it.
 struct Laggard(Arc<dyn Service>);
 
-#[async_trait::async_trait]
 impl Service for Laggard {
-    async fn answer(&self, _: Caller, _: Bytes) -> Bytes {
-        format::encode(&Some(0_u64)).into()
+    fn answer(&self, _: Caller, _: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move { format::encode(&Some(0_u64)).into() })
     }
 
     fn receive(&self, from: NodeId, message: Bytes) {

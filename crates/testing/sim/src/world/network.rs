@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_runtime::{
     CallError, Caller, CellId, Env, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Moment, Network, NodeId,
@@ -427,7 +427,6 @@ impl Port {
 
 struct Handle(Arc<Port>);
 
-#[async_trait]
 impl Network for Handle {
     fn me(&self) -> NodeId {
         self.0.info.id
@@ -458,21 +457,25 @@ impl Network for Handle {
         }
     }
 
-    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo> {
-        let wires = &self.0.wires;
-        wires.world.sleep(wires.latency(self.0.machine)).await;
-        let machine = *wires.state.lock().machines.get(&node.id)?;
-        let is_at_same_address = wires.state.lock().seed_among_new_addresses.is_none();
-        let peer =
-            wires.port_on(machine).filter(|it| is_at_same_address && it.info.id != node.id)?;
-        self.0.can_reach(&peer).then(|| NodeInfo { cell: peer.cell(), ..peer.info.clone() })
+    fn successor_of<'a>(&'a self, node: &'a NodeInfo) -> BoxFuture<'a, Option<NodeInfo>> {
+        Box::pin(async move {
+            let wires = &self.0.wires;
+            wires.world.sleep(wires.latency(self.0.machine)).await;
+            let machine = *wires.state.lock().machines.get(&node.id)?;
+            let is_at_same_address = wires.state.lock().seed_among_new_addresses.is_none();
+            let peer =
+                wires.port_on(machine).filter(|it| is_at_same_address && it.info.id != node.id)?;
+            self.0.can_reach(&peer).then(|| NodeInfo { cell: peer.cell(), ..peer.info.clone() })
+        })
     }
 
-    async fn far_seeds(&self) -> Vec<NodeInfo> {
-        let seed = self.0.wires.state.lock().seed_among_new_addresses;
-        let peer = seed.and_then(|machine| self.0.wires.port_on(machine));
-        let peer = peer.filter(|it| !self.0.is_near(it) && self.0.can_reach(it));
-        Vec::from_iter(peer.map(|it| NodeInfo { cell: it.cell(), ..it.info.clone() }))
+    fn far_seeds(&self) -> BoxFuture<'_, Vec<NodeInfo>> {
+        Box::pin(async move {
+            let seed = self.0.wires.state.lock().seed_among_new_addresses;
+            let peer = seed.and_then(|machine| self.0.wires.port_on(machine));
+            let peer = peer.filter(|it| !self.0.is_near(it) && self.0.can_reach(it));
+            Vec::from_iter(peer.map(|it| NodeInfo { cell: it.cell(), ..it.info.clone() }))
+        })
     }
 
     fn is_foreign(&self, node: NodeId) -> bool {
@@ -505,36 +508,43 @@ impl Network for Handle {
         );
     }
 
-    async fn call(&self, to: NodeId, id: ServiceId, request: Bytes) -> Result<Bytes, CallError> {
-        assert!(request.len() <= MESSAGE_BYTES_MAX);
-        let End { peer, near, far, .. } = match self.0.end_toward(to) {
-            Some(end) => end,
-            None => self.0.reach(to).await.ok_or(CallError::NotSent)?,
-        };
-        self.0.count(&request, to != self.me());
-        let (caller, origin) = (Caller { node: self.me(), link: far.clone() }, self.0.machine);
-        let reply = peer.process.clone().run(async move {
-            peer.wires.carry(origin, peer.machine).await;
-            if far.is_broken() {
-                return None;
-            }
-            let reply = match peer.service(id) {
-                Some(service) => {
-                    let garble = |bytes| peer.wires.garble(bytes, origin != peer.machine);
-                    let reply = service.answer(caller, garble(request)).await;
-                    peer.count(&reply, origin != peer.machine);
-                    Ok(garble(reply))
-                }
-                None => Err(CallError::NotSent),
+    fn call(
+        &self,
+        to: NodeId,
+        id: ServiceId,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        Box::pin(async move {
+            assert!(request.len() <= MESSAGE_BYTES_MAX);
+            let End { peer, near, far, .. } = match self.0.end_toward(to) {
+                Some(end) => end,
+                None => self.0.reach(to).await.ok_or(CallError::NotSent)?,
             };
-            peer.wires.carry(peer.machine, origin).await;
-            (!far.is_broken()).then_some(reply)
-        });
-        tokio::select! {
-            biased;
-            () = near.broken() => Err(CallError::Lost),
-            Ok(Some(reply)) = reply => reply,
-        }
+            self.0.count(&request, to != self.me());
+            let (caller, origin) = (Caller { node: self.me(), link: far.clone() }, self.0.machine);
+            let reply = peer.process.clone().run(async move {
+                peer.wires.carry(origin, peer.machine).await;
+                if far.is_broken() {
+                    return None;
+                }
+                let reply = match peer.service(id) {
+                    Some(service) => {
+                        let garble = |bytes| peer.wires.garble(bytes, origin != peer.machine);
+                        let reply = service.answer(caller, garble(request)).await;
+                        peer.count(&reply, origin != peer.machine);
+                        Ok(garble(reply))
+                    }
+                    None => Err(CallError::NotSent),
+                };
+                peer.wires.carry(peer.machine, origin).await;
+                (!far.is_broken()).then_some(reply)
+            });
+            tokio::select! {
+                biased;
+                () = near.broken() => Err(CallError::Lost),
+                Ok(Some(reply)) = reply => reply,
+            }
+        })
     }
 
     fn sever(&self, node: NodeId) {

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::future::{BoxFuture, try_join_all};
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
@@ -547,7 +546,6 @@ impl Branches {
     }
 }
 
-#[async_trait]
 impl Transaction for SplitTransaction {
     fn begin_statement(&mut self) {
         (self.router.displaced, self.router.parents.gathered) = (false, false);
@@ -555,36 +553,41 @@ impl Transaction for SplitTransaction {
         self.mark(Mark::BeginStatement);
     }
 
-    async fn intend_to_write(&mut self) -> kv::Result<()> {
-        // THROTTLE-2. The party is left free, so that it can give way.
-        if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
-            Box::pin(self.site.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
-        }
-        self.unadmitted_since = None;
-        self.branches().await?.intend_to_write().await?;
-        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await
+    fn intend_to_write(&mut self) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            // THROTTLE-2. The party is left free, so that it can give way.
+            if let Some(began) = self.unadmitted_since.filter(|_| self.site.leader.is_throttled()) {
+                Box::pin(self.site.leader.await_throttle(self.owner, began, self.lock_timeout))
+                    .await?;
+            }
+            self.unadmitted_since = None;
+            self.branches().await?.intend_to_write().await?;
+            self.site.stock_ids(&self.coordinator, self.router.layout.home()).await
+        })
     }
 
-    async fn get(
-        &mut self,
+    fn get<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         sees: Sees,
-    ) -> kv::Result<Option<Vec<u8>>> {
-        self.note_lookup(key, access);
-        let (mut branches, router) = self.enter().await?;
-        let found = router.get(&mut branches, lookup(index, key, access, sees)).await?;
-        if let Some((holder, row)) = &found
-            && (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements)
-            && !router.layout.is_copied(index)
-        {
-            router.note_seen(index, (key, row), *holder);
-        }
-        if !access.writes().is_empty() {
-            self.borrowed = Borrowed::of(branches, index, key)?;
-        }
-        Ok(found.map(|(_, row)| row))
+    ) -> BoxFuture<'a, kv::Result<Option<Vec<u8>>>> {
+        Box::pin(async move {
+            self.note_lookup(key, access);
+            let (mut branches, router) = self.enter().await?;
+            let found = router.get(&mut branches, lookup(index, key, access, sees)).await?;
+            if let Some((holder, row)) = &found
+                && (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements)
+                && !router.layout.is_copied(index)
+            {
+                router.note_seen(index, (key, row), *holder);
+            }
+            if !access.writes().is_empty() {
+                self.borrowed = Borrowed::of(branches, index, key)?;
+            }
+            Ok(found.map(|(_, row)| row))
+        })
     }
 
     fn claim_new<'a>(
@@ -603,8 +606,8 @@ impl Transaction for SplitTransaction {
         })
     }
 
-    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
-        self.read(scan, None).await
+    fn scan<'a>(&'a mut self, scan: &'a mut Scan) -> BoxFuture<'a, kv::Result<Vec<Pair>>> {
+        Box::pin(async move { self.read(scan, None).await })
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
@@ -646,162 +649,200 @@ impl Transaction for SplitTransaction {
         Some(self)
     }
 
-    async fn lock(
-        &mut self,
+    fn lock<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
+        key: &'a [u8],
         access: Access,
         wait: Wait,
-    ) -> kv::Result<bool> {
-        if index != IndexId::ADVISORY_LOCKS {
-            return self.lock_key(index, key, access, wait).await;
-        }
-        self.spares.outdate();
-        let only_locks =
-            self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
-        self.intend_to_write().await?;
-        let is_granted = self.lock_key(index, key, access, wait).await;
-        self.cell.signals.set_only_locks(only_locks);
-        is_granted
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            if index != IndexId::ADVISORY_LOCKS {
+                return self.lock_key(index, key, access, wait).await;
+            }
+            self.spares.outdate();
+            let only_locks =
+                self.branches().await?.mode != Mode::Writing || self.cell.signals.only_locks();
+            self.intend_to_write().await?;
+            let is_granted = self.lock_key(index, key, access, wait).await;
+            self.cell.signals.set_only_locks(only_locks);
+            is_granted
+        })
     }
 
-    async fn unclaim(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
-        let (mut branches, router) = self.enter().await?;
-        router.prefetch.forget(index, key);
-        let owners = router.layout.owners_of_key(index, key);
-        let anchor = router.anchor;
-        let holders = branches
-            .members_that(|it, member| owners.contains(&it) && (member.touched || it == anchor));
-        branches.broadcast(&holders, Op::Unclaim(index, key.to_vec().into())).await.map(drop)
+    fn unclaim<'a>(&'a mut self, index: IndexId, key: &'a [u8]) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            router.prefetch.forget(index, key);
+            let owners = router.layout.owners_of_key(index, key);
+            let anchor = router.anchor;
+            let holders = branches.members_that(|it, member| {
+                owners.contains(&it) && (member.touched || it == anchor)
+            });
+            branches.broadcast(&holders, Op::Unclaim(index, key.to_vec().into())).await.map(drop)
+        })
     }
 
-    async fn claims(
-        &mut self,
+    fn claims<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         delay: Duration,
-    ) -> kv::Result<Vec<(KeyRange, Access)>> {
-        let (mut branches, router) = self.enter().await?;
-        let op = Op::Claims(index, range.clone(), delay);
-        let answers = if router.layout.is_copied(index) {
-            vec![branches.read_copy(op).await?]
-        } else {
-            let look = (Access::UNLOCKED, Sees::EarlierStatements);
-            let owners = router.owners_of_range(&mut branches, index, range, look).await?;
-            router.route_key(&owners, index, &range.start)?;
-            branches.broadcast(&owners, op).await?
-        };
-        let ranges = |answer| if let Answer::Ranges(ranges) = answer { ranges } else { Vec::new() };
-        Ok(answers.into_iter().flat_map(ranges).collect())
+    ) -> BoxFuture<'a, kv::Result<Vec<(KeyRange, Access)>>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            let op = Op::Claims(index, range.clone(), delay);
+            let answers = if router.layout.is_copied(index) {
+                vec![branches.read_copy(op).await?]
+            } else {
+                let look = (Access::UNLOCKED, Sees::EarlierStatements);
+                let owners = router.owners_of_range(&mut branches, index, range, look).await?;
+                router.route_key(&owners, index, &range.start)?;
+                branches.broadcast(&owners, op).await?
+            };
+            let ranges =
+                |answer| if let Answer::Ranges(ranges) = answer { ranges } else { Vec::new() };
+            Ok(answers.into_iter().flat_map(ranges).collect())
+        })
     }
 
-    async fn complete_locks(&mut self) -> kv::Result<()> {
-        let session_has_waited = self.session_has_waited;
-        let mut branches = self.branches().await?;
-        branches.flush().await?;
-        branches.certify(session_has_waited).await
+    fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            let session_has_waited = self.session_has_waited;
+            let mut branches = self.branches().await?;
+            branches.flush().await?;
+            branches.certify(session_has_waited).await
+        })
     }
 
-    async fn lock_range(
-        &mut self,
+    fn lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> kv::Result<()> {
-        let (mut branches, router) = self.enter().await?;
-        let op = Op::LockRange(index, range.clone(), access);
-        if router.reads_copy(index, access) {
-            return branches.read_copy(op).await.map(drop);
-        }
-        let owners =
-            router.owners_of_range(&mut branches, index, range, (access, Sees::Everything)).await?;
-        router.route(&owners)?;
-        branches.lock_each(&owners, access, op).await.map(drop)
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            let op = Op::LockRange(index, range.clone(), access);
+            if router.reads_copy(index, access) {
+                return branches.read_copy(op).await.map(drop);
+            }
+            let owners = router
+                .owners_of_range(&mut branches, index, range, (access, Sees::Everything))
+                .await?;
+            router.route(&owners)?;
+            branches.lock_each(&owners, access, op).await.map(drop)
+        })
     }
 
-    async fn try_lock_range(
-        &mut self,
+    fn try_lock_range<'a>(
+        &'a mut self,
         index: IndexId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         access: Access,
-    ) -> kv::Result<bool> {
-        let (mut branches, router) = self.enter().await?;
-        branches.intend_to_write().await?;
-        let op = Op::TryLockRange(index, range.clone(), access);
-        if router.reads_copy(index, access) {
-            return Ok(branches.read_copy(op).await?.is_true());
-        }
-        let owners =
-            router.owners_of_range(&mut branches, index, range, (access, Sees::Everything)).await?;
-        router.route(&owners)?;
-        for partition in owners {
-            if !branches.call(partition, op.clone()).await?.is_true() {
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            branches.intend_to_write().await?;
+            let op = Op::TryLockRange(index, range.clone(), access);
+            if router.reads_copy(index, access) {
+                return Ok(branches.read_copy(op).await?.is_true());
+            }
+            let owners = router
+                .owners_of_range(&mut branches, index, range, (access, Sees::Everything))
+                .await?;
+            router.route(&owners)?;
+            for partition in owners {
+                if !branches.call(partition, op.clone()).await?.is_true() {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
+    fn insert<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        row: Vec<u8>,
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            self.grow(index, (key.len() + row.len()) as i64).await?;
+            self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
+            let (mut branches, router) = self.enter_to_write().await?;
+            router.insert(&mut branches, index, key, row).await
+        })
+    }
+
+    fn insert_together<'a>(
+        &'a mut self,
+        index: IndexId,
+        rows: &'a kv::PackedRows,
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            let is_known = self.coordinator.format() >= rookery_runtime::format::Format::SIX;
+            let Some(shares) =
+                crate::route::load::deal(&self.router.layout, index, rows).filter(|_| is_known)
+            else {
+                return Ok(false);
+            };
+            self.spares.outdate();
+            self.check_disks_if_due().await?;
+            // One by one, an earlier row's error comes before that of the row which does not fit.
+            if self.grow(index, rows.size().bytes).await.is_err() {
                 return Ok(false);
             }
-        }
-        Ok(true)
+            self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
+            let (mut branches, router) = self.enter_to_write().await?;
+            let inserted = router.insert_together(&mut branches, index, shares).await?;
+            drop(branches);
+            if !inserted {
+                self.growth.free(index, rows.size().bytes);
+            }
+            Ok(inserted)
+        })
     }
 
-    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
-        self.grow(index, (key.len() + row.len()) as i64).await?;
-        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
-        let (mut branches, router) = self.enter_to_write().await?;
-        router.insert(&mut branches, index, key, row).await
-    }
-
-    async fn insert_together(&mut self, index: IndexId, rows: &kv::PackedRows) -> kv::Result<bool> {
-        let is_known = self.coordinator.format() >= rookery_runtime::format::Format::SIX;
-        let Some(shares) =
-            crate::route::load::deal(&self.router.layout, index, rows).filter(|_| is_known)
-        else {
-            return Ok(false);
-        };
-        self.spares.outdate();
-        self.check_disks_if_due().await?;
-        // One by one, an earlier row's error comes before that of the row which does not fit.
-        if self.grow(index, rows.size().bytes).await.is_err() {
-            return Ok(false);
-        }
-        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
-        let (mut branches, router) = self.enter_to_write().await?;
-        let inserted = router.insert_together(&mut branches, index, shares).await?;
-        drop(branches);
-        if !inserted {
-            self.growth.free(index, rows.size().bytes);
-        }
-        Ok(inserted)
-    }
-
-    async fn update(
-        &mut self,
+    fn update<'a>(
+        &'a mut self,
         index: IndexId,
-        key: &[u8],
-        old: &[u8],
+        key: &'a [u8],
+        old: &'a [u8],
         patch: Vec<u8>,
-    ) -> kv::Result<()> {
-        self.grow(index, kv::cells::merge(old, &patch).len() as i64 - old.len() as i64).await?;
-        let (mut branches, router) = self.enter_to_write().await?;
-        if router.layout.scheme.placement(index).is_moved_by(&patch)
-            && !router.is_parent(index)
-            && Box::pin(router.rehome(&mut branches, index, key, &patch)).await?
-        {
-            return Ok(());
-        }
-        let holders = router.holders(&mut branches, index, key).await?;
-        router.prefetch.forget(index, key);
-        let op = Op::Update {
-            index,
-            key: key.to_vec().into(),
-            old: old.to_vec().into(),
-            patch: patch.into(),
-        };
-        post_each(&mut branches, &holders, op).await
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            self.grow(index, kv::cells::merge(old, &patch).len() as i64 - old.len() as i64).await?;
+            let (mut branches, router) = self.enter_to_write().await?;
+            if router.layout.scheme.placement(index).is_moved_by(&patch)
+                && !router.is_parent(index)
+                && Box::pin(router.rehome(&mut branches, index, key, &patch)).await?
+            {
+                return Ok(());
+            }
+            let holders = router.holders(&mut branches, index, key).await?;
+            router.prefetch.forget(index, key);
+            let op = Op::Update {
+                index,
+                key: key.to_vec().into(),
+                old: old.to_vec().into(),
+                patch: patch.into(),
+            };
+            post_each(&mut branches, &holders, op).await
+        })
     }
 
-    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
-        self.growth.free(index, (key.len() + old.len()) as i64);
-        let (mut branches, router) = self.enter_to_write().await?;
-        router.delete(&mut branches, index, key, old).await
+    fn delete<'a>(
+        &'a mut self,
+        index: IndexId,
+        key: &'a [u8],
+        old: &'a [u8],
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            self.growth.free(index, (key.len() + old.len()) as i64);
+            let (mut branches, router) = self.enter_to_write().await?;
+            router.delete(&mut branches, index, key, old).await
+        })
     }
 
     fn discard(&mut self, index: IndexId) {
@@ -837,12 +878,14 @@ impl Transaction for SplitTransaction {
         Ok(self.cell.signals.schema.lock().unwrap_or(present))
     }
 
-    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
-        self.branches().await?.here()?.read_catalog().await
+    fn read_catalog(&mut self) -> BoxFuture<'_, kv::Result<(SchemaVersion, Vec<Pair>)>> {
+        Box::pin(async move { self.branches().await?.here()?.read_catalog().await })
     }
 
-    async fn sample(&mut self, index: IndexId, everywhere: bool) -> kv::sample::Sample {
-        self.coordinator.sample(&self.site, &self.router.layout, index, everywhere).await
+    fn sample(&mut self, index: IndexId, everywhere: bool) -> BoxFuture<'_, kv::sample::Sample> {
+        Box::pin(async move {
+            self.coordinator.sample(&self.site, &self.router.layout, index, everywhere).await
+        })
     }
 
     fn size(&self, index: IndexId) -> IndexSize {
@@ -856,52 +899,67 @@ impl Transaction for SplitTransaction {
         self.site.unique_id(self.router.layout.home())
     }
 
-    async fn sequence_next(
+    fn sequence_next<'a>(
+        &'a mut self,
+        id: SequenceId,
+        rule: &'a SequenceRule,
+    ) -> BoxFuture<'a, kv::Result<Option<i64>>> {
+        Box::pin(async move {
+            let Some(drawn) = self.draw(id, rule).await? else { return Ok(None) };
+            self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
+            Ok(Some(drawn.value))
+        })
+    }
+
+    fn sequence_state(
         &mut self,
         id: SequenceId,
-        rule: &SequenceRule,
-    ) -> kv::Result<Option<i64>> {
-        let Some(drawn) = self.draw(id, rule).await? else { return Ok(None) };
-        self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
-        Ok(Some(drawn.value))
+    ) -> BoxFuture<'_, kv::Result<Option<SequenceState>>> {
+        Box::pin(async move {
+            let state: Option<SequenceState> = self.ask_home(Request::SequenceState(id)).await?;
+            let (mut branches, router) = self.enter().await?;
+            if state.is_some() || branches.mode != Mode::Snapshot {
+                return Ok(state);
+            }
+            match branches.call(router.layout.home(), Op::SequenceInView(id)).await? {
+                Answer::Sequence(state) => Ok(state),
+                _ => unreachable!("it was asked for"),
+            }
+        })
     }
 
-    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        let state: Option<SequenceState> = self.ask_home(Request::SequenceState(id)).await?;
-        let (mut branches, router) = self.enter().await?;
-        if state.is_some() || branches.mode != Mode::Snapshot {
-            return Ok(state);
-        }
-        match branches.call(router.layout.home(), Op::SequenceInView(id)).await? {
-            Answer::Sequence(state) => Ok(state),
-            _ => unreachable!("it was asked for"),
-        }
+    fn sequence_set(
+        &mut self,
+        id: SequenceId,
+        state: SequenceState,
+    ) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            self.ask_home::<()>(Request::SequenceSet(id, state)).await?;
+            // The session's next value must come after this, at whichever anchor it is drawn.
+            let (request, is_cached) =
+                (Request::ForgetCachedValues(id), self.cache.is_some_and(|it| it.0 == id));
+            let anchors = if is_cached { self.router.layout.partitions() } else { Owners::new() };
+            try_join_all(anchors.iter().map(|&it| self.coordinator.ask::<()>(it, &request)))
+                .await
+                .map(drop)
+        })
     }
 
-    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
-        self.ask_home::<()>(Request::SequenceSet(id, state)).await?;
-        // The session's next value must come after this, at whichever anchor it is drawn.
-        let (request, is_cached) =
-            (Request::ForgetCachedValues(id), self.cache.is_some_and(|it| it.0 == id));
-        let anchors = if is_cached { self.router.layout.partitions() } else { Owners::new() };
-        try_join_all(anchors.iter().map(|&it| self.coordinator.ask::<()>(it, &request)))
-            .await
-            .map(drop)
+    fn sequence_discard(&mut self, id: SequenceId) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move { self.call_home(Op::DiscardSequence(id)).await.map(drop) })
     }
 
-    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
-        self.call_home(Op::DiscardSequence(id)).await.map(drop)
-    }
-
-    async fn id(&mut self) -> kv::Result<TransactionId> {
-        if let Some(id) = self.id {
-            return Ok(id);
-        }
-        let Answer::Id(id) = self.call_home(Op::Id).await? else {
-            unreachable!("it was asked for")
-        };
-        self.branches().await?.here()?.note_id_elsewhere().await?;
-        Ok(*self.id.insert(id))
+    fn id(&mut self) -> BoxFuture<'_, kv::Result<TransactionId>> {
+        Box::pin(async move {
+            if let Some(id) = self.id {
+                return Ok(id);
+            }
+            let Answer::Id(id) = self.call_home(Op::Id).await? else {
+                unreachable!("it was asked for")
+            };
+            self.branches().await?.here()?.note_id_elsewhere().await?;
+            Ok(*self.id.insert(id))
+        })
     }
 
     fn id_if_assigned(&self) -> Option<TransactionId> {
@@ -912,21 +970,24 @@ impl Transaction for SplitTransaction {
         self.wrote
     }
 
-    async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
-        self.pin_anchor();
-        self.branches().await?.export_snapshot().await
+    fn export_snapshot(&mut self) -> BoxFuture<'_, kv::Result<Option<u128>>> {
+        Box::pin(async move {
+            self.pin_anchor();
+            self.branches().await?.export_snapshot().await
+        })
     }
 
-    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
-        self.ask_home(Request::StatusOf(id)).await
+    fn status_of(&mut self, id: TransactionId) -> BoxFuture<'_, kv::Result<TransactionStatus>> {
+        Box::pin(async move { self.ask_home(Request::StatusOf(id)).await })
     }
 
-    async fn yield_now(&mut self) {
-        self.coordinator.env.yield_now().await;
+    fn yield_now(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.coordinator.env.yield_now().await;
+        })
     }
 }
 
-#[async_trait]
 impl Spread for SplitTransaction {
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
         let Router { layout, anchor, .. } = &self.router;
@@ -953,48 +1014,58 @@ impl Spread for SplitTransaction {
         owners.iter().map(|partition| partition.0).collect()
     }
 
-    async fn partitions_touched(&mut self) -> kv::Result<Vec<u64>> {
-        let visited = self.branches().await?.members_that(|_, member| member.visited);
-        Ok(visited.iter().map(|partition| partition.0).collect())
+    fn partitions_touched(&mut self) -> BoxFuture<'_, kv::Result<Vec<u64>>> {
+        Box::pin(async move {
+            let visited = self.branches().await?.members_that(|_, member| member.visited);
+            Ok(visited.iter().map(|partition| partition.0).collect())
+        })
     }
 
     fn partition_count(&self) -> usize {
         self.router.layout.partitions().len()
     }
 
-    async fn recount(&mut self) {
-        self.site.recount(&self.coordinator).await;
+    fn recount(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.site.recount(&self.coordinator).await;
+        })
     }
 
-    async fn flush_writes(&mut self) -> kv::Result<()> {
-        self.branches().await?.flush().await
+    fn flush_writes(&mut self) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move { self.branches().await?.flush().await })
     }
 
-    async fn prefetch_reads(&mut self, reads: Vec<Read>) -> kv::Result<()> {
-        let (mut branches, router) = self.enter().await?;
-        router.prefetch_reads(&mut branches, reads).await
+    fn prefetch_reads(&mut self, reads: Vec<Read>) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            router.prefetch_reads(&mut branches, reads).await
+        })
     }
 
-    async fn prefetch_scans(
+    fn prefetch_scans(
         &mut self,
         scans: Vec<Scan>,
         rows: Option<(IndexId, Access)>,
-    ) -> kv::Result<Vec<Vec<u8>>> {
-        let (mut branches, router) = self.enter().await?;
-        router.prefetch_scans(&mut branches, scans, rows).await
+    ) -> BoxFuture<'_, kv::Result<Vec<Vec<u8>>>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            router.prefetch_scans(&mut branches, scans, rows).await
+        })
     }
 
-    async fn claim_rows(
-        &mut self,
+    fn claim_rows<'a>(
+        &'a mut self,
         index: IndexId,
-        keys: &[&[u8]],
+        keys: &'a [&'a [u8]],
         access: Access,
-    ) -> kv::Result<()> {
-        if self.coordinator.format() < Format::SEVEN {
-            return Ok(());
-        }
-        let (mut branches, router) = self.enter().await?;
-        router.claim_rows(&mut branches, index, keys, access).await
+    ) -> BoxFuture<'a, kv::Result<()>> {
+        Box::pin(async move {
+            if self.coordinator.format() < Format::SEVEN {
+                return Ok(());
+            }
+            let (mut branches, router) = self.enter().await?;
+            router.claim_rows(&mut branches, index, keys, access).await
+        })
     }
 
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
@@ -1013,40 +1084,46 @@ impl Spread for SplitTransaction {
         self.spares.outdate();
     }
 
-    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {
-        self.read(scan, Some(fragment)).await
+    fn sift<'a>(
+        &'a mut self,
+        scan: &'a mut Scan,
+        fragment: &'a [u8],
+    ) -> BoxFuture<'a, kv::Result<Vec<Pair>>> {
+        Box::pin(async move { self.read(scan, Some(fragment)).await })
     }
 
-    async fn fold(
-        &mut self,
-        scan: &Scan,
-        fragment: &[u8],
-        rests: &mut Vec<(u64, KeyRange)>,
-    ) -> kv::Result<Vec<Pair>> {
-        self.spares.outdate();
-        // The first call locks the whole range at each partition, so no row can move from one that
-        // has counted it to one that has not.
-        assert!(scan.limit.is_none() && scan.access.writes().is_empty());
-        self.give_way_before(scan).await?;
-        let (mut branches, router) = self.enter().await?;
-        if rests.is_empty() {
-            let (index, how) = (scan.index, (scan.access, scan.sees));
-            let owners = router.owners_of_range(&mut branches, index, &scan.range, how).await?;
-            router.route_key(&owners, scan.index, &scan.range.start)?;
-            rests.extend(owners.iter().map(|owner| (owner.0, scan.range.clone())));
-        }
-        let open = rests.iter_mut().filter(|(_, rest)| !rest.is_empty());
-        let open = Vec::from_iter(open.map(|(owner, rest)| (PartitionId(*owner), rest)));
-        let ops = open.iter().map(|(partition, rest)| {
-            let scan = Scan { range: KeyRange::clone(rest), ..scan.clone() };
-            (*partition, Op::Evaluate(scan, fragment.to_vec().into()))
-        });
-        let answers = branches.call_each(ops.collect()).await?;
-        let rows = open.into_iter().zip(answers).flat_map(|((_, rest), answer)| {
-            let rows;
-            (rows, *rest) = answer.into_rows();
-            rows
-        });
-        Ok(rows.collect())
+    fn fold<'a>(
+        &'a mut self,
+        scan: &'a Scan,
+        fragment: &'a [u8],
+        rests: &'a mut Vec<(u64, KeyRange)>,
+    ) -> BoxFuture<'a, kv::Result<Vec<Pair>>> {
+        Box::pin(async move {
+            self.spares.outdate();
+            // The first call locks the whole range at each partition, so no row can move from one that
+            // has counted it to one that has not.
+            assert!(scan.limit.is_none() && scan.access.writes().is_empty());
+            self.give_way_before(scan).await?;
+            let (mut branches, router) = self.enter().await?;
+            if rests.is_empty() {
+                let (index, how) = (scan.index, (scan.access, scan.sees));
+                let owners = router.owners_of_range(&mut branches, index, &scan.range, how).await?;
+                router.route_key(&owners, scan.index, &scan.range.start)?;
+                rests.extend(owners.iter().map(|owner| (owner.0, scan.range.clone())));
+            }
+            let open = rests.iter_mut().filter(|(_, rest)| !rest.is_empty());
+            let open = Vec::from_iter(open.map(|(owner, rest)| (PartitionId(*owner), rest)));
+            let ops = open.iter().map(|(partition, rest)| {
+                let scan = Scan { range: KeyRange::clone(rest), ..scan.clone() };
+                (*partition, Op::Evaluate(scan, fragment.to_vec().into()))
+            });
+            let answers = branches.call_each(ops.collect()).await?;
+            let rows = open.into_iter().zip(answers).flat_map(|((_, rest), answer)| {
+                let rows;
+                (rows, *rest) = answer.into_rows();
+                rows
+            });
+            Ok(rows.collect())
+        })
     }
 }

@@ -4,8 +4,8 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rookery_budget::Budget;
 use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
@@ -173,45 +173,48 @@ pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
 
 pub(crate) struct Services(pub Arc<Coordinator>);
 
-#[async_trait]
 impl LeaderService for Services {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, encoded: Bytes) -> Bytes {
-        let Ok(request) = format::decode(&encoded) else {
-            self.0.cluster.network().sever(caller.node);
-            return Bytes::new();
-        };
-        // It may hold a very large row.
-        drop(encoded);
-        self.0.requests.count(&request);
-        let site = match &request {
-            Request::PrepareAt(owner, ..)
-            | Request::Prepare(owner, _)
-            | Request::Work(Work { owner, join: None, .. })
-            | Request::TimedWork(Work { owner, join: None, .. }) => {
-                self.0.host_of(*owner, self.0.site(&leader))
-            }
-            _ => self.0.site(&leader),
-        };
-        let (guest, error) = match &request {
-            Request::Work(work) | Request::TimedWork(work) => {
-                (Some(work.owner), kv::Error::Panicked)
-            }
-            // Its entry may be in the log already.
-            Request::Prepare(..) | Request::PrepareAt(..) | Request::Forward(_) => {
-                (None, kv::Error::OutcomeUnknown)
-            }
-            // These change what the partition's transactions share, in several steps.
-            Request::Inquire(_)
-            | Request::Decide(..)
-            | Request::Relayout(..)
-            | Request::Abandon(_)
-            | Request::AcceptCopy(_) => return Box::pin(self.serve(&site, caller, request)).await,
-            _ => (None, kv::Error::Panicked),
-        };
-        let answer = self.0.env.contain(pin!(self.serve(&site, caller, request))).await;
-        answer.unwrap_or_else(|Panicked| {
-            drop(guest.and_then(|owner| site.take_guest(owner)));
-            reply(Err::<(), _>(error))
+    fn answer(&self, leader: Arc<Leader>, caller: Caller, encoded: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(request) = format::decode(&encoded) else {
+                self.0.cluster.network().sever(caller.node);
+                return Bytes::new();
+            };
+            // It may hold a very large row.
+            drop(encoded);
+            self.0.requests.count(&request);
+            let site = match &request {
+                Request::PrepareAt(owner, ..)
+                | Request::Prepare(owner, _)
+                | Request::Work(Work { owner, join: None, .. })
+                | Request::TimedWork(Work { owner, join: None, .. }) => {
+                    self.0.host_of(*owner, self.0.site(&leader))
+                }
+                _ => self.0.site(&leader),
+            };
+            let (guest, error) = match &request {
+                Request::Work(work) | Request::TimedWork(work) => {
+                    (Some(work.owner), kv::Error::Panicked)
+                }
+                // Its entry may be in the log already.
+                Request::Prepare(..) | Request::PrepareAt(..) | Request::Forward(_) => {
+                    (None, kv::Error::OutcomeUnknown)
+                }
+                // These change what the partition's transactions share, in several steps.
+                Request::Inquire(_)
+                | Request::Decide(..)
+                | Request::Relayout(..)
+                | Request::Abandon(_)
+                | Request::AcceptCopy(_) => {
+                    return Box::pin(self.serve(&site, caller, request)).await;
+                }
+                _ => (None, kv::Error::Panicked),
+            };
+            let answer = self.0.env.contain(pin!(self.serve(&site, caller, request))).await;
+            answer.unwrap_or_else(|Panicked| {
+                drop(guest.and_then(|owner| site.take_guest(owner)));
+                reply(Err::<(), _>(error))
+            })
         })
     }
 

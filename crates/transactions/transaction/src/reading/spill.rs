@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_runtime::SharedEnv;
@@ -29,10 +29,11 @@ impl Leader {
     }
 }
 
-#[async_trait]
 impl kv::Spilled for Block {
-    async fn read(&self) -> kv::Result<Vec<u8>> {
-        let block = self.0.clone();
-        self.1.offload(move || block.read()).await.map_err(disk_error)
+    fn read(&self) -> BoxFuture<'_, kv::Result<Vec<u8>>> {
+        Box::pin(async move {
+            let block = self.0.clone();
+            self.1.offload(move || block.read()).await.map_err(disk_error)
+        })
     }
 }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_kv::{self as kv, SequenceId, SequenceState, TransactionId, TransactionStatus};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
@@ -48,36 +48,35 @@ pub enum MovePriority {
 
 /// Whoever leads a partition now. Sequences and outcomes are in no view, so a reader that may have
 /// outlived its own leader asks there. The answers are confirmed.
-#[async_trait]
 pub trait PresentLeaders: Send + Sync {
-    async fn sequence_state(
+    fn sequence_state(
         &self,
         partition: PartitionId,
         id: SequenceId,
-    ) -> kv::Result<Option<SequenceState>>;
-    async fn status_of(
+    ) -> BoxFuture<'_, kv::Result<Option<SequenceState>>>;
+    fn status_of(
         &self,
         partition: PartitionId,
         id: TransactionId,
-    ) -> kv::Result<TransactionStatus>;
-    async fn sequence_draw(
+    ) -> BoxFuture<'_, kv::Result<TransactionStatus>>;
+    fn sequence_draw(
         &self,
         partition: PartitionId,
         id: SequenceId,
         rule: kv::SequenceRule,
-    ) -> kv::Result<Option<Drawn>>;
-    async fn sequence_set(
+    ) -> BoxFuture<'_, kv::Result<Option<Drawn>>>;
+    fn sequence_set(
         &self,
         partition: PartitionId,
         id: SequenceId,
         state: SequenceState,
-    ) -> kv::Result<()>;
+    ) -> BoxFuture<'_, kv::Result<()>>;
     /// Also says which node answered. Any error but [`kv::Error::OutcomeUnknown`] means that it was not delivered.
-    async fn forward(
+    fn forward(
         &self,
         partition: PartitionId,
         request: Forwarded,
-    ) -> kv::Result<(NodeId, Returned)>;
+    ) -> BoxFuture<'_, kv::Result<(NodeId, Returned)>>;
 }
 
 impl LocalTransaction {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_checker::Row;
 use rookery_cluster::{Cluster, RouteError, Shape, Zones};
@@ -106,7 +106,6 @@ impl KvStack {
     }
 }
 
-#[async_trait]
 impl Stack for KvStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
@@ -130,22 +129,30 @@ impl Stack for KvStack {
         self.scenario.zones
     }
 
-    async fn retire(&self, fleet: &Fleet, machine: usize) {
-        fleet.on(machine, |node| async move { node.cluster.retire().await }).await;
+    fn retire<'a>(&'a self, fleet: &'a Fleet, machine: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            fleet.on(machine, |node| async move { node.cluster.retire().await }).await;
+        })
     }
 
-    async fn found(&self, fleet: &Arc<Fleet>) {
-        for partition in (0..self.scenario.tenants).flat_map(|tenant| self.partitions(tenant)) {
-            let ids = fleet.machines().map(|machine| fleet.id(machine));
-            let voters = fleet.dice().several(self.scenario.replicas, ids);
-            // However badly they are spread, since a partition must then stay as safe as it is.
-            let mut zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
-            zones.of.retain(|node, _| voters.contains(node));
-            let created = fleet.on(fleet.any_machine(), |node| async move {
-                node.cluster.create(partition, &voters, &zones, RESHAPE_PATIENCE).await
-            });
-            assert_eq!(created.await, Some(Ok(())), "a sound fleet could not create {partition}");
-        }
+    fn found<'a>(&'a self, fleet: &'a Arc<Fleet>) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            for partition in (0..self.scenario.tenants).flat_map(|tenant| self.partitions(tenant)) {
+                let ids = fleet.machines().map(|machine| fleet.id(machine));
+                let voters = fleet.dice().several(self.scenario.replicas, ids);
+                // However badly they are spread, since a partition must then stay as safe as it is.
+                let mut zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
+                zones.of.retain(|node, _| voters.contains(node));
+                let created = fleet.on(fleet.any_machine(), |node| async move {
+                    node.cluster.create(partition, &voters, &zones, RESHAPE_PATIENCE).await
+                });
+                assert_eq!(
+                    created.await,
+                    Some(Ok(())),
+                    "a sound fleet could not create {partition}"
+                );
+            }
+        })
     }
 
     fn partitions(&self, tenant: usize) -> Vec<PartitionId> {
@@ -156,49 +163,63 @@ impl Stack for KvStack {
         Box::new(KvSession::new(fleet, &self.scenario, self.partitions(tenant)[0]))
     }
 
-    async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
-        match call(fleet, fleet.any_machine(), partition, None, &Request::Voters).await {
-            Ok((_, Ok(Reply::Voters(voters)))) => Some(voters),
-            _ => None,
-        }
+    fn voters<'a>(
+        &'a self,
+        fleet: &'a Fleet,
+        partition: PartitionId,
+    ) -> BoxFuture<'a, Option<Vec<NodeId>>> {
+        Box::pin(async move {
+            match call(fleet, fleet.any_machine(), partition, None, &Request::Voters).await {
+                Ok((_, Ok(Reply::Voters(voters)))) => Some(voters),
+                _ => None,
+            }
+        })
     }
 
-    async fn reshape(
-        &self,
-        fleet: &Fleet,
+    fn reshape<'a>(
+        &'a self,
+        fleet: &'a Fleet,
         partition: PartitionId,
         voters: Vec<NodeId>,
         lead: Option<NodeId>,
-    ) -> Option<()> {
-        let zones = fleet.redundancy.zones();
-        let shape = Shape { voters, lead, insistence: MovePriority::Firm, zones };
-        let reshaped = fleet.on(fleet.any_machine(), |node| async move {
-            node.cluster.reshape(partition, &[], &shape, RESHAPE_PATIENCE).await
-        });
-        reshaped.await?.ok()
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let zones = fleet.redundancy.zones();
+            let shape = Shape { voters, lead, insistence: MovePriority::Firm, zones };
+            let reshaped = fleet.on(fleet.any_machine(), |node| async move {
+                node.cluster.reshape(partition, &[], &shape, RESHAPE_PATIENCE).await
+            });
+            reshaped.await?.ok()
+        })
     }
 
-    async fn forget(&self, fleet: &Fleet, gone: NodeId) -> Option<()> {
-        fleet.redundancy.set_forgotten(gone, true);
-        let nodes = Vec::from_iter(fleet.machines().filter_map(|it| fleet.node(it)));
-        nodes.iter().for_each(|node| node.cluster.forget(gone));
-        (nodes.len() == fleet.machines().len()).then_some(())
+    fn forget<'a>(&'a self, fleet: &'a Fleet, gone: NodeId) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            fleet.redundancy.set_forgotten(gone, true);
+            let nodes = Vec::from_iter(fleet.machines().filter_map(|it| fleet.node(it)));
+            nodes.iter().for_each(|node| node.cluster.forget(gone));
+            (nodes.len() == fleet.machines().len()).then_some(())
+        })
     }
 
-    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        for partition in self.partitions(tenant) {
-            let present = self.voters(fleet, partition).await?;
-            let mut voters: Vec<NodeId> =
-                fleet.machines().map(|machine| fleet.id(machine)).collect();
-            // Among zones, a lost disk's own machine is the one place that is sure to be allowed.
-            let machines = Vec::from_iter(present.iter().map(|&it| Fleet::machine_named_in(it)));
-            let is_elsewhere = |node| !machines.contains(&Fleet::machine_named_in(node));
-            voters
-                .sort_by_key(|&it| (!present.contains(&it), self.zones() > 0 && is_elsewhere(it)));
-            voters.truncate(self.scenario.replicas);
-            self.reshape(fleet, partition, voters, None).await?;
-        }
-        Some(())
+    fn repair<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            for partition in self.partitions(tenant) {
+                let present = self.voters(fleet, partition).await?;
+                let mut voters: Vec<NodeId> =
+                    fleet.machines().map(|machine| fleet.id(machine)).collect();
+                // Among zones, a lost disk's own machine is the one place that is sure to be allowed.
+                let machines =
+                    Vec::from_iter(present.iter().map(|&it| Fleet::machine_named_in(it)));
+                let is_elsewhere = |node| !machines.contains(&Fleet::machine_named_in(node));
+                voters.sort_by_key(|&it| {
+                    (!present.contains(&it), self.zones() > 0 && is_elsewhere(it))
+                });
+                voters.truncate(self.scenario.replicas);
+                self.reshape(fleet, partition, voters, None).await?;
+            }
+            Some(())
+        })
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {
@@ -212,34 +233,42 @@ impl Stack for KvStack {
         }
     }
 
-    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        let (machine, tenant) = (fleet.any_machine(), &self.tenants[tenant]);
-        let ordered =
-            Some(tenant.lock()).filter(|it| it.moving).map(|it| (it.scheme.clone(), it.order));
-        let Some((target, order)) = ordered else { return Some(()) };
-        let coordinator = self.coordinators.lock()[&machine].clone();
-        let progress = fleet.on(machine, |_| async move {
-            coordinator.relayout(&target, order, MovePriority::Firm, &[]).await
-        });
-        progress.await?.ok().filter(|progress| progress.done)?;
-        let mut tenant = tenant.lock();
-        if tenant.order == order && std::mem::take(&mut tenant.moving) {
-            info!("a split is done");
-        }
-        Some(())
+    fn pursue_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let (machine, tenant) = (fleet.any_machine(), &self.tenants[tenant]);
+            let ordered =
+                Some(tenant.lock()).filter(|it| it.moving).map(|it| (it.scheme.clone(), it.order));
+            let Some((target, order)) = ordered else { return Some(()) };
+            let coordinator = self.coordinators.lock()[&machine].clone();
+            let progress = fleet.on(machine, |_| async move {
+                coordinator.relayout(&target, order, MovePriority::Firm, &[]).await
+            });
+            progress.await?.ok().filter(|progress| progress.done)?;
+            let mut tenant = tenant.lock();
+            if tenant.order == order && std::mem::take(&mut tenant.moving) {
+                info!("a split is done");
+            }
+            Some(())
+        })
     }
 
-    async fn cancel_split(&self, fleet: &Fleet, tenant: usize) {
-        let (machine, home) = (fleet.any_machine(), self.partitions(tenant)[0]);
-        let cancelled = Some(self.tenants[tenant].lock()).filter(|it| it.moving).map(|mut it| {
-            it.order += 1;
-            it.order - 1
-        });
-        let Some(order) = cancelled else { return };
-        let coordinator = self.coordinators.lock()[&machine].clone();
-        fleet
-            .on(machine, |_| async move { coordinator.abandon_relayout(home, order, &[]).await })
-            .await;
+    fn cancel_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let (machine, home) = (fleet.any_machine(), self.partitions(tenant)[0]);
+            let cancelled =
+                Some(self.tenants[tenant].lock()).filter(|it| it.moving).map(|mut it| {
+                    it.order += 1;
+                    it.order - 1
+                });
+            let Some(order) = cancelled else { return };
+            let coordinator = self.coordinators.lock()[&machine].clone();
+            fleet
+                .on(
+                    machine,
+                    |_| async move { coordinator.abandon_relayout(home, order, &[]).await },
+                )
+                .await;
+        })
     }
 
     fn check_sizes(&self, sizes: &BTreeMap<kv::IndexId, usize>, rows: &[Row], witnesses: usize) {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_checker::{Answer, Step};
 use rookery_cluster::LeaderService;
@@ -76,29 +76,30 @@ pub struct KvService {
     open: Arc<Mutex<BTreeMap<u64, Open>>>,
 }
 
-#[async_trait]
 impl LeaderService for KvService {
-    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
-        self.coordinator.attend(&leader);
-        let reply = match format::decode(&request).expect("a session encoded it") {
-            Request::Order { handle, opening, order } => {
-                opening.inspect(|&opening| self.open(handle, opening, leader, caller));
-                self.pass_on(handle, order).await
-            }
-            Request::RollBack { handle } => {
-                self.open.lock().remove(&handle);
-                Ok(Reply::Aborted)
-            }
-            Request::Resolve(ticket) => leader.resolve(ticket).await.map(|found| match found {
-                Resolution::Committed(note) => {
-                    Reply::Answer(format::decode(&note).expect("our note"))
+    fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            self.coordinator.attend(&leader);
+            let reply = match format::decode(&request).expect("a session encoded it") {
+                Request::Order { handle, opening, order } => {
+                    opening.inspect(|&opening| self.open(handle, opening, leader, caller));
+                    self.pass_on(handle, order).await
                 }
-                Resolution::Aborted => Reply::Aborted,
-                Resolution::Expired => Reply::Expired,
-            }),
-            Request::Voters => Ok(Reply::Voters(leader.voters())),
-        };
-        format::encode(&reply).into()
+                Request::RollBack { handle } => {
+                    self.open.lock().remove(&handle);
+                    Ok(Reply::Aborted)
+                }
+                Request::Resolve(ticket) => leader.resolve(ticket).await.map(|found| match found {
+                    Resolution::Committed(note) => {
+                        Reply::Answer(format::decode(&note).expect("our note"))
+                    }
+                    Resolution::Aborted => Reply::Aborted,
+                    Resolution::Expired => Reply::Expired,
+                }),
+                Request::Voters => Ok(Reply::Voters(leader.voters())),
+            };
+            format::encode(&reply).into()
+        })
     }
 }
 

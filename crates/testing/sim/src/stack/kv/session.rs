@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_checker::{Answer, Failure, Step};
 use rookery_cluster::RouteError;
 use rookery_kv as kv;
@@ -134,7 +134,6 @@ impl KvSession {
     }
 }
 
-#[async_trait]
 impl Session for KvSession {
     fn enter_by(&mut self, machine: usize) {
         self.machine = machine;
@@ -148,22 +147,31 @@ impl Session for KvSession {
         self.open(Opening { read_only, loose: self.fleet.dice().one_in(2) });
     }
 
-    async fn step(&mut self, step: &Step, _: Manner) -> Result<Answer, Failure> {
-        self.order(Some(step), None).await
+    fn step<'a>(&'a mut self, step: &'a Step, _: Manner) -> BoxFuture<'a, Result<Answer, Failure>> {
+        Box::pin(async move { self.order(Some(step), None).await })
     }
 
-    async fn commit(&mut self) -> Result<(), Failure> {
-        self.finish(None).await.map(drop)
+    fn commit(&mut self) -> BoxFuture<'_, Result<(), Failure>> {
+        Box::pin(async move { self.finish(None).await.map(drop) })
     }
 
-    async fn step_alone(&mut self, step: &Step, _: Manner) -> Result<Answer, Failure> {
-        self.begin(step.only_reads());
-        self.finish(Some(step)).await
+    fn step_alone<'a>(
+        &'a mut self,
+        step: &'a Step,
+        _: Manner,
+    ) -> BoxFuture<'a, Result<Answer, Failure>> {
+        Box::pin(async move {
+            self.begin(step.only_reads());
+            self.finish(Some(step)).await
+        })
     }
 
-    async fn abandon(&mut self) {
-        let request = Request::RollBack { handle: self.handle };
-        let rolled_back = call(&self.fleet, self.machine, self.partition, self.leader, &request);
-        drop(self.fleet.outside.timeout(PATIENCE, rolled_back).await);
+    fn abandon(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let request = Request::RollBack { handle: self.handle };
+            let rolled_back =
+                call(&self.fleet, self.machine, self.partition, self.leader, &request);
+            drop(self.fleet.outside.timeout(PATIENCE, rolled_back).await);
+        })
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_backup::{Address, BackupStore, Error, Listing, Result};
 use rookery_runtime::SharedEnv;
@@ -106,74 +106,91 @@ impl SimulatedVault {
     }
 }
 
-#[async_trait]
 impl BackupStore for SimulatedVault {
-    async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
-        let [is_full, is_closed] = [&self.1.full_place, &self.1.closed_place]
-            .map(|place| place.lock().is_some_and(|it| file.to_string().starts_with(it)));
-        if is_closed || is_full && file.name().ends_with(".rows") {
-            return Err(Error::BackupStore("the vault is full".into()));
-        }
-        if let millis @ 1.. =
-            (bytes.len() as u64 * u64::from(self.1.millis_per_mib.load(Relaxed))) >> 20
-        {
-            self.0.sleep(Duration::from_millis(millis)).await;
-        }
-        self.write(|files| drop(files.insert(file.to_string(), bytes))).await
-    }
-
-    async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
-        self.1.fetched.lock().insert(file.to_string());
-        self.fetch(file).await
-    }
-
-    async fn get_start(&self, file: &Address, bytes: u64) -> Result<Option<Bytes>> {
-        Ok(self.fetch(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
-    }
-
-    async fn copy(&self, from: &Address, to: &Address) -> Result<()> {
-        let bytes =
-            self.get(from).await?.ok_or(Error::BackupStore(format!("{from} is missing")))?;
-        self.put(to, bytes).await
-    }
-
-    async fn list(&self, folder: &Address) -> Result<Listing> {
-        self.enter(folder).await;
-        self.1.listed.lock().insert(folder.to_string());
-        self.read(|all| {
-            let (prefix, mut folders, mut files) =
-                (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());
-            for (address, bytes) in all {
-                match address.strip_prefix(&prefix).map(|rest| (rest, rest.split_once('/'))) {
-                    Some((_, Some((name, _)))) => drop(folders.insert(name.to_owned())),
-                    Some((name, None)) => drop(files.insert(name.to_owned(), bytes.len() as u64)),
-                    None => {}
-                }
+    fn put<'a>(&'a self, file: &'a Address, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let [is_full, is_closed] = [&self.1.full_place, &self.1.closed_place]
+                .map(|place| place.lock().is_some_and(|it| file.to_string().starts_with(it)));
+            if is_closed || is_full && file.name().ends_with(".rows") {
+                return Err(Error::BackupStore("the vault is full".into()));
             }
-            Listing { folders: Vec::from_iter(folders), files }
+            if let millis @ 1.. =
+                (bytes.len() as u64 * u64::from(self.1.millis_per_mib.load(Relaxed))) >> 20
+            {
+                self.0.sleep(Duration::from_millis(millis)).await;
+            }
+            self.write(|files| drop(files.insert(file.to_string(), bytes))).await
         })
-        .await
     }
 
-    async fn remove(&self, file: &Address) -> Result<()> {
-        if self.1.forbids_removals.load(Relaxed) {
-            return Err(Error::BackupStore("access is denied".into()));
-        }
-        while self.1.withholds_removals.load(Relaxed) {
-            self.0.sleep(STALL_POLL).await;
-        }
-        self.write(|files| drop(files.remove(&file.to_string()))).await
+    fn get<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            self.1.fetched.lock().insert(file.to_string());
+            self.fetch(file).await
+        })
+    }
+
+    fn get_start<'a>(
+        &'a self,
+        file: &'a Address,
+        bytes: u64,
+    ) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            Ok(self.fetch(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
+        })
+    }
+
+    fn copy<'a>(&'a self, from: &'a Address, to: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let bytes =
+                self.get(from).await?.ok_or(Error::BackupStore(format!("{from} is missing")))?;
+            self.put(to, bytes).await
+        })
+    }
+
+    fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>> {
+        Box::pin(async move {
+            self.enter(folder).await;
+            self.1.listed.lock().insert(folder.to_string());
+            self.read(|all| {
+                let (prefix, mut folders, mut files) =
+                    (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());
+                for (address, bytes) in all {
+                    match address.strip_prefix(&prefix).map(|rest| (rest, rest.split_once('/'))) {
+                        Some((_, Some((name, _)))) => _ = folders.insert(name.to_owned()),
+                        Some((name, None)) => _ = files.insert(name.to_owned(), bytes.len() as u64),
+                        None => {}
+                    }
+                }
+                Listing { folders: Vec::from_iter(folders), files }
+            })
+            .await
+        })
+    }
+
+    fn remove<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if self.1.forbids_removals.load(Relaxed) {
+                return Err(Error::BackupStore("access is denied".into()));
+            }
+            while self.1.withholds_removals.load(Relaxed) {
+                self.0.sleep(STALL_POLL).await;
+            }
+            self.write(|files| drop(files.remove(&file.to_string()))).await
+        })
     }
 
     /// File by file, as in a bucket.
-    async fn remove_folder(&self, folder: &Address) -> Result<()> {
-        let Listing { folders, files } = self.list(folder).await?;
-        for name in folders {
-            self.remove_folder(&folder.join(&name)).await?;
-        }
-        for name in files.keys() {
-            self.remove(&folder.join(name)).await?;
-        }
-        Ok(())
+    fn remove_folder<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let Listing { folders, files } = self.list(folder).await?;
+            for name in folders {
+                self.remove_folder(&folder.join(&name)).await?;
+            }
+            for name in files.keys() {
+                self.remove(&folder.join(name)).await?;
+            }
+            Ok(())
+        })
     }
 }

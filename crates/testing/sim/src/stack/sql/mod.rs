@@ -81,7 +81,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_auth::{Keyring, Origin, Secret};
 use rookery_backup::Site;
@@ -274,7 +274,6 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
         .await?
 }
 
-#[async_trait]
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, origin, loaded_replicas_max } = hardware;
@@ -338,38 +337,43 @@ impl Stack for SqlStack {
         self.zones
     }
 
-    async fn retire(&self, fleet: &Fleet, machine: usize) {
-        let node = self.listing.nodes.lock()[&machine].clone();
-        fleet.on(machine, |_| async move { node.retire().await }).await;
+    fn retire<'a>(&'a self, fleet: &'a Fleet, machine: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let node = self.listing.nodes.lock()[&machine].clone();
+            fleet.on(machine, |_| async move { node.retire().await }).await;
+        })
     }
 
-    async fn found(&self, fleet: &Arc<Fleet>) {
-        let founded = self.control(fleet, |it| async move { it.init().await }).await;
-        founded.expect("every node runs").expect("a sound fleet can be founded");
-        if fleet.machines().len() > self.cell_nodes {
-            fleet.insist("form cells", || self.check_all_up(fleet)).await;
-        }
-        for tenant in 0..self.tenants {
-            let order = CreateDatabase {
-                name: name(tenant),
-                size_bytes: 1 << 40,
-                tps: 100_000,
-                customer: None,
-            };
-            let created = self.control(fleet, |it| async move {
-                it.create_database(&Scope::Operator, order, None).await
-            });
-            let created = created.await.expect("every node runs").expect("a tenant can be created");
-            let credentials = created.url.parse().expect("it is a URL");
-            let listed = Tenant { credentials, partitions: Vec::new(), split: None };
-            self.listing.tenants.lock().push(listed);
-            fleet.insist("find a new tenant", || self.settled(fleet, tenant)).await;
-            let mut session = SqlSession::new(fleet, &self.listing, tenant);
-            let changes = fleet.dice().several(fleet.dice().below(6), schema::CHANGES);
-            for script in [schema::TABLES].into_iter().chain(changes) {
-                session.run_script(script).await.expect("a new tenant takes its schema");
+    fn found<'a>(&'a self, fleet: &'a Arc<Fleet>) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let founded = self.control(fleet, |it| async move { it.init().await }).await;
+            founded.expect("every node runs").expect("a sound fleet can be founded");
+            if fleet.machines().len() > self.cell_nodes {
+                fleet.insist("form cells", || self.check_all_up(fleet)).await;
             }
-        }
+            for tenant in 0..self.tenants {
+                let order = CreateDatabase {
+                    name: name(tenant),
+                    size_bytes: 1 << 40,
+                    tps: 100_000,
+                    customer: None,
+                };
+                let created = self.control(fleet, |it| async move {
+                    it.create_database(&Scope::Operator, order, None).await
+                });
+                let created =
+                    created.await.expect("every node runs").expect("a tenant can be created");
+                let credentials = created.url.parse().expect("it is a URL");
+                let listed = Tenant { credentials, partitions: Vec::new(), split: None };
+                self.listing.tenants.lock().push(listed);
+                fleet.insist("find a new tenant", || self.settled(fleet, tenant)).await;
+                let mut session = SqlSession::new(fleet, &self.listing, tenant);
+                let changes = fleet.dice().several(fleet.dice().below(6), schema::CHANGES);
+                for script in [schema::TABLES].into_iter().chain(changes) {
+                    session.run_script(script).await.expect("a new tenant takes its schema");
+                }
+            }
+        })
     }
 
     fn partitions(&self, tenant: usize) -> Vec<PartitionId> {
@@ -380,96 +384,113 @@ impl Stack for SqlStack {
         Box::new(SqlSession::new(fleet, &self.listing, tenant))
     }
 
-    async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
-        self.settled(fleet, self.tenant_of(partition)?).await?;
-        voters_of(fleet, partition).await
+    fn voters<'a>(
+        &'a self,
+        fleet: &'a Fleet,
+        partition: PartitionId,
+    ) -> BoxFuture<'a, Option<Vec<NodeId>>> {
+        Box::pin(async move {
+            self.settled(fleet, self.tenant_of(partition)?).await?;
+            voters_of(fleet, partition).await
+        })
     }
 
     /// An operator names only the leader, and the control plane chooses the rest.
-    async fn reshape(
-        &self,
-        fleet: &Fleet,
+    fn reshape<'a>(
+        &'a self,
+        fleet: &'a Fleet,
         partition: PartitionId,
         voters: Vec<NodeId>,
         lead: Option<NodeId>,
-    ) -> Option<()> {
-        let to = NodeName::Index(fleet.machine_of(lead.unwrap_or(voters[0]))? as u32);
-        let tenant = self.tenant_of(partition)?;
-        let shown = self.settled(fleet, tenant).await?;
-        if shown.iter().any(|it| it.id == partition.0 && it.leader == to) {
-            return Some(());
-        }
-        let order = MovePartition { partition: partition.0, to };
-        self.about(
-            fleet,
-            name(tenant),
-            |it, name| async move { it.move_partition(&name, order).await },
-        )
-        .await;
-        None
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let to = NodeName::Index(fleet.machine_of(lead.unwrap_or(voters[0]))? as u32);
+            let tenant = self.tenant_of(partition)?;
+            let shown = self.settled(fleet, tenant).await?;
+            if shown.iter().any(|it| it.id == partition.0 && it.leader == to) {
+                return Some(());
+            }
+            let order = MovePartition { partition: partition.0, to };
+            self.about(fleet, name(tenant), |it, name| async move {
+                it.move_partition(&name, order).await
+            })
+            .await;
+            None
+        })
     }
 
-    async fn forget(&self, fleet: &Fleet, node: NodeId) -> Option<()> {
-        // A node that has just started knows of nobody, and would say that there is nothing to forget.
-        let links = |machine| Some(fleet.node(machine)?.cluster.network().linked());
-        let is_linked = |machine| {
-            links(machine).is_some_and(|it| fleet.has_mates(machine, it.iter().map(|it| it.id)))
-        };
-        fleet.machines().all(is_linked).then_some(())?;
-        let name = Fleet::machine_named_in(node).to_string();
-        // It is a machine that is named, and its present disk may fail to answer just then.
-        for disk in [node, fleet.id(Fleet::machine_named_in(node))] {
-            fleet.redundancy.set_forgotten(disk, true);
-        }
-        match self.control(fleet, |it| async move { it.forget(&name).await }).await? {
-            Ok(forgotten) => forgotten.not_told.is_empty().then_some(()),
-            // Nobody knows of a disk there but the one that runs.
-            Err(Error::Refused(_)) => Some(()),
-            Err(_) => None,
-        }
+    fn forget<'a>(&'a self, fleet: &'a Fleet, node: NodeId) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            // A node that has just started knows of nobody, and would say that there is nothing to forget.
+            let links = |machine| Some(fleet.node(machine)?.cluster.network().linked());
+            let is_linked = |machine| {
+                links(machine).is_some_and(|it| fleet.has_mates(machine, it.iter().map(|it| it.id)))
+            };
+            fleet.machines().all(is_linked).then_some(())?;
+            let name = Fleet::machine_named_in(node).to_string();
+            // It is a machine that is named, and its present disk may fail to answer just then.
+            for disk in [node, fleet.id(Fleet::machine_named_in(node))] {
+                fleet.redundancy.set_forgotten(disk, true);
+            }
+            match self.control(fleet, |it| async move { it.forget(&name).await }).await? {
+                Ok(forgotten) => forgotten.not_told.is_empty().then_some(()),
+                // Nobody knows of a disk there but the one that runs.
+                Err(Error::Refused(_)) => Some(()),
+                Err(_) => None,
+            }
+        })
     }
 
     /// The control plane repairs by itself, and its own partition too.
-    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        let partitions =
-            self.settled(fleet, tenant).await?.into_iter().map(|it| PartitionId(it.id));
-        for partition in
-            partitions.chain(fleet.cells().into_iter().map(rookery_control::directory_of))
-        {
-            let voters = voters_of(fleet, partition).await?;
-            let sound = voters.iter().all(|&voter| fleet.machine_of(voter).is_some());
-            (sound && voters.len() >= REPLICAS).then_some(())?;
-        }
-        if fleet.cells().len() > 1 { self.is_at_home(fleet, tenant).await } else { Some(()) }
+    fn repair<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let partitions =
+                self.settled(fleet, tenant).await?.into_iter().map(|it| PartitionId(it.id));
+            for partition in
+                partitions.chain(fleet.cells().into_iter().map(rookery_control::directory_of))
+            {
+                let voters = voters_of(fleet, partition).await?;
+                let sound = voters.iter().all(|&voter| fleet.machine_of(voter).is_some());
+                (sound && voters.len() >= REPLICAS).then_some(())?;
+            }
+            if fleet.cells().len() > 1 { self.is_at_home(fleet, tenant).await } else { Some(()) }
+        })
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {
         self.listing.tenants.lock()[tenant].split.get_or_insert((cut, false));
     }
 
-    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        let split = self.listing.tenants.lock()[tenant].split.clone();
-        let Some((cut, ordered)) = split else { return Some(()) };
-        if !ordered {
-            let order = schema::order(&cut);
-            let ordering = |it: Arc<Control>, name: String| async move {
-                it.split_database(&name, order).await
-            };
-            let answer = self.about(fleet, name(tenant), ordering).await?;
-            assert!(!matches!(answer, Err(Error::Invalid(_))), "{cut:?} was refused: {answer:?}");
-            answer.ok()?;
-            info!(tenant, ?cut, "a split is ordered");
-            self.listing.tenants.lock()[tenant].split = Some((cut.clone(), true));
-        }
-        let done = self.settled(fleet, tenant).await?.len() == cut.partitions;
-        // If it is not, an order that was held up on its way has come after this one.
-        self.listing.tenants.lock()[tenant].split = (!done).then_some((cut, false));
-        done.then(|| info!("a split is done"))
+    fn pursue_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let split = self.listing.tenants.lock()[tenant].split.clone();
+            let Some((cut, ordered)) = split else { return Some(()) };
+            if !ordered {
+                let order = schema::order(&cut);
+                let ordering = |it: Arc<Control>, name: String| async move {
+                    it.split_database(&name, order).await
+                };
+                let answer = self.about(fleet, name(tenant), ordering).await?;
+                assert!(
+                    !matches!(answer, Err(Error::Invalid(_))),
+                    "{cut:?} was refused: {answer:?}"
+                );
+                answer.ok()?;
+                info!(tenant, ?cut, "a split is ordered");
+                self.listing.tenants.lock()[tenant].split = Some((cut.clone(), true));
+            }
+            let done = self.settled(fleet, tenant).await?.len() == cut.partitions;
+            // If it is not, an order that was held up on its way has come after this one.
+            self.listing.tenants.lock()[tenant].split = (!done).then_some((cut, false));
+            done.then(|| info!("a split is done"))
+        })
     }
 
-    async fn cancel_split(&self, fleet: &Fleet, tenant: usize) {
-        self.about(fleet, name(tenant), |it, name| async move { it.cancel_split(&name).await })
-            .await;
+    fn cancel_split<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            self.about(fleet, name(tenant), |it, name| async move { it.cancel_split(&name).await })
+                .await;
+        })
     }
 
     fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize) {
@@ -486,7 +507,6 @@ impl Stack for SqlStack {
     }
 }
 
-#[async_trait]
 impl Operator for SqlStack {
     #[cfg(test)]
     fn connect(&self, fleet: &Arc<Fleet>, machine: usize) -> SqlSession {
@@ -495,71 +515,106 @@ impl Operator for SqlStack {
         session
     }
 
-    async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()> {
-        SqlSession::new(fleet, &self.listing, tenant).run_script(script).await.ok()
+    fn run_script<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+        script: &'a str,
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            SqlSession::new(fleet, &self.listing, tenant).run_script(script).await.ok()
+        })
     }
 
-    async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()> {
-        let change = fleet.dice().pick(&schema::CHANGES);
-        info!(tenant, change, "a change of schema begins");
-        self.run_script(fleet, tenant, change).await?;
-        info!(tenant, "a schema has changed");
-        Some(())
+    fn change_schema<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let change = fleet.dice().pick(&schema::CHANGES);
+            info!(tenant, change, "a change of schema begins");
+            self.run_script(fleet, tenant, change).await?;
+            info!(tenant, "a schema has changed");
+            Some(())
+        })
     }
 
-    async fn pass_unique_key(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()> {
-        const ASK: &str = "SELECT id::text FROM seats WHERE turn = 1";
-        self.run_script(fleet, tenant, schema::SEATS).await?;
-        let mut reader = SqlSession::new(fleet, &self.listing, tenant);
-        reader.begin(false);
-        reader.run_script("BEGIN").await.ok()?;
-        let before = reader.query(ASK, false).await.ok()?;
-        let seat = fleet.dice().below(schema::FAMILIES);
-        let pass = format!(
-            "UPDATE seats SET turn = NULL WHERE turn = 1; UPDATE seats SET turn = 1 WHERE id = {seat}"
-        );
-        self.run_script(fleet, tenant, &pass).await;
-        reader.query("UPDATE seats SET visits = visits + 1 WHERE id = 0", false).await.ok()?;
-        let after = reader.query(ASK, false).await.ok()?;
-        assert_eq!(before, after, "one transaction has found two rows under a unique key");
-        reader.commit().await.ok()
+    fn pass_unique_key<'a>(
+        &'a self,
+        fleet: &'a Arc<Fleet>,
+        tenant: usize,
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            const ASK: &str = "SELECT id::text FROM seats WHERE turn = 1";
+            self.run_script(fleet, tenant, schema::SEATS).await?;
+            let mut reader = SqlSession::new(fleet, &self.listing, tenant);
+            reader.begin(false);
+            reader.run_script("BEGIN").await.ok()?;
+            let before = reader.query(ASK, false).await.ok()?;
+            let seat = fleet.dice().below(schema::FAMILIES);
+            let pass = format!(
+                "UPDATE seats SET turn = NULL WHERE turn = 1; UPDATE seats SET turn = 1 WHERE id = {seat}"
+            );
+            self.run_script(fleet, tenant, &pass).await;
+            reader.query("UPDATE seats SET visits = visits + 1 WHERE id = 0", false).await.ok()?;
+            let after = reader.query(ASK, false).await.ok()?;
+            assert_eq!(before, after, "one transaction has found two rows under a unique key");
+            reader.commit().await.ok()
+        })
     }
 
-    async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()> {
-        let name = machine.to_string();
-        self.control(fleet, |it| async move { it.set_draining(&name, draining).await }).await?.ok()
+    fn set_draining<'a>(
+        &'a self,
+        fleet: &'a Fleet,
+        machine: usize,
+        draining: bool,
+    ) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let name = machine.to_string();
+            self.control(fleet, |it| async move { it.set_draining(&name, draining).await })
+                .await?
+                .ok()
+        })
     }
 
-    async fn check_all_up(&self, fleet: &Fleet) -> Option<()> {
-        let status = self.control(fleet, |it| async move { it.fleet_status().await }).await?;
-        for node in status.nodes.iter().filter(|node| !node.up) {
-            trace!(node = %node.id, waiting_for = node.waiting_for, "a node is not up");
-        }
-        (status.nodes.iter().filter(|node| node.up).count() == fleet.machines().len()).then_some(())
+    fn check_all_up<'a>(&'a self, fleet: &'a Fleet) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move {
+            let status = self.control(fleet, |it| async move { it.fleet_status().await }).await?;
+            for node in status.nodes.iter().filter(|node| !node.up) {
+                trace!(node = %node.id, waiting_for = node.waiting_for, "a node is not up");
+            }
+            (status.nodes.iter().filter(|node| node.up).count() == fleet.machines().len())
+                .then_some(())
+        })
     }
 
     fn squeeze(&self, machine: usize, is_squeezed: bool) {
         self.listing.machines.lock()[&machine].is_squeezed.store(is_squeezed, Ordering::Relaxed);
     }
 
-    async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        self.drop_named(fleet, name(tenant)).await
+    fn drop_tenant<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move { self.drop_named(fleet, name(tenant)).await })
     }
 
-    async fn end_contest(&self, fleet: &Fleet) -> Option<()> {
-        self.drop_named(fleet, cells::CONTESTED.into()).await
+    fn end_contest<'a>(&'a self, fleet: &'a Fleet) -> BoxFuture<'a, Option<()>> {
+        Box::pin(async move { self.drop_named(fleet, cells::CONTESTED.into()).await })
     }
 
-    async fn change_cell(&self, fleet: &Fleet, tenant: usize) {
-        self.send_somewhere(fleet, name(tenant)).await;
+    fn change_cell<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            self.send_somewhere(fleet, name(tenant)).await;
+        })
     }
 
-    async fn contest_names(&self, fleet: &Fleet, tenant: usize) {
-        let name = name(tenant);
-        futures::join!(
-            self.usurp(fleet, tenant),
-            self.catch_rivals(fleet, &name),
-            self.contest(fleet)
-        );
+    fn contest_names<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let name = name(tenant);
+            futures::join!(
+                self.usurp(fleet, tenant),
+                self.catch_rivals(fleet, &name),
+                self.contest(fleet)
+            );
+        })
     }
 }

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rookery_control::api::{
     ChangeCell, CreateDatabase, Cut, Database, IssueToken, IssuedToken, ResizeDatabase,
@@ -877,16 +876,17 @@ struct HeldForget {
     held: Arc<Mutex<Option<Bytes>>>,
 }
 
-#[async_trait]
 impl Service for HeldForget {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        const VARIANT: u8 = 4;
-        if request.starts_with(&rookery_runtime::format::encode(&(VARIANT, vec![self.gone])))
-            && self.held.lock().replace(request.clone()).is_none()
-        {
-            return std::future::pending().await;
-        }
-        self.service.answer(caller, request).await
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            const VARIANT: u8 = 4;
+            if request.starts_with(&rookery_runtime::format::encode(&(VARIANT, vec![self.gone])))
+                && self.held.lock().replace(request.clone()).is_none()
+            {
+                return std::future::pending().await;
+            }
+            self.service.answer(caller, request).await
+        })
     }
 }
 
@@ -1220,18 +1220,20 @@ struct HeldOffers {
     seen: Arc<Mutex<Vec<Bytes>>>,
 }
 
-#[async_trait]
 impl Service for HeldOffers {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        const RECORD_BYTES_MIN: usize = 100;
-        let name = name(0).into_bytes();
-        if request.len() > RECORD_BYTES_MIN && request.windows(name.len()).any(|it| it == name) {
-            self.seen.lock().push(request.clone());
-            if self.seen.lock().len() > 1 {
-                std::future::pending::<()>().await;
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            const RECORD_BYTES_MIN: usize = 100;
+            let name = name(0).into_bytes();
+            if request.len() > RECORD_BYTES_MIN && request.windows(name.len()).any(|it| it == name)
+            {
+                self.seen.lock().push(request.clone());
+                if self.seen.lock().len() > 1 {
+                    std::future::pending::<()>().await;
+                }
             }
-        }
-        self.service.answer(caller, request).await
+            self.service.answer(caller, request).await
+        })
     }
 }
 

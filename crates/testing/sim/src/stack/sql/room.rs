@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use axum::body::Body;
 use axum::http::{Request, StatusCode, header};
 use bytes::Bytes;
-use futures::future::{join, pending};
+use futures::future::{BoxFuture, join, pending};
 use rookery_control::Scope::{self, Operator};
 use rookery_control::api::{
     BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, IssueToken, OrderBackup,
@@ -797,11 +796,12 @@ fn a_shrinking_beside_a_commit_and_another_resize_takes_effect_whole_or_not_at_a
 /// Gets each request only after [`REST`].
 struct Late(Arc<dyn Service>, Arc<Process>);
 
-#[async_trait]
 impl Service for Late {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        self.1.sleep(REST).await;
-        self.0.answer(caller, request).await
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            self.1.sleep(REST).await;
+            self.0.answer(caller, request).await
+        })
     }
 }
 

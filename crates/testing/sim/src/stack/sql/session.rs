@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use rookery_checker::{Answer, Failure, Step};
 use tokio::sync::oneshot;
 use tokio_postgres::error::SqlState;
@@ -199,7 +199,6 @@ impl SqlSession {
     }
 }
 
-#[async_trait]
 impl Session for SqlSession {
     fn enter_by(&mut self, machine: usize) {
         self.leave();
@@ -211,59 +210,81 @@ impl Session for SqlSession {
         self.begin = Some(if read_only { "BEGIN READ ONLY" } else { "BEGIN" });
     }
 
-    async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure> {
-        if let Some(begin) = self.begin.take() {
-            self.run_script(begin).await?;
-        }
-        let fits = manner != Manner::Vetoed || !self.read_only;
-        self.take(step, if fits { manner } else { Manner::Plain }, false).await
-    }
-
-    async fn pipeline(&mut self, sent: &[Step], answers: &mut Vec<Answer>) -> Result<(), Failure> {
-        let begin = self.begin.take();
-        if begin.is_some() {
-            self.connect().await?;
-        }
-        let statements = sent.iter().map(|step| steps::statement(step, Manner::Plain));
-        let script =
-            Vec::from_iter(begin.map(String::from).into_iter().chain(statements)).join("; ");
-        let mut asked = begin.map(|_| None).into_iter().chain(sent.iter().map(Some));
-        let hear = async |client: &Client| {
-            let (mut messages, mut table) =
-                (pin!(client.simple_query_raw(&script).await?), Vec::new());
-            while let Some(message) = messages.try_next().await? {
-                table.extend(cells(&message));
-                if let SimpleQueryMessage::CommandComplete(_) = message {
-                    let (step, table) = (asked.next().flatten(), std::mem::take(&mut table));
-                    answers.extend(step.map(|step| steps::answer(step, &table)));
-                }
+    fn step<'a>(
+        &'a mut self,
+        step: &'a Step,
+        manner: Manner,
+    ) -> BoxFuture<'a, Result<Answer, Failure>> {
+        Box::pin(async move {
+            if let Some(begin) = self.begin.take() {
+                self.run_script(begin).await?;
             }
+            let fits = manner != Manner::Vetoed || !self.read_only;
+            self.take(step, if fits { manner } else { Manner::Plain }, false).await
+        })
+    }
+
+    fn pipeline<'a>(
+        &'a mut self,
+        sent: &'a [Step],
+        answers: &'a mut Vec<Answer>,
+    ) -> BoxFuture<'a, Result<(), Failure>> {
+        Box::pin(async move {
+            let begin = self.begin.take();
+            if begin.is_some() {
+                self.connect().await?;
+            }
+            let statements = sent.iter().map(|step| steps::statement(step, Manner::Plain));
+            let script =
+                Vec::from_iter(begin.map(String::from).into_iter().chain(statements)).join("; ");
+            let mut asked = begin.map(|_| None).into_iter().chain(sent.iter().map(Some));
+            let hear = async |client: &Client| {
+                let (mut messages, mut table) =
+                    (pin!(client.simple_query_raw(&script).await?), Vec::new());
+                while let Some(message) = messages.try_next().await? {
+                    table.extend(cells(&message));
+                    if let SimpleQueryMessage::CommandComplete(_) = message {
+                        let (step, table) = (asked.next().flatten(), std::mem::take(&mut table));
+                        answers.extend(step.map(|step| steps::answer(step, &table)));
+                    }
+                }
+                Ok(())
+            };
+            self.send(hear).await?.map_err(|error| failure(&error, &script))
+        })
+    }
+
+    fn commit(&mut self) -> BoxFuture<'_, Result<(), Failure>> {
+        Box::pin(async move {
+            match self.fleet.dice().one_in(4) {
+                true => self.query(&format!("{FILLER}; COMMIT"), false).await?,
+                false => self.query("COMMIT", self.extended).await?,
+            };
+            self.in_transaction = false;
             Ok(())
-        };
-        self.send(hear).await?.map_err(|error| failure(&error, &script))
+        })
     }
 
-    async fn commit(&mut self) -> Result<(), Failure> {
-        match self.fleet.dice().one_in(4) {
-            true => self.query(&format!("{FILLER}; COMMIT"), false).await?,
-            false => self.query("COMMIT", self.extended).await?,
-        };
-        self.in_transaction = false;
-        Ok(())
+    fn step_alone<'a>(
+        &'a mut self,
+        step: &'a Step,
+        manner: Manner,
+    ) -> BoxFuture<'a, Result<Answer, Failure>> {
+        Box::pin(async move {
+            self.connect().await?;
+            self.take(step, manner, true).await
+        })
     }
 
-    async fn step_alone(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure> {
-        self.connect().await?;
-        self.take(step, manner, true).await
-    }
-
-    async fn abandon(&mut self) {
-        let (fleet, polite) = (self.fleet.clone(), !self.fleet.dice().one_in(8));
-        let rollback = async { polite && self.query("ROLLBACK", false).await.is_ok() };
-        if fleet.outside.timeout(ROLLBACK_PATIENCE, rollback).await != Ok(true) {
-            self.connection = None;
-        }
-        self.in_transaction = false;
+    fn abandon(&mut self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let (fleet, polite) = (self.fleet.clone(), !self.fleet.dice().one_in(8));
+            let rollback = async { polite && self.query("ROLLBACK", false).await.is_ok() };
+            if fleet.outside.timeout(ROLLBACK_PATIENCE, rollback).await != Ok(true) {
+                self.connection = None;
+            }
+            self.in_transaction = false;
+        })
     }
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** That condition was computed before the policies were asked about the row.
 
-**Fix.** The policies come first.
+**Fix.** The policies come first. For a while a `WHERE` that read nothing of the row was let go ahead of them, since PostgreSQL 15.18 then passed the row over. 15.20 refuses that too, and so does Rookery.
 
-**Test.** `tests/sql/rookery/hidden_values.slt`.
+**Test.** `tests/sql/rookery/hidden_values.slt`, and `tests/sql/own_orders.slt`.
 
 **Cost.** None.

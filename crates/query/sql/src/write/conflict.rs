@@ -40,7 +40,6 @@ struct Upsert {
     excluded: TableRow,
     set: Assignments,
     filter: Option<Expr>,
-    filter_sees_row: bool,
     access: Access,
     /// For the row that is there.
     checks: super::RowChecks,
@@ -109,7 +108,6 @@ impl OnConflict {
         let checks = binder.row_checks(target, &[(UPDATE, RowAge::Old), (SELECT, RowAge::Old)])?;
         let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
         let filter = filter.transpose()?;
-        let filter_sees_row = filter.as_ref().is_some_and(|it| it.reads_any(&target.slots()));
         let mut slots = set.slots();
         checks.add_slots(&mut slots);
         for expr in filter.iter().chain(returning.iter().map(|output| &output.expr)) {
@@ -121,15 +119,7 @@ impl OnConflict {
         Ok(OnConflict {
             arbiters,
             ends_in_deferrable,
-            update: Some(Upsert {
-                excluded,
-                set,
-                filter,
-                filter_sees_row,
-                access,
-                checks,
-                runs_writes,
-            }),
+            update: Some(Upsert { excluded, set, filter, access, checks, runs_writes }),
         })
     }
 
@@ -192,16 +182,11 @@ impl OnConflict {
         frame.row_mut(&upsert.excluded).swap_with_slice(&mut new);
         row::decode(&writer.table, &stored, upsert.access.reads(), frame.row_mut(target))?;
         // No expression of the statement's may see a row that the policies hide.
-        if upsert.filter_sees_row {
-            upsert.checks.enforce(context, frame).await?;
-        }
+        upsert.checks.enforce(context, frame).await?;
         if let Some(filter) = &upsert.filter
             && !filter.holds(context, frame).await?
         {
             return Ok(false);
-        }
-        if !upsert.filter_sees_row {
-            upsert.checks.enforce(context, frame).await?;
         }
         upsert.set.apply(context, frame, target, &mut new).await?;
         if !upsert

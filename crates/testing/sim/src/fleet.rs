@@ -177,7 +177,7 @@ impl Fleet {
     pub async fn on<T, F>(&self, machine: usize, work: impl FnOnce(Node) -> F) -> Option<T>
     where
         T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
+        F: Future<Output = T> + 'static,
     {
         let node = self.node(machine)?;
         node.process.clone().run(work(node)).await.ok()

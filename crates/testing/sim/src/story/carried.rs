@@ -21,7 +21,7 @@ const SETUP: &str = "CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE lo
     INSERT INTO t SELECT generate_series(1, 9), 0";
 
 /// Whole and split. No client's node is one that stops.
-fn on_tables<F: Future<Output = ()> + Send + 'static>(
+fn on_tables<F: Future<Output = ()> + 'static>(
     seeds: impl Iterator<Item = u64>,
     act: fn(Arc<Fleet>) -> F,
 ) {

@@ -26,7 +26,7 @@ const SLOW_JOB_MAX: Duration = Duration::from_millis(50);
 /// Tells a story to a whole tenant, and to one whose jobs are dealt out by their keys.
 fn whole_and_split<F>(story: impl Fn(Arc<Fleet>) -> F + Copy + Send + 'static)
 where
-    F: Future<Output = ()> + Send,
+    F: Future<Output = ()>,
 {
     for is_split in [false, true] {
         once((Workload::Sql, 0), async move |fleet| {

@@ -56,11 +56,11 @@ fn founder_is_lost() {
     });
 }
 
-fn on_stage<F: Future<Output = ()> + Send + 'static>(act: impl Fn(Arc<Fleet>) -> F) {
+fn on_stage<F: Future<Output = ()> + 'static>(act: impl Fn(Arc<Fleet>) -> F) {
     schedules().for_each(|seed| once((Workload::Kv, seed), &act));
 }
 
-pub fn once<F: Future<Output = ()> + Send + 'static>(
+pub fn once<F: Future<Output = ()> + 'static>(
     schedule: Schedule,
     act: impl FnOnce(Arc<Fleet>) -> F,
 ) {

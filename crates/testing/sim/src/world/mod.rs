@@ -185,7 +185,7 @@ impl World {
     pub fn block_on<T: Send + 'static>(
         &self,
         process: &Arc<Process>,
-        main: impl Future<Output = T> + Send + 'static,
+        main: impl Future<Output = T> + 'static,
     ) -> T {
         let mut result = process.run(main);
         while result.is_empty() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rookery_runtime::{Env, Moment, UnixMicros};
+use send_wrapper::SendWrapper;
 use tokio::sync::{Notify, oneshot};
 
 use super::World;
@@ -83,10 +84,12 @@ impl Process {
     /// Starts `work` here. Its result fails to come if the process is killed first.
     pub fn run<T: Send + 'static>(
         &self,
-        work: impl Future<Output = T> + Send + 'static,
+        work: impl Future<Output = T> + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_boxed(Box::pin(async move { drop(sender.send(work.await)) }));
+        // A world stays on one thread. Proving each story `Send` took the compiler minutes.
+        let task = SendWrapper::new(async move { drop(sender.send(work.await)) });
+        self.spawn_boxed(Box::pin(task));
         receiver
     }
 

@@ -58,7 +58,7 @@ impl Bank {
     /// Repeats a call until it succeeds.
     async fn call<T: Send + 'static, F>(&self, goal: &str, call: impl Fn(Arc<Control>) -> F) -> T
     where
-        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
+        F: Future<Output = rookery_control::Result<T>> + 'static,
     {
         let attempt = || async {
             let machine = self.fleet.any_machine();
@@ -360,7 +360,7 @@ fn restore_order(tenant: usize, from: &str) -> RestoreDatabase {
 }
 
 /// Shows each step that a node takes, while the bank is at risk and all nodes run, to `chance`.
-fn play<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+fn play<T: Send + 'static, F: Future<Output = T> + 'static>(
     seed: u64,
     story: impl FnOnce(Arc<Bank>) -> F,
     chance: impl FnMut(&Arc<Bank>, usize),
@@ -368,7 +368,7 @@ fn play<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     play_on(MACHINES, seed, story, chance)
 }
 
-fn play_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+fn play_on<T: Send + 'static, F: Future<Output = T> + 'static>(
     machines: usize,
     seed: u64,
     story: impl FnOnce(Arc<Bank>) -> F,

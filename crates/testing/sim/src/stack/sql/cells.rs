@@ -24,7 +24,7 @@ impl SqlStack {
     ) -> Option<Result<T, Error>>
     where
         T: Send + 'static,
-        F: Future<Output = Result<T, Error>> + Send + 'static,
+        F: Future<Output = Result<T, Error>> + 'static,
     {
         if fleet.cells().len() == 1 {
             return self.control(fleet, |it| call(it, name)).await;
@@ -50,7 +50,7 @@ impl SqlStack {
     ) -> Option<T>
     where
         T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
+        F: Future<Output = T> + 'static,
     {
         let machine = fleet.dice().pick(&fleet.machines_in(cell));
         let control = self.listing.nodes.lock()[&machine].control.clone();
@@ -712,14 +712,14 @@ mod tests {
         assert_eq!(fleet.insist("count", count).await, 5);
     }
 
-    fn play<F: Future<Output = ()> + Send + 'static>(story: fn(Arc<Fleet>, SqlStack) -> F) {
+    fn play<F: Future<Output = ()> + 'static>(story: fn(Arc<Fleet>, SqlStack) -> F) {
         play_in(0, 3, story);
     }
 
     /// On two cells of this size.
     fn play_in<F>(seed: u64, cell_nodes: usize, story: impl FnOnce(Arc<Fleet>, SqlStack) -> F)
     where
-        F: Future<Output = ()> + Send + 'static,
+        F: Future<Output = ()> + 'static,
     {
         play_on(seed, 2 * cell_nodes, SqlStack::new(1, cell_nodes), story);
     }
@@ -730,7 +730,7 @@ mod tests {
         stack: SqlStack,
         story: impl FnOnce(Arc<Fleet>, SqlStack) -> F,
     ) where
-        F: Future<Output = ()> + Send + 'static,
+        F: Future<Output = ()> + 'static,
     {
         let world = World::new(seed);
         let outside = Process::new(&world, String::new());

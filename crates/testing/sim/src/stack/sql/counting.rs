@@ -27,7 +27,7 @@ struct Trial {
 impl Trial {
     async fn call<T: Send + 'static, F>(&self, goal: &str, call: impl Fn(Arc<Control>) -> F) -> T
     where
-        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
+        F: Future<Output = rookery_control::Result<T>> + 'static,
     {
         self.fleet
             .insist(goal, || async { self.stack.control(&self.fleet, &call).await?.ok() })
@@ -130,7 +130,7 @@ impl Trial {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     seed: u64,
     story: impl FnOnce(Trial) -> F + Send + 'static,
 ) {

@@ -24,7 +24,7 @@ impl Scene {
     async fn at<T, F>(&self, machine: usize, goal: &str, call: impl Fn(Arc<Control>) -> F) -> T
     where
         T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
+        F: Future<Output = Result<T>> + 'static,
     {
         let attempt = async || {
             let control = self.stack.listing.nodes.lock()[&machine].control.clone();

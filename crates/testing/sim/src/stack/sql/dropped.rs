@@ -42,7 +42,7 @@ impl Scene {
     async fn call<T, F>(&self, call: impl Fn(Arc<Control>) -> F) -> Result<T, Error>
     where
         T: Send + 'static,
-        F: Future<Output = Result<T, Error>> + Send + 'static,
+        F: Future<Output = Result<T, Error>> + 'static,
     {
         let is_final = |it: &Result<T, Error>| {
             !matches!(it, Err(Error::Unavailable(_) | Error::Abandoned(_) | Error::Moved(_)))
@@ -155,7 +155,7 @@ impl Scene {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     seed: u64,
     (machines, cell_nodes): (usize, usize),
     story: impl FnOnce(Scene) -> F + Send + 'static,

@@ -95,7 +95,7 @@ fn a_short_cut_fails_nothing() {
 }
 
 /// The story is given a machine that does not lead the directory, and the one that does.
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     seed: u64,
     story: impl FnOnce(Arc<Fleet>, SqlStack, usize, usize) -> F + Send + 'static,
 ) {

@@ -248,7 +248,7 @@ impl SqlStack {
     async fn control<T, F>(&self, fleet: &Fleet, call: impl FnOnce(Arc<Control>) -> F) -> Option<T>
     where
         T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
+        F: Future<Output = T> + 'static,
     {
         let machine = fleet.any_machine();
         fleet.on(machine, |_| call(self.listing.nodes.lock()[&machine].control.clone())).await

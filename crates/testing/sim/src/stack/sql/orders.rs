@@ -25,7 +25,7 @@ pub struct Scene {
     pub stack: SqlStack,
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     cells: usize,
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
@@ -33,7 +33,7 @@ fn play<F: Future<Output = ()> + Send + 'static>(
 }
 
 /// The one tenant is in the first cell.
-pub fn play_on<F: Future<Output = ()> + Send + 'static>(
+pub fn play_on<F: Future<Output = ()> + 'static>(
     cells: usize,
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Send + 'static,
@@ -57,10 +57,7 @@ pub fn play_on<F: Future<Output = ()> + Send + 'static>(
 }
 
 impl Scene {
-    pub async fn at<
-        T: Send + 'static,
-        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
-    >(
+    pub async fn at<T: Send + 'static, F: Future<Output = rookery_control::Result<T>> + 'static>(
         &self,
         machine: usize,
         call: impl Fn(Arc<Control>) -> F,

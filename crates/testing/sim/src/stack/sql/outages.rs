@@ -77,7 +77,7 @@ impl TwoCells {
         session.run_script("INSERT INTO beat VALUES (1)").await.unwrap();
     }
 
-    async fn at<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    async fn at<T: Send + 'static, F: Future<Output = T> + 'static>(
         &self,
         machine: usize,
         call: impl FnOnce(Arc<Control>) -> F,
@@ -91,7 +91,7 @@ impl TwoCells {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(story: impl Fn(TwoCells) -> F) {
+fn play<F: Future<Output = ()> + 'static>(story: impl Fn(TwoCells) -> F) {
     let (world, stack) = (World::new(0), SqlStack::new(CELLS.len(), CELL_NODES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

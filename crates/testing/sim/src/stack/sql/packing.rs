@@ -225,7 +225,7 @@ impl Flight {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, story: impl FnOnce(Flight) -> F) {
+fn play<F: Future<Output = ()> + 'static>(seed: u64, story: impl FnOnce(Flight) -> F) {
     let (world, stack) = (World::new(seed), SqlStack::new(TENANTS, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

@@ -79,7 +79,7 @@ fn forwarded(status: &FleetStatus) -> u64 {
     status.nodes.iter().map(|node| node.entered_elsewhere).sum()
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(tell: impl FnOnce(Story) -> F) {
+fn play<F: Future<Output = ()> + 'static>(tell: impl FnOnce(Story) -> F) {
     let (world, stack) = (World::new(0), SqlStack::new(TENANTS, MACHINES).with_names());
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

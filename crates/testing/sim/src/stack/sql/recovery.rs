@@ -37,14 +37,14 @@ struct Scene {
     stack: SqlStack,
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     (machines, cell_nodes): (usize, usize),
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
     play_seed(0, (machines, cell_nodes), act);
 }
 
-fn play_seed<F: Future<Output = ()> + Send + 'static>(
+fn play_seed<F: Future<Output = ()> + 'static>(
     seed: u64,
     (machines, cell_nodes): (usize, usize),
     act: impl FnOnce(Scene) -> F + Send + 'static,
@@ -53,7 +53,7 @@ fn play_seed<F: Future<Output = ()> + Send + 'static>(
 }
 
 /// Before `fleet upgrade` and after it.
-fn play_in_both_formats<F: Future<Output = ()> + Send + 'static>(
+fn play_in_both_formats<F: Future<Output = ()> + 'static>(
     (machines, cell_nodes): (usize, usize),
     act: impl FnOnce(Scene) -> F + Clone + Send + 'static,
 ) {
@@ -62,7 +62,7 @@ fn play_in_both_formats<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-fn play_on<F: Future<Output = ()> + Send + 'static>(
+fn play_on<F: Future<Output = ()> + 'static>(
     seed: u64,
     machines: usize,
     stack: SqlStack,
@@ -99,7 +99,7 @@ impl Scene {
     /// On any node that runs, until the answer is not to try again.
     async fn call<T: Send + 'static, F>(&self, call: impl Fn(Arc<Control>) -> F) -> Result<T, Error>
     where
-        F: Future<Output = Result<T, Error>> + Send + 'static,
+        F: Future<Output = Result<T, Error>> + 'static,
     {
         let is_final = |it: &Result<T, Error>| !matches!(it, Err(Error::Unavailable(_)));
         let attempt = async || self.stack.control(&self.fleet, &call).await.filter(is_final);
@@ -1331,7 +1331,7 @@ fn a_drain_denies_no_node_that_is_back_and_has_yet_to_be_listed() {
 }
 
 impl Scene {
-    async fn at<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    async fn at<T: Send + 'static, F: Future<Output = T> + 'static>(
         &self,
         machine: usize,
         call: impl FnOnce(Arc<Control>) -> F,

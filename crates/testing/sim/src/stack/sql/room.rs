@@ -40,7 +40,7 @@ struct Scene {
     stack: SqlStack,
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(act: impl FnOnce(Scene) -> F + Send + 'static) {
+fn play<F: Future<Output = ()> + 'static>(act: impl FnOnce(Scene) -> F + Send + 'static) {
     let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
     let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
     let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
@@ -87,7 +87,7 @@ impl Scene {
         (0..MACHINES).for_each(|it| self.fleet.wires.mend(it, 1));
     }
 
-    async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    async fn call<T: Send + 'static, F: Future<Output = Result<T>> + 'static>(
         &self,
         call: impl FnOnce(Arc<Control>) -> F + Send + 'static,
     ) -> Result<T> {
@@ -179,7 +179,7 @@ impl Scene {
     }
 
     /// Has every awake leader of a database's partition keep what `take` returns, for [`REST`].
-    fn at_each_leader<T: Send, F: Future<Output = T> + Send + 'static>(
+    fn at_each_leader<T: Send, F: Future<Output = T> + 'static>(
         &self,
         take: impl Fn(Arc<Leader>) -> F,
     ) {

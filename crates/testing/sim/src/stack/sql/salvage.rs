@@ -26,14 +26,14 @@ pub(super) struct Scene {
     pub stack: SqlStack,
 }
 
-pub(super) fn play<F: Future<Output = ()> + Send + 'static>(
+pub(super) fn play<F: Future<Output = ()> + 'static>(
     machines: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,
 ) {
     play_in_cells(machines, machines, act);
 }
 
-pub(super) fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
+pub(super) fn play_in_cells<F: Future<Output = ()> + 'static>(
     machines: usize,
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Copy + Send + 'static,

@@ -193,7 +193,7 @@ impl Shopper<'_> {
     }
 }
 
-fn in_a_shop<F: Future<Output = ()> + Send>(
+fn in_a_shop<F: Future<Output = ()>>(
     seeds: std::ops::Range<u64>,
     story: impl Fn(Shop) -> F + Clone + Send + 'static,
 ) {
@@ -212,7 +212,7 @@ fn in_a_shop<F: Future<Output = ()> + Send>(
     }
 }
 
-fn whole_and_split<F: Future<Output = ()> + Send>(
+fn whole_and_split<F: Future<Output = ()>>(
     seeds_each: u64,
     story: impl Fn(Shop) -> F + Clone + Send + 'static,
 ) {

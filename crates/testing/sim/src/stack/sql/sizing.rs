@@ -206,7 +206,7 @@ impl Life {
     }
 }
 
-fn simulate<F: Future<Output = ()> + Send + 'static>(story: fn(Life) -> F) {
+fn simulate<F: Future<Output = ()> + 'static>(story: fn(Life) -> F) {
     let (world, stack) = (World::new(1), SqlStack::new(2, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

@@ -129,7 +129,7 @@ impl Story {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, tell: impl FnOnce(Story) -> F) {
+fn play<F: Future<Output = ()> + 'static>(seed: u64, tell: impl FnOnce(Story) -> F) {
     let (world, stack) = (World::new(seed), SqlStack::new(TENANTS, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

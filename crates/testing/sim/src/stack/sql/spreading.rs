@@ -138,7 +138,7 @@ impl Story {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     machines: usize,
     cell_nodes: usize,
     tell: impl FnOnce(Story) -> F,

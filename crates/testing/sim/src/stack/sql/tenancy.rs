@@ -17,7 +17,7 @@ use crate::world::{Process, World};
 
 const REST: Duration = Duration::from_secs(6);
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     machines: usize,
     act: impl FnOnce(Arc<Fleet>, SqlStack) -> F + Send + 'static,
 ) {

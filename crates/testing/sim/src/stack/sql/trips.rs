@@ -135,7 +135,7 @@ impl Stage {
     }
 }
 
-pub(super) fn play<F: Future<Output = ()> + Send>(story: impl FnOnce(Stage) -> F + Send + 'static) {
+pub(super) fn play<F: Future<Output = ()>>(story: impl FnOnce(Stage) -> F + Send + 'static) {
     let (world, stack) = (World::new(0), SqlStack::new(1, 4));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, 4, Box::new(stack.clone()));

@@ -202,11 +202,11 @@ async fn text(client: &Client, query: &str) -> String {
     Vec::from_iter(rows).join("\n")
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(story: impl Fn(Story) -> F) {
+fn play<F: Future<Output = ()> + 'static>(story: impl Fn(Story) -> F) {
     play_on(SqlStack::new(1, MACHINES), story);
 }
 
-fn play_on<F: Future<Output = ()> + Send + 'static>(stack: SqlStack, story: impl Fn(Story) -> F) {
+fn play_on<F: Future<Output = ()> + 'static>(stack: SqlStack, story: impl Fn(Story) -> F) {
     let world = World::new(0);
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));

@@ -39,7 +39,7 @@ impl Story {
 }
 
 /// The directory's replica is one of those that a node has in memory.
-fn play<F: Future<Output = ()> + Send>(
+fn play<F: Future<Output = ()>>(
     loaded_replicas_max: usize,
     tell: impl FnOnce(Story) -> F + Send + 'static,
 ) {

@@ -196,14 +196,14 @@ impl Trial {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     cell_nodes: usize,
     story: impl FnOnce(Trial) -> F + Send + 'static,
 ) {
     play_with_seed(0, cell_nodes, story);
 }
 
-fn play_with_seed<F: Future<Output = ()> + Send + 'static>(
+fn play_with_seed<F: Future<Output = ()> + 'static>(
     seed: u64,
     cell_nodes: usize,
     story: impl FnOnce(Trial) -> F + Send + 'static,

@@ -12,7 +12,7 @@ impl Bank {
         call: impl FnOnce(Arc<Control>) -> F,
     ) -> rookery_control::Result<T>
     where
-        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
+        F: Future<Output = rookery_control::Result<T>> + 'static,
     {
         let control = self.stack.listing.nodes.lock()[&machine].control.clone();
         self.fleet.on(machine, |_| call(control)).await.unwrap()

@@ -140,14 +140,14 @@ impl Story {
     }
 }
 
-fn play<F: Future<Output = ()> + Send + 'static>(
+fn play<F: Future<Output = ()> + 'static>(
     seed: u64,
     tell: impl FnOnce(Story) -> F + Send + 'static,
 ) {
     play_in_cells(1, seed, tell);
 }
 
-fn play_in_cells<F: Future<Output = ()> + Send + 'static>(
+fn play_in_cells<F: Future<Output = ()> + 'static>(
     cells: usize,
     seed: u64,
     tell: impl FnOnce(Story) -> F + Send + 'static,

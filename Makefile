@@ -6,7 +6,6 @@ export PATH := /usr/lib/ccache:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
 # The binary that is shipped and measured, target/release/rookery, and the programs that measure it.
 build: prerequisites
-	cargo build --release --workspace --lib --bin rookery-bench --bin rookery-sim
 	scripts/build
 
 # The same programs in target/quick, for daily work.
@@ -19,16 +18,22 @@ lint: prerequisites
 	cargo fmt --all --check
 	cargo clippy --profile quick --workspace --all-targets --target-dir target/lint -- -D warnings
 
-# What a change must pass: the lints, and all tests. Those from end to end drive the shipped binary.
+# What a change must pass: the lints, and all tests, on the quick build.
 test: prerequisites
-	$(MAKE) --jobs 3 --output-sync server lint test-programs
-	export ROOKERY_BIN="$(CURDIR)/target/release/rookery"; cargo test --profile quick --workspace && tests/known-issues/run
-
-server:
-	scripts/build
+	$(MAKE) --jobs 2 --output-sync --old-file prerequisites lint test-programs
+	tests/known-issues/run --check-list
+	cargo test --profile quick --workspace
 
 test-programs:
 	cargo build --profile quick --workspace --all-targets
+
+# What a release must pass as well: the tests from end to end, on the binary that is shipped.
+test-shipped: build
+	ROOKERY_BIN="$(CURDIR)/target/release/rookery" cargo test --profile quick --workspace --test end_to_end
+
+# Shows each bug of docs/known-issues.md, and fails if one no longer shows. For some: make known-issues ISSUES=sessions/
+known-issues: quick
+	ROOKERY_BIN=target/quick/rookery tests/known-issues/run $(ISSUES)
 
 # A Debian package with the systemd unit, in target/package.
 package: build
@@ -204,8 +209,8 @@ siege: build
 siege-of-disks: build
 	unshare --map-root-user --mount target/release/rookery-bench siege --dir /tmp/rookery-siege --disks 100 --mixes 2
 
-# Starts a local cluster, and runs it through its paces.
-demo: build
+# Starts a local cluster of the quick build, and runs it through its paces.
+demo: quick
 	@scripts/demo
 
 prerequisites:

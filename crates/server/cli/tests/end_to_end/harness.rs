@@ -218,7 +218,7 @@ impl Ports {
     }
 }
 
-/// `make test` names the shipped binary in `ROOKERY_BIN`.
+/// `make test-shipped` names the shipped binary in `ROOKERY_BIN`.
 pub fn rookery(words: &str) -> Command {
     let program = std::env::var_os("ROOKERY_BIN").unwrap_or(env!("CARGO_BIN_EXE_rookery").into());
     let mut command = Command::new(program);

@@ -61,12 +61,18 @@ pub trait Env: Send + Sync + 'static {
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
 
+    /// The simulator has none: it replays a stall instead.
+    fn stall_log(&self) -> Option<&dyn StallLog> {
+        None
+    }
+
     /// The simulator says no, so that a failed assertion cannot pass for an error.
     fn contains_panics(&self) -> bool {
         true
     }
 }
 
+use crate::StallLog;
 use crate::panic::{Panicked, contain};
 
 pub type SharedEnv = Arc<dyn Env>;

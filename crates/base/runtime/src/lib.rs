@@ -14,6 +14,7 @@ pub mod format;
 mod future;
 mod network;
 pub mod panic;
+mod stall;
 
 pub use cluster_id::ClusterId;
 pub use env::{Elapsed, Env, Lane, Moment, SharedEnv, UnixMicros};
@@ -22,3 +23,4 @@ pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
     Service, ServiceId, SharedNetwork, heartbeat_interval,
 };
+pub use stall::{StallLog, Waiter};

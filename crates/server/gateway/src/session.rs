@@ -1,5 +1,6 @@
 //! One client's conversation: reading its messages in turn, and simple queries.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use rookery_admission::SessionShare;
 use rookery_backend::pipeline::latest_start;
 use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
 use rookery_budget::prefetch::{Lines, PrefetchList};
-use rookery_runtime::{Moment, UnixMicros};
+use rookery_runtime::{Moment, UnixMicros, Waiter};
 use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Encoding, Error, Notice, Result, SqlState, Text};
 
@@ -148,6 +149,8 @@ impl Session {
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let (mut skipping, mut is_ready) = (false, true);
         let mut exchanges = 0_u32;
+        let (env, tenant) = (self.gateway.env.clone(), self.remote.last_tenant().account.tenant.0);
+        let waiter = Waiter::Session { tenant, pid: self.seat.pid };
         loop {
             // One that came along with the last has been checked along with that.
             let arrived = if is_ready { None } else { self.client.take_frame()? };
@@ -169,23 +172,12 @@ impl Session {
             self.is_extended = tag != b'Q';
             let mut result = match tag {
                 b'X' => return Ok(()),
-                b'S' => self.end_implicit().await,
                 // COPY data may still be on its way when the COPY fails.
-                _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
-                _ => match self.admit_message(tag, body) {
-                    Ok(body) => match tag {
-                        b'Q' => self.query(body).await,
-                        b'P' => self.parse(body).await,
-                        b'B' => self.bind(body),
-                        b'D' => self.describe(body).await,
-                        b'E' => self.execute(body).await,
-                        b'C' => self.close(body),
-                        b'H' => self.client.flush().await,
-                        b'F' => Err(Error::unsupported("the fast-path function call")),
-                        _ => return Err(violation(format!("invalid frontend message type {tag}"))),
-                    },
-                    Err(error) => Err(error),
-                },
+                _ if tag != b'S' && (skipping || matches!(tag, b'd' | b'c' | b'f')) => continue,
+                b'S' | b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' | b'H' | b'F' => {
+                    env.log_if_stalled(waiter, pin!(self.answer(tag, body))).await
+                }
+                _ => return Err(violation(format!("invalid frontend message type {tag}"))),
             };
             if result.is_ok() && !skipping && matches!(tag, b'S' | b'Q') {
                 result = self.confirm_locks_once().await;
@@ -208,6 +200,23 @@ impl Session {
             } else {
                 self.flush_if_full().await?;
             }
+        }
+    }
+
+    async fn answer(&mut self, tag: u8, body: Result<BytesMut>) -> Result<()> {
+        if tag == b'S' {
+            return self.end_implicit().await;
+        }
+        let body = self.admit_message(tag, body)?;
+        match tag {
+            b'Q' => self.query(body).await,
+            b'P' => self.parse(body).await,
+            b'B' => self.bind(body),
+            b'D' => self.describe(body).await,
+            b'E' => self.execute(body).await,
+            b'C' => self.close(body),
+            b'H' => self.client.flush().await,
+            _ => Err(Error::unsupported("the fast-path function call")),
         }
     }
 

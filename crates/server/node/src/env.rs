@@ -11,11 +11,12 @@ use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
 use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, STACK_BYTES, uninterruptible};
-use rookery_runtime::{Env, Lane, Moment, UnixMicros};
+use rookery_runtime::{Env, Lane, Moment, StallLog, UnixMicros};
 use rustix::thread::gettid;
 
 use crate::threads::priority::{DEMOTED_NICENESS, demote, wake_promptly};
 use crate::threads::scheduler::Scheduler;
+use crate::threads::stalls::Stalls;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -24,14 +25,17 @@ pub struct ServerEnv {
     log: mpsc::Sender<Job>,
     background: mpsc::Sender<Job>,
     background_tasks: mpsc::Sender<Job>,
+    stalls: Stalls,
 }
 
 impl ServerEnv {
     pub fn start(cores: usize) -> io::Result<ServerEnv> {
+        let background = start_lane("rookery-plan", || demote(gettid(), DEMOTED_NICENESS))?;
         Ok(ServerEnv {
             scheduler: Scheduler::start(cores)?,
             log: start_lane("rookery-log", wake_promptly)?,
-            background: start_lane("rookery-plan", || demote(gettid(), DEMOTED_NICENESS))?,
+            stalls: Stalls::new(background.clone()),
+            background,
             // They take locks that workers want, and repairs wait for them.
             background_tasks: start_lane("rookery-control", || {
                 demote(gettid(), DEMOTED_NICENESS / 2)
@@ -116,6 +120,10 @@ impl Env for ServerEnv {
 
     fn fill_random(&self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
+    }
+
+    fn stall_log(&self) -> Option<&dyn StallLog> {
+        Some(&self.stalls)
     }
 }
 

@@ -60,7 +60,7 @@ use rookery_budget::Budget;
 use rookery_cluster::{Cluster, CopyThrottle, Delays, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::Account;
-use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
+use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, Waiter, format};
 use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
 pub use crashes::Crashes;
@@ -166,7 +166,11 @@ impl Backend {
         request: &[u8],
     ) -> Reply {
         match self.charge_request(caller, account, &step, request) {
-            Ok(_reservation) => self.step(leader, caller, &account, &step).await,
+            Ok(_reservation) => {
+                let waiter = Waiter::Step { tenant: account.tenant.0, pid: step.session.pid };
+                let reply = pin!(self.step(leader, caller, &account, &step));
+                self.env.log_if_stalled(waiter, reply).await
+            }
             Err(error) => Reply::failure(error),
         }
     }

@@ -1,12 +1,14 @@
 //! What a host watches and bills by. `make console` tries the console itself, in a browser.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::process::Command;
+use std::{fs, thread};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, connect, eventually, rookery, sql, success, text, try_sql};
+use crate::harness::{
+    Cluster, connect, eventually, open_write, rookery, sql, success, text, try_sql,
+};
 
 const ALERTS: &str = include_str!("../../../../../deploy/alerts.yml");
 const GUIDE: &str = include_str!("../../../../../docs/operating.md");
@@ -207,4 +209,31 @@ fn replicas_are_compared_on_command() {
     assert_eq!(all["databases"], 1);
     assert_eq!(cluster.json("fleet status")["alerts"], serde_json::json!([]));
     cluster.refuses("fleet verify nothing", "there is no database");
+}
+
+#[test]
+fn a_statement_that_waits_for_long_is_logged_with_what_it_waits_for_and_goes_on() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    let leader = cluster.leader("shop");
+    let gateway = (leader + 1) % 3;
+    let mut holder = open_write(&url, "UPDATE t SET n = n + 1 WHERE id = 1");
+    let mut waiter = connect(&cluster.url_at(&url, gateway)).unwrap();
+    let pid: i32 = waiter.query_one("SELECT pg_backend_pid()", &[]).unwrap().get(0);
+    let waiting = thread::spawn(move || waiter.execute("UPDATE t SET n = n + 1 WHERE id = 1", &[]));
+
+    for (node, function) in [(gateway, "TcpNetwork::call"), (leader, "LocalTransaction::")] {
+        eventually("a report", || {
+            let log = fs::read_to_string(text(&cluster.node(node)["log"])).unwrap();
+            let mut reports = log.lines().filter(|it| it.contains("a statement is still waiting"));
+            reports
+                .any(|it| it.contains(&format!("pid: {pid} ")) && it.contains(function))
+                .then_some(())
+        });
+    }
+    holder.batch_execute("COMMIT").unwrap();
+    assert_eq!(waiting.join().unwrap().unwrap(), 1);
+    assert_eq!(sql(&url, "SELECT n FROM t"), "2");
 }

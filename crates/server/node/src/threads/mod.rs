@@ -5,5 +5,6 @@ pub mod cpu;
 pub mod priority;
 pub mod scheduler;
 pub mod spares;
+pub mod stalls;
 pub mod thread_clock;
 pub mod watchdog;

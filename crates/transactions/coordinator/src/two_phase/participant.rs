@@ -210,7 +210,9 @@ impl LeaderService for Services {
                 }
                 _ => (None, kv::Error::Panicked),
             };
-            let answer = self.0.env.contain(pin!(self.serve(&site, caller, request))).await;
+            let waiter = rookery_runtime::Waiter::Request { partition: leader.partition().0 };
+            let answer = pin!(self.serve(&site, caller, request));
+            let answer = self.0.env.contain(pin!(self.0.env.log_if_stalled(waiter, answer))).await;
             answer.unwrap_or_else(|Panicked| {
                 drop(guest.and_then(|owner| site.take_guest(owner)));
                 reply(Err::<(), _>(error))

@@ -18,6 +18,5 @@ displaces the list that has the logins of later databases, which earlier builds 
 See `election_after_a_rewind_keeps_the_former_list.py` and `old_disks_unlist_later_databases.py` in `tests/known-issues/replicas`.
 A later test showed that a version does not tell which history a list is of. If the lost history had no election, the old disks' first list is the higher one, and removes the other as soon as they start, as in earlier builds.
 
-**Another that is open.** The first form of the simulator's test never made a higher version, and so passed without the fix. Once it did, by resizing, the simulator found that the old disks are backed up
-as they start, and that `db rewind --to latest` then lacks an archived commit. That backup seems to be taken for the latest state. It has not been tried on real processes, and no fix was tried:
-`a_rewind_to_latest_passes_over_a_backup_of_old_disks`.
+The first form of the simulator's test never made a higher version, and so passed without the fix. Once it did, by resizing, it found that
+[a backup of old disks passed for the latest](backup-of-old-disks-passed-for-the-latest.md).

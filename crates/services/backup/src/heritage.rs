@@ -47,18 +47,19 @@ impl Backups {
     }
 
     /// The same for a former state whose disks are lost or old, so that only its archive knows what it came to.
-    /// The heir may be what those old disks had.
+    /// The heir was filled from `source`, which may be what those old disks had.
     pub async fn hand_down_archived(
         &self,
         former: &Series,
         (heir, account): (&Placed, Account),
-        may_be_of_disks: bool,
+        source: &Source,
+        is_stopped: bool,
     ) -> Result<()> {
         let mut backups = self.backups_in(former).await?;
-        // WITNESS-1: the archive continues no backup of old disks.
-        let is_continued = |it: &Entry| it.manifest.as_ref().is_ok_and(|it| it.log_start.is_some());
-        let is_of_disks = may_be_of_disks && !backups.first().is_some_and(is_continued);
-        backups.retain(|it| !is_of_disks || is_continued(it));
+        let is_suspect = |it: &Entry| is_stopped && it.may_be_of_old_disks();
+        let is_of_disks = source.address.parent() == Some(former.clone().of_old_disks().folder())
+            || backups.iter().any(|it| it.address == source.address && is_suspect(it));
+        backups.retain(|it| !is_suspect(it));
         let mut heritage = self.last_heritage(&backups).await?;
         if is_of_disks {
             heritage = heritage.shared_with(&self.assign(heir, &Task::Bequeath).await?);

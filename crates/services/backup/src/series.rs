@@ -6,6 +6,7 @@
 //! ROOT/shop/5f3a9c1e-t12-0-7000000f1.removed          a tombstone: cluster, tenant, first and last id
 //! ROOT/shop/20270105T020000Z-5f3a9c1e.0b17d2e4-t12-9000000c2/  on a later `branch` of that cluster
 //! ROOT/shop/5f3a9c1e.0b17d2e4-t12.adopted            empty: the earlier branches are that one's alone
+//! ROOT/shop.old-disks/20270106T090000Z-5f3a9c1e-t12-6000000b1/  of disks that lacked archived commits
 //! ```
 //!
 //! Names are used again, and clusters may share a root, so one folder can hold several series. Within
@@ -39,6 +40,8 @@ pub(crate) const OWNER: &str = "customer";
 /// Of an empty file in a backup's folder, after the name that the folder was given.
 pub(crate) const NAME_SUFFIX: &str = ".name";
 pub(crate) const ADOPTED_SUFFIX: &str = ".adopted";
+/// No database has a dot in its name.
+const OLD_DISKS_SUFFIX: &str = ".old-disks";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 /// Each look but the first follows a removal that fell inside the one before.
 const LOOKS_MAX: usize = 8;
@@ -57,6 +60,13 @@ pub struct Entry {
     pub address: Address,
     pub manifest: Result<Manifest>,
     pub(crate) is_renamed: bool,
+}
+
+impl Entry {
+    /// Builds before format 12 broke WITNESS-3. No archive continues what they took of old disks.
+    pub fn may_be_of_old_disks(&self) -> bool {
+        self.manifest.as_ref().is_ok_and(|it| it.format < Format::TWELVE && it.log_start.is_none())
+    }
 }
 
 /// A sound backup.
@@ -185,6 +195,15 @@ fn may_be_later(renamed: &Manifest, other: &Manifest, is_any_tenant_meant: bool)
 impl Series {
     pub fn folder(&self) -> Address {
         self.root.join(&self.database)
+    }
+
+    /// Where the same tenant is backed up though it lacks archived commits (WITNESS-3).
+    pub fn of_old_disks(self) -> Series {
+        Series { database: self.database + OLD_DISKS_SUFFIX, ..self }
+    }
+
+    pub(crate) fn is_of_old_disks(&self) -> bool {
+        self.database.ends_with(OLD_DISKS_SUFFIX)
     }
 
     /// Of the branch that is written to.

@@ -145,7 +145,10 @@ impl Backups {
         if let Some(not_due) = order.need.not_due(whole, taken_at) {
             return Ok(not_due);
         }
-        let log_positions = self.log_positions(home).await?;
+        let log_positions = match order.series.is_of_old_disks() {
+            true => None,
+            false => self.log_positions(home).await?,
+        };
         if log_positions.is_none() && order.need.not_due(latest.as_ref(), taken_at).is_some() {
             return Err(Error::Interrupted(UNCONTINUED.into()));
         }

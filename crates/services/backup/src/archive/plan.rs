@@ -227,6 +227,17 @@ impl Backups {
                 Some(Ok((backup, Some(replay)))) if replay.cut.timestamp > taken_at.into() => {
                     Ok((backup, Some(replay)))
                 }
+                Some(archived) if self.is_rival_of_archive(entry, taken_at).await? => {
+                    match moment {
+                        Moment::LastWhole => archived,
+                        _ => Err(Error::Refused(format!(
+                            "its latest backup may be of old disks that lacked archived commits; restore \
+                             {} by itself, or a moment before {}",
+                            entry.address,
+                            written(taken_at, false)
+                        ))),
+                    }
+                }
                 _ if moment == Moment::Latest
                     && self.has_commits_after(entry, manifest).await? =>
                 {
@@ -241,6 +252,13 @@ impl Backups {
             };
         }
         self.plan_from(&bases, moment, tenant).await
+    }
+
+    /// Under a schedule, any other backup is continued as soon as no large transaction is open.
+    async fn is_rival_of_archive(&self, backup: &Entry, taken_at: UnixMicros) -> Result<bool> {
+        let archive = archive_of(&backup.address).filter(|_| backup.may_be_of_old_disks());
+        let Some(archive) = archive else { return Ok(false) };
+        Ok(self.last_attested(&archive).await? > Some(taken_at))
     }
 
     async fn has_commits_after(&self, backup: &Entry, manifest: &Manifest) -> Result<bool> {

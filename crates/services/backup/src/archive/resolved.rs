@@ -191,6 +191,7 @@ impl Backups {
             match agrees {
                 Some(true) => {}
                 Some(false) => {
+                    self.archiver.policy.stop_tenant(partition).await;
                     return Err(Error::Refused("it lacks commits that its archive has".into()));
                 }
                 None if env.now() < deadline => env.sleep(UPLOAD_POLL).await,
@@ -214,18 +215,16 @@ impl Backups {
     }
 
     /// [`LogStart::after`] for a backup whose snapshot is yet to be taken, if an archive will continue it.
+    /// It fails on old disks (WITNESS-3), also while the schedule is paused.
     pub(crate) async fn log_positions(
         &self,
         home: &Leader,
     ) -> Result<Option<Vec<(PartitionId, u64)>>> {
+        let all = home.layout().partitions();
+        let ends: Vec<LogEnd> = self.ask_each(&all, Request::End).await?;
         if !self.is_archiving() {
             return Ok(None);
         }
-        let all = home.layout().partitions();
-        let ends: Vec<LogEnd> = match self.ask_each(&all, Request::End).await {
-            Err(Error::Refused(_)) => return Ok(None), // WITNESS-1
-            ends => ends?,
-        };
         Ok(all
             .iter()
             .zip(ends)

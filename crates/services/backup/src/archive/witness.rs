@@ -7,6 +7,8 @@
 //! WITNESS-1. Until it has passed, a replica adds nothing to the archive, and no backup or resolved timestamp
 //!            names an index of its log.
 //! WITNESS-2. If it fails, that stays so, and its tenant is stopped. Both histories are then still there.
+//! WITNESS-3. No backup joins a tenant's series until all its leaders have passed. Whoever chooses the old disks'
+//!            history has them backed up into a folder of their own, where nothing takes that for the latest.
 
 use std::collections::BTreeMap;
 

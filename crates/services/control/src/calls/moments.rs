@@ -1,7 +1,7 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Entry, Moment, Need, Plan, Reachable, lineage_id};
+use rookery_backup::{Address, Entry, Moment, Need, Order, Plan, Reachable, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
@@ -101,7 +101,9 @@ impl Control {
         let is_earlier =
             |name: &str| earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name);
         let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);
-        Ok(self.backups.list(&own.folder(), Some(&archive.writer), is_its).await?)
+        let mut backups = self.backups.list(&own.folder(), Some(&archive.writer), is_its).await?;
+        backups.retain(|it| !(record.lacks_archived_commits() && it.may_be_of_old_disks()));
+        Ok(backups)
     }
 
     /// The same for the database that had the name at `place` last. Only one that is still kept knows its earlier states.
@@ -213,8 +215,10 @@ impl Control {
             // Its log cannot continue its archive, so its rows go on as another tenant's.
             None if record.lacks_archived_commits() => {
                 let partitions = Vec::from_iter(record.serving().map(|it| it.placed()));
-                self.backups.back_up(&archive.order(&record, Need::Current), &partitions).await?;
-                (series.folder(), None)
+                let series = series.clone().of_old_disks(); // WITNESS-3
+                let order = Order { series, ..archive.order(&record, Need::Current) };
+                self.backups.back_up(&order, &partitions).await?;
+                (order.series.folder(), None)
             }
             None => {
                 return Err(Error::Invalid(

@@ -91,8 +91,7 @@ impl DirectoryLeader {
         if self.cluster().format() < Format::NINE {
             return Ok(None);
         }
-        let Some(BackupJob::RestoreAt { source, replay, .. }) = restored.backup_job.as_deref()
-        else {
+        let Some(BackupJob::RestoreAt { source, .. }) = restored.backup_job.as_deref() else {
             return Ok(None);
         };
         let series = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?.series(&former);
@@ -100,9 +99,8 @@ impl DirectoryLeader {
         if self.withdrawer().knows_present(&former).await {
             return Ok(backups.rival_heritage(&series, &former.home().placed(), source).await?);
         }
-        let may_be_of_disks = former.lacks_archived_commits() && replay.is_none();
         let heir = (&restored.home().placed(), restored.account());
-        backups.hand_down_archived(&series, heir, may_be_of_disks).await?;
+        backups.hand_down_archived(&series, heir, source, former.lacks_archived_commits()).await?;
         Ok(None)
     }
 

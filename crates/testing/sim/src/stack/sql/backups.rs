@@ -8,6 +8,7 @@ mod clocks;
 mod damage;
 mod former_lives;
 mod moments;
+mod old_disks;
 mod reach;
 mod rewinds;
 
@@ -372,9 +373,19 @@ fn play_on<T: Send + 'static, F: Future<Output = T> + 'static>(
     machines: usize,
     seed: u64,
     story: impl FnOnce(Arc<Bank>) -> F,
+    chance: impl FnMut(&Arc<Bank>, usize),
+) -> T {
+    play_with(SqlStack::new(1, machines), machines, seed, story, chance)
+}
+
+fn play_with<T: Send + 'static, F: Future<Output = T> + 'static>(
+    stack: SqlStack,
+    machines: usize,
+    seed: u64,
+    story: impl FnOnce(Arc<Bank>) -> F,
     mut chance: impl FnMut(&Arc<Bank>, usize),
 ) -> T {
-    let (world, stack) = (World::new(seed), SqlStack::new(1, machines));
+    let world = World::new(seed);
     let recording = std::env::var_os("TRACE").map(|_| crate::trace::record(&world, true));
     let _told = recording.as_ref().map(|(trace, _)| crate::trace::TellOnFailure(trace.clone()));
     let outside = Process::new(&world, String::new());

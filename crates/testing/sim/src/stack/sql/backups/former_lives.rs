@@ -239,9 +239,8 @@ fn a_cluster_that_has_gone_on_from_old_disks_is_restored_as_it_was_last() {
     go_on_from_old_disks(false);
 }
 
-/// A known issue. The old disks have another rate than the last backup, and so are backed up at once.
+/// The old disks have another rate than the last backup, and so a backup is due at once.
 #[test]
-#[should_panic(expected = "the rewind lacks a commit")]
 fn a_rewind_to_latest_passes_over_a_backup_of_old_disks() {
     go_on_from_old_disks(true);
 }

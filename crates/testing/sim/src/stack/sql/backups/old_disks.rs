@@ -1,0 +1,124 @@
+//! Disks that were put back take nothing from what the place has of the history that they left.
+
+use rookery_control::api::{ResizeDatabase, RewindDatabase};
+use rookery_runtime::format::Format;
+
+use super::moments::{DAY_SECONDS, lose};
+use super::reach::recovered;
+use super::*;
+
+impl Bank {
+    /// Runs `lost`, and then starts every node on its disk from before.
+    pub(super) async fn put_disks_back_after<T>(&self, lost: impl Future<Output = T>) -> T {
+        let fleet = &self.fleet;
+        self.wait(200).await;
+        let disks = Vec::from_iter(fleet.machines().map(|it| fleet.back_up(it)));
+        let outcome = lost.await;
+        self.wait(5).await;
+        fleet.machines().for_each(|it| fleet.restore(it, &disks[it]));
+        fleet.machines().for_each(|it| fleet.start(it));
+        self.wait(5).await;
+        fleet.machines().for_each(|it| fleet.accept(fleet.id(it)));
+        outcome
+    }
+
+    pub(super) async fn await_stop(&self) {
+        self.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
+        let is_stopped = async || self.show(0).await.failure.filter(|it| it.contains("is stopped"));
+        self.fleet.insist("be stopped", is_stopped).await;
+    }
+
+    pub(super) async fn set_rate(&self, tps: u32) {
+        let order = move || ResizeDatabase { size_bytes: None, tps: Some(tps) };
+        self.call(
+            "resize",
+            |it| async move { it.resize_database(&Operator, &name(0), order()).await },
+        )
+        .await;
+    }
+
+    /// Begins to go on with the old disks' history, and calls that off once they are backed up.
+    async fn back_up_old_disks(&self) {
+        self.stack.listing.files.withholds_rows.store(true, Relaxed);
+        let order = RewindDatabase { to: "present".into() };
+        let rewind =
+            async |it: Arc<Control>| it.rewind_database(&Operator, &name(0), order, None).await;
+        let restore = self.call_at(0, rewind).await.unwrap().name;
+        let call_off = async move |it: Arc<Control>| it.purge_database(&Operator, &restore).await;
+        self.call_at(0, call_off).await.unwrap();
+        self.stack.listing.files.withholds_rows.store(false, Relaxed);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Occasion {
+    Schedule,
+    OrderInAPause,
+    PresentThatIsCalledOff,
+}
+
+#[test]
+fn no_backup_of_old_disks_passes_for_the_latest() {
+    let story = async |bank: Arc<Bank>, partitions, occasion| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        if occasion == Occasion::OrderInAPause {
+            bank.schedule(0).await;
+        }
+        let lost = async {
+            bank.schedule(DAY_SECONDS).await;
+            bank.pay().await;
+            if occasion == Occasion::Schedule {
+                // The old disks have another rate than the last backup, which makes one due.
+                bank.set_rate(1000).await;
+            }
+            bank.back_up_anew().await
+        };
+        let backup = bank.put_disks_back_after(lost).await;
+        if occasion == Occasion::OrderInAPause {
+            bank.order_backup(true).await;
+            assert!(bank.await_backup().await.unwrap().contains("that its archive has"));
+        }
+        bank.await_stop().await;
+        if occasion == Occasion::PresentThatIsCalledOff {
+            bank.back_up_old_disks().await;
+        }
+        bank.wait(20).await;
+        assert_eq!(bank.listed().await[0].address, backup);
+        let remains = lose(&bank);
+        assert_eq!(bank.entries(bank.restore_at("latest").await.unwrap()).await, 1);
+        bank.rewind("latest").await;
+        assert_eq!(bank.entries(0).await, 1);
+        remains
+    };
+    for occasion in [Occasion::Schedule, Occasion::OrderInAPause, Occasion::PresentThatIsCalledOff]
+    {
+        for partitions in [1, 3] {
+            println!("{occasion:?} with {partitions} partitions");
+            let remains = play(0, |bank| story(bank, partitions, occasion), |_, _| {});
+            assert_eq!(recovered(remains, false), Ok(1));
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_an_earlier_release_took_of_old_disks_is_not_restored_as_the_latest() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.put_disks_back_after(bank.pay()).await;
+        bank.await_stop().await;
+        bank.back_up_old_disks().await;
+        bank.rename(".old-disks/", "/");
+        bank.wait(20).await;
+        assert_eq!(bank.listed().await.len(), 2);
+        let remains = lose(&bank);
+        bank.rewind("latest").await;
+        assert_eq!(bank.entries(0).await, 1);
+        remains
+    };
+    let stack = SqlStack::new(1, MACHINES).in_format(Format::ELEVEN, MACHINES);
+    let remains = play_with(stack, MACHINES, 0, story, |_, _| {});
+    assert!(recovered(remains.clone(), false).unwrap_err().contains("may be of old disks"));
+    assert_eq!(recovered(remains, true), Ok(1));
+}

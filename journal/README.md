@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A backup stays while it is young](least-age-of-backups.md)
 - [Archiving what commits did, and not how rows moved](archiving-the-log.md)
 - [What a restore can know](what-a-restore-can-know.md)
+- [The archive's lists of databases](lists-of-databases.md)
 - [An import runs in the command](importing.md)
 
 ## Speed

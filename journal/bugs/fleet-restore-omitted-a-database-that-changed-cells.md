@@ -14,4 +14,4 @@
 
 An independent test of the fix found that a database which came back before its new cell had listed it made its next move wait out the 20 s. That wait now ends (`a_database_that_keeps_changing_cells_waits_for_no_former_move`).
 
-**Still open.** A former cell that goes down in those seconds keeps the database listed through a later drop: `tests/known-issues/archive/former_cell_keeps_a_dropped_database_listed.py`.
+A former cell that went down in those seconds kept the database listed through a later drop. So this fix was [replaced](lists-took-absence-for-an-end.md).

@@ -13,10 +13,10 @@ Disks that have only been switched on remove none, since the higher list may hav
 
 **Cost.** None.
 
-**Still open.** An independent test of the fix found that a change is a poor sign of the operator's choice. An election just after the rewind hides it, and an unrelated change
+**What it left.** An independent test of the fix found that a change is a poor sign of the operator's choice. An election just after the rewind hides it, and an unrelated change
 displaces the list that has the logins of later databases, which earlier builds read if its version was higher. That list is set aside, and their backups stay. The choice should be recorded by the rewind itself.
-See `election_after_a_rewind_keeps_the_former_list.py` and `old_disks_unlist_later_databases.py` in `tests/known-issues/replicas`.
 A later test showed that a version does not tell which history a list is of. If the lost history had no election, the old disks' first list is the higher one, and removes the other as soon as they start, as in earlier builds.
+So this fix was [replaced](lists-took-absence-for-an-end.md).
 
 The first form of the simulator's test never made a higher version, and so passed without the fix. Once it did, by resizing, it found that
 [a backup of old disks passed for the latest](backup-of-old-disks-passed-for-the-latest.md).

@@ -8,15 +8,13 @@ use rookery_runtime::CellId;
 
 use crate::manifest::checksum;
 use crate::series::Name;
-use crate::{Address, Backups, Entry, Error, Listing, Result};
+use crate::{Address, Backups, Entry, Error, Result};
 
 pub(super) const FOLDER: &str = "directory";
 /// Of an empty file after a cell's id, which shows that the cell's directory should be there.
 const CELL_SUFFIX: &str = ".cell";
 /// Of another, which shows that the cell was given up, so that its databases have ended as after a drop.
 const GIVEN_UP_SUFFIX: &str = ".forgotten";
-/// After the name of a list of a history that its cell has left. It may have the only logins of later databases.
-const ABANDONED_SUFFIX: &str = ".abandoned";
 
 fn parse(name: &str) -> Option<(CellId, u64)> {
     let (cell, version) = name.split_once('-')?;
@@ -27,89 +25,94 @@ fn name_of(cell: CellId, version: u64) -> String {
     format!("{cell}-{version:016x}")
 }
 
-/// The latest comes last.
-fn versions_of(cell: CellId, files: &BTreeMap<String, u64>) -> impl Iterator<Item = u64> {
-    files.keys().filter_map(|name| parse(name)).filter(move |it| it.0 == cell).map(|it| it.1)
+/// Or what is wrong with it.
+type ListBytes = std::result::Result<Vec<u8>, String>;
+
+/// The files that an archive's folder of lists had at one time.
+pub struct Shelf {
+    archive: Address,
+    files: BTreeMap<String, u64>,
 }
 
-fn body_of(file: &[u8]) -> Option<Vec<u8>> {
-    file.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum).map(|it| it.0.to_vec())
-}
+impl Shelf {
+    pub fn archive(&self) -> &Address {
+        &self.archive
+    }
 
-fn cells_among(Listing { files, .. }: &Listing) -> BTreeSet<CellId> {
-    let signed = files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
-    let cells = signed.map(CellId).chain(files.keys().filter_map(|name| Some(parse(name)?.0)));
-    cells.filter(|cell| !files.contains_key(&format!("{cell}{GIVEN_UP_SUFFIX}"))).collect()
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    /// The highest version of each cell's list.
+    pub fn latest(&self) -> BTreeMap<CellId, u64> {
+        self.files.keys().filter_map(|name| parse(name)).collect()
+    }
+
+    /// Those that have saved a list, and are not known to be given up.
+    pub fn cells(&self) -> BTreeSet<CellId> {
+        let signed = self.files.keys().filter_map(|it| it.strip_suffix(CELL_SUFFIX)?.parse().ok());
+        let cells = signed.map(CellId).chain(self.latest().into_keys());
+        cells.filter(|cell| !self.files.contains_key(&format!("{cell}{GIVEN_UP_SUFFIX}"))).collect()
+    }
+
+    fn file(&self, name: &str) -> Address {
+        self.archive.join(FOLDER).join(name)
+    }
 }
 
 impl Backups {
-    /// It takes the place of the cell's earlier versions. Without a schedule it only keeps an archive current
-    /// that there is, so that a restore from there lacks no later database.
-    ///
-    /// A later version is a successor's, or is of a history that the cell has left for older disks. That is set aside
-    /// if `is_present` says so, which is asked once the versions have been listed.
-    pub async fn save_directory(
-        &self,
-        cell: CellId,
-        version: u64,
-        mut bytes: Vec<u8>,
-        is_present: impl Future<Output = bool>,
-    ) -> Result<()> {
+    pub async fn shelf(&self, archive: &Address) -> Result<Shelf> {
+        let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
+        Ok(Shelf { archive: archive.clone(), files })
+    }
+
+    /// Of the archive that this cluster writes to.
+    pub async fn own_shelf(&self) -> Result<Shelf> {
         let archive = self.archiver.policy.folder().await;
         let archive =
             archive.ok_or_else(|| Error::Interrupted("the branch is not known yet".into()))?;
         self.check_mount(&archive).await?;
-        let folder = archive.join(FOLDER);
-        let earlier = self.backup_store.list(&folder).await?.files;
-        if earlier.is_empty() && !self.archiver.policy.is_on() {
-            return Ok(());
-        }
+        self.shelf(&archive).await
+    }
+
+    pub async fn save_list(
+        &self,
+        shelf: &Shelf,
+        cell: CellId,
+        version: u64,
+        mut bytes: Vec<u8>,
+    ) -> Result<()> {
         bytes.extend(checksum(&bytes));
-        self.backup_store.put(&folder.join(&name_of(cell, version)), bytes.into()).await?;
+        self.backup_store.put(&shelf.file(&name_of(cell, version)), bytes.into()).await
+    }
+
+    /// Once the cell's list of this version is durable, and has taken the place of its earlier ones.
+    pub async fn retire_lists(&self, shelf: &Shelf, cell: CellId, version: u64) -> Result<()> {
         let sign = format!("{cell}{CELL_SUFFIX}");
-        if !earlier.contains_key(&sign) {
-            self.backup_store.put(&folder.join(&sign), Default::default()).await?;
+        if !shelf.files.contains_key(&sign) {
+            self.backup_store.put(&shelf.file(&sign), Default::default()).await?;
         }
-        let mut others = Vec::from_iter(versions_of(cell, &earlier).filter(|&it| it != version));
-        if others.last().is_some_and(|&it| it > version) && !is_present.await {
-            others.retain(|&it| it < version);
-        }
-        for other in others.into_iter().rev() {
-            let name = name_of(cell, other);
-            if other > version
-                && let Some(bytes) = self.backup_store.get(&folder.join(&name)).await?
-            {
-                self.backup_store
-                    .put(&folder.join(&(name.clone() + ABANDONED_SUFFIX)), bytes)
-                    .await?;
+        let is_earlier =
+            |name: &&String| parse(name).is_some_and(|it| it.0 == cell && it.1 < version);
+        for name in Vec::from_iter(shelf.files.keys().filter(is_earlier)) {
+            // A bucket may forbid removing, and no restore reads them.
+            if self.backup_store.remove(&shelf.file(name)).await.is_err() {
+                break;
             }
-            self.backup_store.remove(&folder.join(&name)).await?;
         }
         Ok(())
     }
 
-    pub async fn directory_versions(&self, archive: &Address, cell: CellId) -> Result<Vec<u64>> {
-        let files = self.backup_store.list(&archive.join(FOLDER)).await?.files;
-        Ok(versions_of(cell, &files).collect())
-    }
-
-    /// The cell's latest, unless it has none that is sound.
-    pub async fn read_directory(&self, archive: &Address, cell: CellId) -> Result<Option<Vec<u8>>> {
-        let Some(version) = self.directory_versions(archive, cell).await?.pop() else {
-            return Ok(None);
-        };
-        let bytes =
-            self.backup_store.get(&archive.join(FOLDER).join(&name_of(cell, version))).await?;
-        Ok(bytes.and_then(|it| body_of(&it)))
+    pub async fn read_list(&self, shelf: &Shelf, cell: CellId, version: u64) -> Result<ListBytes> {
+        let file = shelf.file(&name_of(cell, version));
+        let bytes = self.backup_store.get(&file).await?;
+        let bytes = bytes.ok_or_else(|| Error::Interrupted(format!("{file} was replaced")))?;
+        let sound = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+        Ok(sound.map(|it| it.0.to_vec()).ok_or_else(|| format!("{file} has the wrong checksum")))
     }
 
     pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
-        Ok(!self.directory_versions(archive, cell).await?.is_empty())
-    }
-
-    /// Those that have saved a directory there, and are not known there to be given up.
-    pub async fn archived_cells(&self, archive: &Address) -> Result<BTreeSet<CellId>> {
-        Ok(cells_among(&self.backup_store.list(&archive.join(FOLDER)).await?))
+        Ok(self.shelf(archive).await?.latest().contains_key(&cell))
     }
 
     /// Its directory stays, but is no longer read.
@@ -125,23 +128,15 @@ impl Backups {
     }
 
     /// The latest of each cell, or why it cannot be had.
-    pub async fn read_directories(
-        &self,
-        archive: &Address,
-    ) -> Result<Vec<std::result::Result<Vec<u8>, String>>> {
-        let folder = archive.join(FOLDER);
-        let listing = self.backup_store.list(&folder).await?;
-        let cells = cells_among(&listing);
-        let all = listing.files.keys().filter_map(|name| Some((parse(name)?.0, folder.join(name))));
-        let latest = BTreeMap::from_iter(all.filter(|it| cells.contains(&it.0)));
-        let missing = cells.iter().filter(|it| !latest.contains_key(it));
-        let mut all = Vec::from_iter(
-            missing.map(|it| Err(format!("{folder} lacks the list of the databases of cell {it}"))),
-        );
-        for file in latest.into_values() {
-            let bytes = self.backup_store.get(&file).await?;
-            let bytes = bytes.ok_or_else(|| Error::Interrupted(format!("{file} was replaced")))?;
-            all.push(body_of(&bytes).ok_or_else(|| format!("{file} has the wrong checksum")));
+    pub async fn read_lists(&self, archive: &Address) -> Result<Vec<ListBytes>> {
+        let (shelf, mut all) = (self.shelf(archive).await?, Vec::new());
+        for cell in shelf.cells() {
+            all.push(match shelf.latest().get(&cell) {
+                Some(&version) => self.read_list(&shelf, cell, version).await?,
+                None => Err(format!(
+                    "{archive}/{FOLDER} lacks the list of the databases of cell {cell}"
+                )),
+            });
         }
         Ok(all)
     }

@@ -47,6 +47,7 @@ use futures::future::BoxFuture;
 use rookery_layout::{PartitionId, TenantId};
 
 pub use attestation::Rest;
+pub use directory::Shelf;
 pub use index::Incoming;
 pub(crate) use plan::archive_of;
 pub use plan::{Moment, Plan, Reachable, Replay};

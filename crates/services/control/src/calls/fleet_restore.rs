@@ -3,8 +3,6 @@
 //! Each database is an ordinary restore to the latest moment, which keeps its logins. What has been restored
 //! once is left as it has since become, so the whole can be repeated.
 
-use std::collections::BTreeMap;
-
 use futures::future::{join_all, try_join_all};
 use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
@@ -17,7 +15,9 @@ use crate::api::{
     END_UNCHECKED, FleetRestore, OrderedRestore, RestoreFleet, RetirePolicy, STILL_READING,
 };
 use crate::credentials::Inheritance;
-use crate::directory::{ArchiveRequest, ArchivedDirectory, ArchivedTenant, NewTenant, Request};
+use crate::directory::{
+    ArchiveRequest, ArchivedDirectory, ArchivedTenant, List, NewTenant, Request,
+};
 use crate::record::{Change, TenantRecord};
 use crate::{Control, Error, Result};
 
@@ -31,6 +31,16 @@ fn once(change: Change) -> Request {
 fn is_as_restored(record: &TenantRecord) -> bool {
     let has = |kind| record.inherited(kind).next().is_some();
     has(Inheritance::Lineage) && !has(Inheritance::History)
+}
+
+fn ambiguous(last: &ArchivedTenant, others: &[ArchivedTenant]) -> Error {
+    let others = Vec::from_iter(others.iter().map(|it| it.id.to_string())).join(" and ");
+    Error::Refused(format!(
+        "nodes have run on old disks, so {others} and {0} have this name, and neither has ended; \
+         --partial restores {0}, which was served last, and `rookery db restore` any by the address \
+         of one of its backups",
+        last.id
+    ))
 }
 
 impl Control {
@@ -47,7 +57,7 @@ impl Control {
         if self.format_in_force().await? < Format::EIGHT {
             return Err(Error::Refused("this cluster needs `rookery fleet upgrade` first".into()));
         }
-        let (archive, mut cells) = self
+        let (archive, lists) = self
             .find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?, moment)
             .await?;
         if moment == Moment::Latest
@@ -65,15 +75,14 @@ impl Control {
                 .await?;
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
-            self.restore_customers(&cells[cells.len() - 1]).await?;
+            self.restore_customers(&lists[lists.len() - 1].directory).await?;
         }
-        cells.sort_by_key(|it| it.saved_at);
-        let tenants = cells.into_iter().flat_map(|it| it.tenants);
-        let tenants = BTreeMap::from_iter(tenants.map(|it| (Some(it.name.clone()), it)));
-        let count = tenants.len();
-        let next = tenants.iter().filter(|it| *it.0 > order.after).take(DATABASES_PER_CALL);
-        let restores =
-            Vec::from_iter(next.map(|(_, tenant)| self.order_restore(&archive, tenant, moment)));
+        let named = List::databases(lists);
+        let count = named.len();
+        let next = named.iter().filter(|it| Some(it.0) > order.after.as_ref());
+        let restore =
+            |(_, namesakes)| self.order_restore(&archive, Vec::as_slice(namesakes), moment);
+        let restores = Vec::from_iter(next.take(DATABASES_PER_CALL).map(restore));
         let ordered = join_all(restores).await;
         if matches!(ordered.first(), Some(None)) {
             return Err(Error::Unavailable(STILL_READING.into()));
@@ -109,17 +118,13 @@ impl Control {
         Ok(())
     }
 
-    /// With the directories of its cells, the one with the fleet's latest records last. This cluster's own archive is not meant.
-    async fn find_archive(
-        &self,
-        at: &Address,
-        moment: Moment,
-    ) -> Result<(Address, Vec<ArchivedDirectory>)> {
+    /// With the lists of its cells, the one with the fleet's latest records last. This cluster's own archive is not meant.
+    async fn find_archive(&self, at: &Address, moment: Moment) -> Result<(Address, Vec<List>)> {
         let (own, mut found) = (self.archive().await?.map(|it| it.folder()), Vec::new());
         for archive in self.backups.archives_at(at).await? {
             let mut cells = Vec::new();
             if Some(&archive) != own.as_ref() {
-                for bytes in self.backups.read_directories(&archive).await? {
+                for bytes in self.backups.read_lists(&archive).await? {
                     let bytes = match bytes {
                         Ok(bytes) => bytes,
                         Err(_) if moment == Moment::LastWhole => continue,
@@ -132,16 +137,16 @@ impl Control {
                     };
                     let unreadable =
                         |error| Error::Refused(format!("cannot read {archive}: {error}"));
-                    cells.push(ArchivedDirectory::decode(&bytes).map_err(unreadable)?);
+                    cells.push(List::decode(&bytes).map_err(unreadable)?);
                 }
             }
-            cells.sort_by_key(|(it, edition)| (*edition, it.saved_at));
-            let cells = Vec::from_iter(cells.into_iter().map(|it| it.0));
+            cells.sort_by_key(|it| (it.edition, it.directory.saved_at));
             found.extend((!cells.is_empty()).then_some((archive, cells)));
         }
         if found.len() > 1 {
-            let describe = |(archive, cells): &(Address, Vec<ArchivedDirectory>)| {
-                let time = Timestamp::from_second(cells[cells.len() - 1].saved_at.0 / 1_000_000);
+            let describe = |(archive, cells): &(Address, Vec<List>)| {
+                let saved_at = cells[cells.len() - 1].directory.saved_at;
+                let time = Timestamp::from_second(saved_at.0 / 1_000_000);
                 format!("{archive} (of {})", time.unwrap_or_default())
             };
             let all = Vec::from_iter(found.iter().map(describe)).join(", ");
@@ -173,10 +178,14 @@ impl Control {
     async fn order_restore(
         &self,
         archive: &Address,
-        tenant: &ArchivedTenant,
+        namesakes: &[ArchivedTenant],
         moment: Moment,
     ) -> Option<OrderedRestore> {
-        let failure = Box::pin(self.recreate(archive, tenant, moment)).await.err();
+        let (tenant, others) = namesakes.split_last().expect("some tenant has each name");
+        let failure = match others.is_empty() || moment == Moment::LastWhole {
+            true => Box::pin(self.recreate(archive, tenant, moment)).await.err(),
+            false => Some(ambiguous(tenant, others)),
+        };
         let failure = failure.map(|it| it.to_string());
         (failure.as_deref() != Some(STILL_READING))
             .then(|| OrderedRestore { name: tenant.name.clone(), failure })

@@ -1,55 +1,68 @@
-//! Keeping in the archive what a new cluster needs of this directory: who has which database, and may log in.
+//! Keeping this cell's list in the archive current, by the rules in `lists.rs`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_auth::hash;
-use rookery_backup::Address;
-use rookery_layout::{Quota, TenantId};
-use rookery_runtime::format::{self, Format, FormatError};
+use futures::future::join_all;
+use rookery_backup::{Address, Shelf};
+use rookery_kv::{IndexId, KeyRange};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
+use super::lists::{ArchivedDirectory, ArchivedTenant, Carried, List, Sequel, version_after};
 use super::root_sync::Edition;
-use super::rows::Rows;
-use super::{Archive, DirectoryLeader};
-use crate::Result;
-use crate::api::{RetirePolicy, Totals};
+use super::rows::{Rows, SHARED, SUBJECTS};
+use super::{Archive, DirectoryLeader, DropRequest, DroppedTenant, Request};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
 use crate::node::node_sync::PATIENCE;
-use crate::record::{TenantRecord, TokenRecord};
+use crate::record::{Subject, TenantRecord, Version};
+use crate::{Error, Result, Scope};
+
+/// Each [`PurgedArrival`], by its tenant. From format 12 on.
+const PURGED_ARRIVALS: IndexId = IndexId(SUBJECTS.0 + 86);
 
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
-/// So often it sees that its file is still there.
+/// So often it sees that its list is still the latest, and what has become of the tenants that it carries.
 const ROUNDS_PER_LOOK: u32 = 5;
+/// A cell that is silent must not hold this one's list up.
+const ENQUIRY_PATIENCE: Duration = Duration::from_millis(500);
+/// A list that a tenant's former cell was still writing is in the archive by then.
+const END_LIFETIME_MIN: Duration = Duration::from_secs(120);
 /// The moments of earlier ones are restored by the address of a backup.
 const LINEAGES_MAX: usize = 128;
 const DEPARTURE_POLL: Duration = Duration::from_secs(1);
 const DEPARTURE_RETRY_PAUSE: Duration = Duration::from_secs(8);
 
-/// From format 11 on, in a fleet of several cells, its file goes on with an [`Edition`].
+/// A tenant that had come from another cell, whose list may still have it (LIST-3).
 #[derive(Serialize, Deserialize)]
-pub struct ArchivedDirectory {
-    /// The cell's own, but for those that are dropped or being restored. One that leaves stays until its new cell lists it.
-    pub tenants: Vec<ArchivedTenant>,
-    /// These two are the whole fleet's.
-    pub tokens: Vec<TokenRecord>,
-    pub quotas: Vec<(Option<Arc<str>>, Totals)>,
-    pub saved_at: UnixMicros,
+struct PurgedArrival {
+    tenant: TenantId,
+    purged_at: UnixMicros,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct ArchivedTenant {
-    pub name: String,
-    pub id: TenantId,
-    pub customer: Option<String>,
-    pub quota: Quota,
-    pub verifier: Verifier,
-    /// As the tenant that takes its place is to have them.
-    pub former_verifiers: Vec<Verifier>,
-    pub is_suspended: bool,
-    pub retire_policy: RetirePolicy,
+/// What a directory's leader knows of the lists in the archive.
+#[derive(Default)]
+struct Keeper {
+    /// The mirror's generation, unless something else calls for a comparison.
+    seen: Option<u64>,
+    edition: Option<Edition>,
+    /// What the archive was last brought up to.
+    saved: Option<Contents>,
+    /// Those that were last read or written there, with the versions in their names.
+    lists: BTreeMap<CellId, (u64, List)>,
+    /// The cells that the fleet had when it last looked there for those that were given up.
+    noted: Option<(Address, Vec<CellId>)>,
+}
+
+#[derive(PartialEq)]
+struct Contents {
+    archive: Address,
+    has_schedule: bool,
+    digest: [u8; 32],
 }
 
 /// Notes of its backups from before its last rewind or branch, and from clusters that were lost.
@@ -61,67 +74,35 @@ fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
     earlier.iter().map(|&it| record.verifier.noting(Inheritance::Lineage, it)).collect()
 }
 
-fn departures(mirror: &Mirror) -> impl Iterator<Item = Arc<TenantRecord>> {
-    let is_archived = mirror.read().fleet_settings.archives_logs();
-    mirror.departures().into_iter().filter(move |it| is_archived && !it.is_dropped())
-}
-
-/// What a directory's leader knows of its list in the archive.
-#[derive(Default)]
-struct Keeper {
-    /// The mirror's generation, unless something else calls for another look.
-    seen: Option<u64>,
-    saved: Option<Saved>,
-    /// The digest of the first list of this term, and whether a later one has differed.
-    first: Option<[u8; 32]>,
-    has_changed: bool,
-    edition: Option<Edition>,
-    handed_on: Vec<Arc<TenantRecord>>,
-    /// The cells that the fleet had when it last looked there for those that were given up.
-    noted: Option<(Address, Vec<CellId>)>,
-}
-
-struct Saved {
-    folder: Address,
-    version: u64,
-    /// The list's digest, its edition, and whether logs were archived.
-    contents: ([u8; 32], Option<Edition>, bool),
-}
-
-impl ArchivedDirectory {
-    /// With how far its copies of the fleet's records reach. A cell that is cut off may save old ones late.
-    pub fn decode(bytes: &[u8]) -> std::result::Result<(ArchivedDirectory, Edition), FormatError> {
-        format::decode(bytes).or_else(|_| Ok((format::decode(bytes)?, Edition::default())))
-    }
-
-    /// `handed_on` are departures that their new cells list.
-    fn of(mirror: &Mirror, handed_on: &[Arc<TenantRecord>]) -> ArchivedDirectory {
-        let is_in_force = mirror.read().fleet_settings.format >= Format::EIGHT;
-        let archive = Archive::of(&mirror.read()).filter(|_| is_in_force);
-        let describe = |it: Arc<TenantRecord>| {
-            let login = it.verifier.noting(Inheritance::Login, it.login_id());
-            ArchivedTenant {
-                name: it.name.to_string(),
-                id: it.id,
-                customer: it.customer.as_deref().map(String::from),
-                quota: it.quota,
-                verifier: it.verifier.clone(),
-                former_verifiers: [login]
-                    .into_iter()
-                    .chain(archive.iter().flat_map(|archive| earlier_lineages(archive, &it)))
-                    .chain(it.former_passwords().cloned())
-                    .collect(),
-                retire_policy: mirror.retire_policy(it.id),
-                is_suspended: mirror.read().suspended.contains(&it.id),
-            }
-        };
-        let mut tenants = mirror.served();
-        tenants.extend(departures(mirror).filter(|it| !handed_on.contains(it)));
-        let tenants = tenants.into_iter().filter(|it| !it.is_restoring()).map(describe).collect();
-        let state = mirror.read();
-        let (tokens, quotas) =
-            (state.tokens.values().cloned().collect(), Vec::from_iter(state.quotas.clone()));
-        ArchivedDirectory { tenants, tokens, quotas, saved_at: UnixMicros::default() }
+/// What the mirror has, with nothing carried.
+fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List {
+    let describe = |it: &Arc<TenantRecord>| {
+        let login = it.verifier.noting(Inheritance::Login, it.login_id());
+        ArchivedTenant {
+            name: it.name.to_string(),
+            id: it.id,
+            customer: it.customer.as_deref().map(String::from),
+            quota: it.quota,
+            verifier: it.verifier.clone(),
+            former_verifiers: [login]
+                .into_iter()
+                .chain(earlier_lineages(archive, it))
+                .chain(it.former_passwords().cloned())
+                .collect(),
+            retire_policy: mirror.retire_policy(it.id),
+            is_suspended: mirror.read().suspended.contains(&it.id),
+        }
+    };
+    let (cursor, records) = (mirror.cursor(), mirror.tenants());
+    let ended = records.iter().filter(|it| it.is_dropped()).map(|it| it.id).collect();
+    let served = records.iter().filter(|it| !it.is_dropped() && !it.is_restoring());
+    let (tenants, state) = (served.map(describe).collect(), mirror.read());
+    let (tokens, quotas) =
+        (state.tokens.values().cloned().collect(), Vec::from_iter(state.quotas.clone()));
+    List {
+        directory: ArchivedDirectory { tenants, tokens, quotas, ..Default::default() },
+        edition: edition.unwrap_or_default(),
+        sequel: Sequel { cursor, ended, ..Default::default() },
     }
 }
 
@@ -146,7 +127,7 @@ impl DirectoryLeader {
 
     /// The databases of a cell that was given up have ended, and its last list must not bring them back.
     async fn note_cells_given_up(&self, archive: &Address) -> Result<()> {
-        for cell in self.directory.backups.archived_cells(archive).await? {
+        for cell in self.directory.backups.shelf(archive).await?.cells() {
             if self.agent().is_given_up(cell).await? {
                 self.directory.backups.note_given_up(archive, cell).await?;
             }
@@ -166,78 +147,250 @@ impl DirectoryLeader {
         Ok(edition)
     }
 
-    /// Whether the cell that a tenant leaves for has it in its archived list, or logs are not archived.
-    pub(super) async fn is_archived_abroad(&self, record: &TenantRecord) -> Result<bool> {
-        let mirror = &self.agent().mirror;
-        let is_archived = mirror.read().fleet_settings.archives_logs();
-        let archive = Archive::of(&mirror.read()).filter(|_| is_archived);
-        let Some((archive, cell)) = archive.zip(record.leaving_for()) else { return Ok(true) };
-        let bytes = self.directory.backups.read_directory(&archive.folder(), cell).await?;
-        let list = bytes.and_then(|it| ArchivedDirectory::decode(&it).ok());
-        Ok(list.is_some_and(|it| it.0.tenants.iter().any(|it| *it.name == *record.name)))
+    /// LIST-3, in the transaction that purges the tenant.
+    pub(super) async fn note_purged_arrival(
+        &self,
+        rows: &mut Rows,
+        tenant: TenantId,
+    ) -> Result<()> {
+        let has_place = self.agent().mirror.read().fleet_settings.backups.is_some();
+        if has_place
+            && self.cluster().format() >= Format::TWELVE
+            && rows.has_arrived(tenant).await?
+        {
+            let purged = PurgedArrival { tenant, purged_at: self.agent().cell_time().await };
+            rows.set(PURGED_ARRIVALS, &tenant.0.to_be_bytes(), Some(&purged)).await?;
+        }
+        Ok(())
+    }
+
+    async fn purged_arrivals(&self) -> Result<Vec<PurgedArrival>> {
+        Rows::snapshot(&self.leader)?.scan(PURGED_ARRIVALS, KeyRange::ALL, SHARED, None).await
     }
 
     /// Runs until the term ends.
     pub(super) async fn keep_archived(&self) {
-        let (backups, mut keeper) = (&self.directory.backups, Keeper::default());
+        let (controller, mut keeper) = (self.on_own_authority(), Keeper::default());
         for round in (0..ROUNDS_PER_LOOK).cycle() {
             self.cluster().env().sleep(SAVE_PAUSE).await;
-            if let (0, Some(Saved { folder, version, contents: (.., true) })) =
-                (round, &keeper.saved)
-                && backups
-                    .directory_versions(folder, self.cell())
-                    .await
-                    .is_ok_and(|it| !it.contains(version))
-            {
-                (keeper.seen, keeper.saved) = (None, None);
-            }
-            if let Err(error) = Box::pin(self.archive_list(&mut keeper)).await {
+            if let Err(error) = Box::pin(controller.archive_list(&mut keeper, round == 0)).await {
                 tracing::info!(%error, "the directory will be archived later");
+                keeper.seen = None;
             }
         }
     }
 
-    async fn archive_list(&self, keeper: &mut Keeper) -> Result<()> {
+    async fn archive_list(&self, keeper: &mut Keeper, is_look: bool) -> Result<()> {
         let mirror = &self.agent().mirror;
-        let settings = mirror.read().fleet_settings.clone();
-        if settings.format < Format::SIX || settings.backups.is_none() {
+        if mirror.read().fleet_settings.backups.is_none() {
             return Ok(());
         }
-        let (edition, mut handed_on) = (self.archived_edition(keeper.edition).await?, Vec::new());
-        for record in Vec::from_iter(departures(mirror)) {
-            if keeper.handed_on.contains(&record) || self.is_archived_abroad(&record).await? {
-                handed_on.push(record);
+        let edition = self.archived_edition(keeper.edition).await?;
+        keeper.seen.take_if(|_| edition != keeper.edition);
+        keeper.edition = edition;
+        let generation = mirror.generation();
+        if keeper.seen != Some(generation) {
+            let (_, contents) = self.present_list(edition).await?;
+            if keeper.saved.as_ref() != Some(&contents) || self.lacks_sequel(keeper) {
+                self.save_list(keeper, &self.directory.backups.own_shelf().await?).await?;
+            }
+            let fleet = (contents.archive, self.agent().cells());
+            if keeper.noted.as_ref() != Some(&fleet) {
+                self.note_cells_given_up(&fleet.0).await?;
+                keeper.noted = Some(fleet);
+            }
+            keeper.seen = Some(generation);
+        }
+        if is_look { self.review_list(keeper).await } else { Ok(()) }
+    }
+
+    /// Whether its list is from before `fleet upgrade`.
+    fn lacks_sequel(&self, keeper: &Keeper) -> bool {
+        self.cluster().format() >= Format::TWELVE
+            && keeper.lists.get(&self.cell()).is_some_and(|it| it.1.sequel.version == 0)
+    }
+
+    /// For what changes outside the mirror.
+    async fn review_list(&self, keeper: &mut Keeper) -> Result<()> {
+        let (own, mut purged) = (keeper.lists.get(&self.cell()), self.purged_arrivals().await?);
+        let has_schedule = keeper.saved.as_ref().is_some_and(|it| it.has_schedule);
+        if own.is_none() && !has_schedule && purged.is_empty() {
+            return Ok(());
+        }
+        let shelf = self.directory.backups.own_shelf().await?;
+        let is_settled = |(version, list): &(u64, List)| {
+            shelf.latest().get(&self.cell()) == Some(version) && list.sequel.carried.is_empty()
+        };
+        if !own.is_some_and(is_settled) || self.lacks_sequel(keeper) {
+            self.save_list(keeper, &shelf).await?;
+        }
+        let old = self.agent().cell_time().await - END_LIFETIME_MIN;
+        purged.retain(|it| it.purged_at < old);
+        if purged.is_empty() {
+            return Ok(());
+        }
+        let listed = self.lists_abroad_on(keeper, &shelf).await?.flat_map(List::ids);
+        let listed = BTreeSet::from_iter(listed);
+        for PurgedArrival { tenant, .. } in purged.iter().filter(|it| !listed.contains(&it.tenant))
+        {
+            let mut rows = Rows::locking(&self.leader).await?;
+            rows.set::<PurgedArrival>(PURGED_ARRIVALS, &tenant.0.to_be_bytes(), None).await?;
+            rows.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn present_list(&self, edition: Option<Edition>) -> Result<(List, Contents)> {
+        let mirror = &self.agent().mirror;
+        let archive = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?;
+        let mut list = list_of(mirror, &archive, edition);
+        list.sequel.ended.extend(self.purged_arrivals().await?.iter().map(|it| it.tenant));
+        let (has_schedule, digest) =
+            (archive.policy.period.is_some(), list.digest(self.cluster().format()));
+        Ok((list, Contents { archive: archive.folder(), has_schedule, digest }))
+    }
+
+    /// Without a schedule it only keeps an archive current that there is, so that a restore from there lacks no later database.
+    async fn save_list(&self, keeper: &mut Keeper, shelf: &Shelf) -> Result<()> {
+        let (backups, cell) = (&self.directory.backups, self.cell());
+        // In this order, so that what it writes is later than all that is on the shelf (LIST-2).
+        self.agent().mirror.catch_up(PATIENCE).await?;
+        self.leader.confirm().await?;
+        let (mut list, contents) = self.present_list(keeper.edition).await?;
+        if contents.archive != *shelf.archive() {
+            return Err(Error::Unavailable("the place for backups has just changed".into()));
+        } else if keeper.saved.take().is_none_or(|it| it.archive != contents.archive) {
+            keeper.lists.clear();
+        }
+        if !shelf.is_empty() || contents.has_schedule {
+            self.fetch_list(keeper, shelf, cell).await?;
+            let (mut version, previous) = keeper.lists.remove(&cell).unwrap_or_default();
+            let carried = self.still_carried(keeper, shelf, &previous, &list).await?;
+            list.carry(&previous, carried);
+            let format = self.cluster().format();
+            let has_sequel = format >= Format::TWELVE;
+            if version > 0
+                && has_sequel == (previous.sequel.version > 0)
+                && list.digest(format) == previous.digest(format)
+            {
+                list.directory.saved_at = previous.directory.saved_at;
+                list.sequel = Sequel { carried: list.sequel.carried, ..previous.sequel };
+            } else {
+                let latest = shelf.latest();
+                version = match has_sequel {
+                    true => {
+                        version_after(latest.into_values().max().unwrap_or(0), self.leader.term())
+                    }
+                    // A leader of an earlier build names its list by its cursor, and must come after this one.
+                    false => list
+                        .sequel
+                        .cursor
+                        .0
+                        .max(latest.get(&cell).map_or(0, |it| it.saturating_add(1))),
+                };
+                list.sequel.version = if has_sequel { version } else { 0 };
+                list.directory.saved_at = self.agent().cell_time().await;
+                backups.save_list(shelf, cell, version, list.encode(format)).await?;
+            }
+            backups.retire_lists(shelf, cell, version).await?;
+            keeper.lists.insert(cell, (version, list));
+        }
+        keeper.saved = Some(contents);
+        Ok(())
+    }
+
+    /// Leaves the cell's latest with the keeper, or none if it has no sound one.
+    async fn fetch_list(&self, keeper: &mut Keeper, shelf: &Shelf, cell: CellId) -> Result<()> {
+        let latest = shelf.latest().get(&cell).copied();
+        if keeper.lists.get(&cell).map(|it| it.0) == latest {
+            return Ok(());
+        }
+        keeper.lists.remove(&cell);
+        let Some(version) = latest else { return Ok(()) };
+        match self.directory.backups.read_list(shelf, cell, version).await? {
+            Ok(bytes) => {
+                let unreadable = |error| Error::Refused(format!("cannot read a list: {error}"));
+                keeper.lists.insert(cell, (version, List::decode(&bytes).map_err(unreadable)?));
+            }
+            Err(flaw) => tracing::warn!(flaw, "a list of databases is damaged"),
+        }
+        Ok(())
+    }
+
+    async fn lists_abroad_on<'a>(
+        &self,
+        keeper: &'a mut Keeper,
+        shelf: &Shelf,
+    ) -> Result<impl Iterator<Item = &'a List> + use<'a>> {
+        let mut cells = shelf.latest();
+        cells.remove(&self.cell());
+        for &cell in cells.keys() {
+            self.fetch_list(keeper, shelf, cell).await?;
+        }
+        Ok(keeper.lists.iter().filter(move |it| cells.contains_key(it.0)).map(|it| &it.1.1))
+    }
+
+    /// LIST-1. The tenants that `next` must take over from the `previous` list.
+    async fn still_carried(
+        &self,
+        keeper: &mut Keeper,
+        shelf: &Shelf,
+        previous: &List,
+        next: &List,
+    ) -> Result<BTreeMap<TenantId, Carried>> {
+        let mut carried = previous.missing_from(next);
+        self.remove_ended_here(&mut carried, previous).await?;
+        if !carried.is_empty() {
+            for list in self.lists_abroad_on(keeper, shelf).await? {
+                let spoken_for = list.spoken_for();
+                carried
+                    .retain(|id, it| !spoken_for.contains(id) || list.sequel.version < it.version);
             }
         }
-        keeper.seen.take_if(|_| edition != keeper.edition || handed_on != keeper.handed_on);
-        (keeper.edition, keeper.handed_on) = (edition, handed_on);
-        let (generation, version) = (mirror.generation(), mirror.cursor().0);
-        let folder = Archive::of(&mirror.read()).map(|it| it.folder());
-        let Some(folder) = folder.filter(|_| keeper.seen != Some(generation)) else {
-            return Ok(());
-        };
-        let mut directory = ArchivedDirectory::of(mirror, &keeper.handed_on);
-        let digest = hash(&format::encode(&directory));
-        keeper.has_changed |= *keeper.first.get_or_insert(digest) != digest;
-        let contents = (digest, edition, mirror.read().fleet_settings.archives_logs());
-        if keeper.saved.as_ref().is_none_or(|it| it.contents != contents || it.folder != folder) {
-            directory.saved_at = self.agent().cell_time().await;
-            let bytes = match edition {
-                Some(edition) => format::encode_in(Format::SIX, &(directory, edition)),
-                None => format::encode_in(Format::SIX, &directory),
-            };
-            // Old disks that have only been switched on are not the history that the operator has chosen.
-            let has_changed = keeper.has_changed;
-            let is_present = async move { has_changed && self.leader.confirm().await.is_ok() };
-            self.directory.backups.save_directory(self.cell(), version, bytes, is_present).await?;
-            keeper.saved = Some(Saved { folder: folder.clone(), version, contents });
+        if !carried.is_empty() {
+            let homes = Vec::from_iter(carried.keys().map(|it| PartitionId(it.0)));
+            let cells = self.agent().other_cells().into_iter();
+            let ended = join_all(cells.map(|cell| self.ended_in(cell, &homes))).await.concat();
+            ended.iter().for_each(|id| _ = carried.remove(id));
         }
-        let fleet = (folder, self.agent().cells());
-        if keeper.noted.as_ref() != Some(&fleet) {
-            self.note_cells_given_up(&fleet.0).await?;
-            keeper.noted = Some(fleet);
+        Ok(carried)
+    }
+
+    async fn remove_ended_here(
+        &self,
+        missing: &mut BTreeMap<TenantId, Carried>,
+        listed_in: &List,
+    ) -> Result<()> {
+        let dropped = self.agent().mirror.dropped().into_iter();
+        let dropped = BTreeMap::from_iter(dropped.map(|it| (it.id, it.name.clone())));
+        let mut rows = Rows::snapshot(&self.leader)?;
+        for (id, mut carried) in std::mem::take(missing) {
+            if let Some(name) = dropped.get(&id) {
+                // The version is exact within one history, and the time tells two histories apart.
+                let subject = Subject::Tenant(name.clone()).key();
+                let version: Option<Version> = rows.get(SUBJECTS, &subject, SHARED).await?;
+                carried.was_undropped |= version.is_some_and(|it| it <= listed_in.sequel.cursor)
+                    && rows.dropped_at(id).await? < listed_in.directory.saved_at;
+            }
+            let has_ended = dropped.contains_key(&id) || self.was_purged(&mut rows, id).await?;
+            if carried.was_undropped || !has_ended {
+                missing.insert(id, carried);
+            }
         }
-        keeper.seen = Some(generation);
         Ok(())
+    }
+
+    /// The ends that a cell's list may lack, as far as it answers. Its list forgets purges, and has none before format 12.
+    async fn ended_in(&self, cell: CellId, homes: &[PartitionId]) -> Vec<TenantId> {
+        let (agent, request) = (self.agent(), Request::Dropped(homes.to_vec()));
+        let purged =
+            agent.ask_directory::<Vec<PartitionId>>(cell, &request, ENQUIRY_PATIENCE).await;
+        let mut ended = Vec::from_iter(purged.into_iter().flatten().map(|it| TenantId(it.0)));
+        if self.cluster().format() < Format::TWELVE {
+            let request = Request::Drops(DropRequest::List(Scope::Operator, None));
+            let kept = agent.ask_directory::<Vec<DroppedTenant>>(cell, &request, ENQUIRY_PATIENCE);
+            ended.extend(kept.await.into_iter().flatten().map(|it| it.record.id));
+        }
+        ended
     }
 }

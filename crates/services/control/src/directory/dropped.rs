@@ -118,6 +118,10 @@ impl Rows {
         Ok(self.get(RETENTIONS, &id.0.to_be_bytes(), access).await?.unwrap_or_default())
     }
 
+    pub(super) async fn dropped_at(&mut self, id: TenantId) -> Result<UnixMicros> {
+        Ok(self.retention(id, SHARED).await?.dropped_at)
+    }
+
     async fn set_retention(&mut self, id: TenantId, retention: &Retention) -> Result<()> {
         self.set(RETENTIONS, &id.0.to_be_bytes(), Some(retention)).await
     }

@@ -13,8 +13,6 @@
 //! C4. The old directory never records the end of the partitions. Its nodes ask the new one about them.
 //! C5. The new directory remembers for good that it took them. So it can tell a node of an earlier
 //!     cell, which missed its replica's removal, that it has since dropped them.
-//! C6. The old directory keeps the record, and so has it in the archive, until the new one has it there. That is,
-//!     unless the place does not answer one of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,8 +41,6 @@ const ADOPTED: IndexId = IndexId(SUBJECTS.0 + 16);
 /// The pause between enquiries doubles between these.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// C6.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(20);
 /// The autopilot sends no tenant on that has come this lately.
 const SOJOURN_MIN: Duration = Duration::from_secs(3600);
 
@@ -170,7 +166,7 @@ impl DirectoryLeader {
         }
         let adopt = Request::Adopt(Box::new(self.pack_luggage(&record).await?));
         agent.ask_directory::<()>(to.cell, &adopt, PATIENCE).await?;
-        let (mut is_deeded, mut pause, mut arrived_at) = (false, PAUSE_MIN, None);
+        let (mut is_deeded, mut pause) = (false, PAUSE_MIN);
         loop {
             let enquiry = Enquiry { name: name.clone(), id: record.id, offer: *offer, is_deeded };
             match agent.ask_directory(to.cell, &Request::Enquire(enquiry), PATIENCE).await? {
@@ -183,25 +179,7 @@ impl DirectoryLeader {
                     is_deeded = true;
                 }
                 Progress::Underway(_) => self.cluster().env().sleep(pause).await,
-                // It has come back since, and its next departure must not wait for this one.
-                Progress::Arrived
-                    if arrived_at.is_some() && !agent.mirror.departures().contains(&record) =>
-                {
-                    return Ok(());
-                }
-                Progress::Arrived => {
-                    let env = self.cluster().env();
-                    let is_archived = Box::pin(self.is_archived_abroad(&record));
-                    if env.now() - *arrived_at.get_or_insert(env.now()) >= ARCHIVE_PATIENCE
-                        || !matches!(
-                            env.timeout(ARCHIVE_PATIENCE, is_archived).await,
-                            Ok(Ok(false))
-                        )
-                    {
-                        return self.close_file(&record, false).await;
-                    }
-                    env.sleep(pause).await;
-                }
+                Progress::Arrived => return self.close_file(&record, false).await,
                 Progress::Kept => return self.note_dropped_on_arrival(&record).await,
                 Progress::Dropped => return self.close_file(&record, true).await,
             }
@@ -371,6 +349,11 @@ impl DirectoryLeader {
 }
 
 impl Rows {
+    /// Whether the tenant has ever come from another cell.
+    pub(super) async fn has_arrived(&mut self, tenant: TenantId) -> Result<bool> {
+        Ok(self.get::<()>(ADOPTED, &tenant.0.to_be_bytes(), SHARED).await?.is_some())
+    }
+
     /// C2, C5. For a tenant that a recovery lists, and whose arrival may be among the commits that were lost.
     pub(super) async fn recall_arrival(&mut self, record: &TenantRecord) -> Result<()> {
         if let Some(CellMigration::Arriving { offer, .. }) = record.migration.as_deref() {

@@ -214,6 +214,7 @@ impl DirectoryLeader {
         self.record_purge(&mut rows, &record).await?;
         self.note_purged_login(&mut rows, &record).await?;
         self.note_purged_archive(&mut rows, &record).await?;
+        self.note_purged_arrival(&mut rows, record.id).await?;
         self.delete_rows(rows, record).await
     }
 

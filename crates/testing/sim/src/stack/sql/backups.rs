@@ -7,6 +7,7 @@
 mod clocks;
 mod damage;
 mod former_lives;
+mod lists;
 mod moments;
 mod old_disks;
 mod reach;

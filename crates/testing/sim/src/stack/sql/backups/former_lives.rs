@@ -277,7 +277,6 @@ fn go_on_from_old_disks(stays_resized: bool) {
         assert_eq!(bank.entries(0).await, 1, "the rewind lacks a commit");
         bank.pay().await;
         bank.wait(30).await;
-        assert!(bank.files().iter().any(|it| it.ends_with(".abandoned")));
         lose(&bank)
     };
     let second_life = async |bank: Arc<Bank>, remains| {

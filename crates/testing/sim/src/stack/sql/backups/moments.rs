@@ -130,7 +130,7 @@ impl Bank {
         self.wait(5).await;
     }
 
-    async fn switch_to(&self, to: &str) {
+    pub(super) async fn switch_to(&self, to: &str) {
         let rewind = |it: Arc<Control>| {
             let order = RewindDatabase { to: to.to_owned() };
             async move { it.rewind_database(&Operator, &name(0), order, None).await }

@@ -14,6 +14,13 @@ A restored cluster that backs up elsewhere leaves a sign in the archive that it 
 Now the sign names the last attestation that its writer saw. A later one shows that the original lived on, and voids the sign. No clocks of two clusters are compared.
 An original that attests nothing cannot void it, so the refusal names the file to remove.
 
+## Test beds
+A copy of a cluster's disks that is started elsewhere has the same bytes, and sees the same place, as that cluster after all its machines were put back to snapshots.
+The first should serve, and the second must not. So the operator has to say which it is, and the default is the one that loses nothing.
+
+A cluster asks only the branches that its disks have been on. A branch that it does not know may be a test bed's, of any release, and that must not stop its original.
+So snapshots from before a branch began are held only against the commits from before it. That is [a cluster that returns to the disks that it left](going-on-by-proof.md#a-cluster-that-returns-to-the-disks-that-it-left).
+
 ## Three cases that have no fix
 A restore is a function of the bytes at its place. In each row, two histories leave the same bytes. The first must be restored, so the second is too.
 

@@ -50,6 +50,12 @@ pub struct Options {
     /// About how many nodes make a cell. Give every node the same
     #[arg(long, value_name = "COUNT", default_value_t = CELL_NODES_DEFAULT, value_parser = parse_cell_nodes)]
     cell_nodes: usize,
+    // Off by default, since a copy looks like a cluster that has restarted on snapshots, and so has
+    // lost commits. It lets a copy serve the databases that its original has changed since; that gain
+    // has no figure. Give it on every node of a copy. See journal/what-a-restore-can-know.md.
+    /// This cluster runs on copies of another's disks, and may lack that one's later commits
+    #[arg(long, env = "ROOKERY_TEST_BED", value_parser = BoolishValueParser::new())]
+    test_bed: bool,
     /// What operators call this node [default: its advertised address]
     #[arg(long)]
     name: Option<String>,
@@ -211,6 +217,7 @@ impl Options {
             advertise: self.advertise,
             join: self.join,
             cell_nodes: self.cell_nodes,
+            is_test_bed: self.test_bed,
             public_address: self.public_address,
             disk: self.disk.unwrap_or_default(),
             round_trip: self.rtt.unwrap_or_default(),

@@ -25,6 +25,8 @@ pub struct Config {
     pub join: Vec<String>,
     /// About how many nodes make a cell. It counts at whichever node leads the root.
     pub cell_nodes: usize,
+    /// It runs on a copy of another cluster's disk, and is not held against that cluster's archive.
+    pub is_test_bed: bool,
     pub sql_listen: SocketAddr,
     pub api_listen: SocketAddr,
     /// The `HOST:PORT` in customers' URLs. By default, the shared SQL port, or else this node's own.

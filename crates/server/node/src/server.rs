@@ -314,6 +314,7 @@ fn settings(
         machine,
         backup_store: Arc::new(ObjectVault::default()),
         site,
+        is_test_bed: config.is_test_bed,
         cell_nodes: config.cell_nodes,
     }
 }

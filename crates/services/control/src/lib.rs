@@ -76,6 +76,7 @@ pub struct Settings {
     pub cell_nodes: usize,
     pub backup_store: Arc<dyn BackupStore>,
     pub site: Site,
+    pub is_test_bed: bool,
 }
 
 /// One node's part of the control plane, and its door to the rest.
@@ -133,7 +134,7 @@ impl Control {
             settings.backup_store,
             settings.site,
             Box::new(cell_time),
-            Box::new(node::archiving::Archiving::new(agent.clone())),
+            Box::new(node::archiving::Archiving::new(agent.clone(), settings.is_test_bed)),
         );
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);

@@ -266,8 +266,9 @@ fn a_test_bed_neither_removes_its_originals_backups_nor_stands_in_for_them() {
     let (node, url) = machines.start_alone("--name 0");
     let run = |index, words: &str| success(&mut machines.operator(index, words));
     let start = |index, disk: &str| {
+        let bed = if disk == "copy" { " --test-bed" } else { "" };
         let options =
-            format!("--name 0 --data-dir {disk} --advertise 127.0.0.1 --secret-file secret");
+            format!("--name 0 --data-dir {disk} --advertise 127.0.0.1 --secret-file secret{bed}");
         let node = machines.start_with(index, &options);
         eventually("the node to be up", || {
             let status = run(index, "fleet status --json");

@@ -82,6 +82,9 @@ pub trait ArchivePolicy: Send + Sync + 'static {
     /// The archives of its cluster's branches, the latest last.
     fn branch_folders(&self) -> Vec<Address>;
 
+    /// Whether the operator has said that this node runs on a copy of another cluster's disk (WITNESS-4).
+    fn is_test_bed(&self) -> bool;
+
     /// For a partition that this node holds: its tenant's home, and whether the tenant has others.
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)>;
 

@@ -9,6 +9,8 @@
 //! WITNESS-2. If it fails, that stays so, and its tenant is stopped. Both histories are then still there.
 //! WITNESS-3. No backup joins a tenant's series until all its leaders have passed. Whoever chooses the old disks'
 //!            history has them backed up into a folder of their own, where nothing takes that for the latest.
+//! WITNESS-4. Machines that all restart on snapshots begin a new branch. So the witness is the last of the cluster's
+//!            branches that has anything of the partition. A test bed has left its original on purpose, and asks only its own.
 
 use std::collections::BTreeMap;
 
@@ -32,8 +34,8 @@ pub(super) enum Testimony {
     Failed,
 }
 
-/// Each partition's last section with commits, among the files that were unsorted when this node first looked.
-pub(super) type Unsorted = tokio::sync::Mutex<Option<(Address, BTreeMap<PartitionId, Section>)>>;
+/// Each partition's last section with commits, among the files that were unsorted when this node first looked there.
+pub(super) type Unsorted = tokio::sync::Mutex<BTreeMap<Address, BTreeMap<PartitionId, Section>>>;
 
 fn has_commits(section: &Section) -> bool {
     section.timestamp > Timestamp::ZERO
@@ -117,22 +119,48 @@ impl Backups {
         Ok(lacks_it.then_some(false))
     }
 
+    /// WITNESS-4. The archives of this cluster's branches before the `present` one, the latest last.
+    pub fn parent_archives(&self, present: &Address) -> Vec<Address> {
+        let policy = &self.archiver.policy;
+        let mut all = policy.branch_folders();
+        let position = all.iter().position(|it| it == present).filter(|_| !policy.is_test_bed());
+        all.truncate(position.unwrap_or(0));
+        all
+    }
+
     async fn last_archived(
         &self,
-        archive: &Address,
+        present: &Address,
         tenant: TenantId,
         log: &HeldLog,
     ) -> Result<Option<Section>> {
-        self.check_mount(archive).await?;
-        let mut last = self.last_unsorted(archive, log.partition).await?;
-        let (folder, mut files) = (tenant_folder(archive, tenant), Vec::new());
-        for (name, bytes) in self.backup_store.list(&folder).await?.files {
-            if let Some(Name { numbers: [partition, _, end], .. }) = Name::parse(&name)
-                && partition == log.partition.0
-            {
-                files.push((end, folder.join(&name), bytes));
+        self.check_mount(present).await?;
+        let archives = [self.parent_archives(present), vec![present.clone()]].concat();
+        self.archiver.unsorted_at_start.lock().await.retain(|it, _| archives.contains(it));
+        for archive in archives.iter().rev() {
+            let unsorted = self.last_unsorted(archive, log.partition).await?;
+            let (folder, mut files) = (tenant_folder(archive, tenant), Vec::new());
+            for (name, bytes) in self.backup_store.list(&folder).await?.files {
+                if let Some(Name { numbers: [partition, _, end], .. }) = Name::parse(&name)
+                    && partition == log.partition.0
+                {
+                    files.push((end, folder.join(&name), bytes));
+                }
+            }
+            if unsorted.is_some() || !files.is_empty() {
+                return self.last_among(unsorted, files, log).await;
             }
         }
+        Ok(None)
+    }
+
+    /// Each of `files` comes with its last index and its size.
+    async fn last_among(
+        &self,
+        mut last: Option<Section>,
+        mut files: Vec<(u64, Address, u64)>,
+        log: &HeldLog,
+    ) -> Result<Option<Section>> {
         files.sort();
         let reach = |last: &Option<Section>| {
             last.as_ref().map_or(0, |it| it.last.index).max(log.start.index)
@@ -152,7 +180,7 @@ impl Backups {
         partition: PartitionId,
     ) -> Result<Option<Section>> {
         let mut unsorted = self.archiver.unsorted_at_start.lock().await;
-        if unsorted.as_ref().is_none_or(|it| it.0 != *archive) {
+        if !unsorted.contains_key(archive) {
             let incoming = self.read_incoming(archive, &Incoming::default()).await?;
             let mut lasts = BTreeMap::<_, Section>::new();
             for section in incoming.sections().filter(|it| has_commits(it)) {
@@ -161,9 +189,9 @@ impl Backups {
                     lasts.insert(section.partition, Section { handovers: Vec::new(), ..*section });
                 }
             }
-            *unsorted = Some((archive.clone(), lasts));
+            unsorted.insert(archive.clone(), lasts);
         }
-        Ok(unsorted.as_ref().and_then(|it| it.1.get(&partition).cloned()))
+        Ok(unsorted[archive].get(&partition).cloned())
     }
 }
 

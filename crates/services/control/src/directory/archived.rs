@@ -264,7 +264,11 @@ impl DirectoryLeader {
         }
         if !shelf.is_empty() || contents.has_schedule {
             self.fetch_list(keeper, shelf, cell).await?;
-            let (mut version, previous) = keeper.lists.remove(&cell).unwrap_or_default();
+            let (mut version, previous) = match keeper.lists.remove(&cell) {
+                Some(latest) => latest,
+                None if shelf.cells().contains(&cell) => Default::default(),
+                None => (0, self.parents_list(shelf).await?),
+            };
             let carried = self.still_carried(keeper, shelf, &previous, &list).await?;
             list.carry(&previous, carried);
             let format = self.cluster().format();
@@ -307,14 +311,33 @@ impl DirectoryLeader {
         }
         keeper.lists.remove(&cell);
         let Some(version) = latest else { return Ok(()) };
-        match self.directory.backups.read_list(shelf, cell, version).await? {
-            Ok(bytes) => {
-                let unreadable = |error| Error::Refused(format!("cannot read a list: {error}"));
-                keeper.lists.insert(cell, (version, List::decode(&bytes).map_err(unreadable)?));
-            }
-            Err(flaw) => tracing::warn!(flaw, "a list of databases is damaged"),
-        }
+        let list = self.read_list(shelf, cell, version).await?;
+        keeper.lists.extend(list.map(|it| (cell, (version, it))));
         Ok(())
+    }
+
+    async fn read_list(&self, shelf: &Shelf, cell: CellId, version: u64) -> Result<Option<List>> {
+        let bytes = self.directory.backups.read_list(shelf, cell, version).await?;
+        let bytes =
+            bytes.inspect_err(|flaw| tracing::warn!(flaw, "a list of databases is damaged"));
+        let list = bytes.ok().map(|it| List::decode(&it)).transpose();
+        list.map_err(|error| Error::Refused(format!("cannot read a list of databases: {error}")))
+    }
+
+    /// What a branch's first list goes on from (WITNESS-4).
+    async fn parents_list(&self, own: &Shelf) -> Result<List> {
+        let (backups, cell) = (&self.directory.backups, self.cell());
+        for archive in backups.parent_archives(own.archive()).iter().rev() {
+            let shelf = backups.shelf(archive).await?;
+            if let Some(&version) = shelf.latest().get(&cell) {
+                let mut list = self.read_list(&shelf, cell, version).await?.unwrap_or_default();
+                // Versions count from the start in each archive.
+                list.sequel.version = 0;
+                list.sequel.carried.values_mut().for_each(|it| it.version = 0);
+                return Ok(list);
+            }
+        }
+        Ok(List::default())
     }
 
     async fn lists_abroad_on<'a>(

@@ -15,11 +15,12 @@ pub struct Archiving {
     agent: Arc<Agent>,
     /// The directory has made sure, since this node started, that the cluster is no copy on its original's branch.
     knows_branch: AtomicBool,
+    is_test_bed: bool,
 }
 
 impl Archiving {
-    pub fn new(agent: Arc<Agent>) -> Archiving {
-        Archiving { agent, knows_branch: AtomicBool::new(false) }
+    pub fn new(agent: Arc<Agent>, is_test_bed: bool) -> Archiving {
+        Archiving { agent, knows_branch: AtomicBool::new(false), is_test_bed }
     }
 
     async fn ask(&self, request: ArchiveRequest) -> crate::Result<()> {
@@ -62,6 +63,10 @@ impl ArchivePolicy for Archiving {
     fn branch_folders(&self) -> Vec<Address> {
         let archive = Archive::of(&self.agent.mirror.read());
         archive.map(|it| it.writer.archives(&it.policy.root)).unwrap_or_default()
+    }
+
+    fn is_test_bed(&self) -> bool {
+        self.is_test_bed
     }
 
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)> {

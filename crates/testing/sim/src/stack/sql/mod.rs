@@ -116,6 +116,7 @@ pub struct Listing {
     tenants: Mutex<Vec<Tenant>>,
     files: Arc<Files>,
     /// Where machines are started from now on. Nothing on their disks shows it.
+    /// At one with "test bed" in its name, they are told that they are one.
     place: Mutex<&'static str>,
     /// Connections that are between transactions, by tenant and machine. A new one costs more than
     /// many statements, for the hashing of its password.
@@ -297,6 +298,7 @@ impl Stack for SqlStack {
             urls_require_tls: false,
             backup_store: Arc::new(SimulatedVault(env.clone(), self.listing.files.clone())),
             site: Site::described_by(&format!("{machine} {}", self.listing.place.lock()), false),
+            is_test_bed: self.listing.place.lock().contains("test bed"),
             absent_seeds: Box::new(Vec::new),
             cell_nodes: self.cell_nodes,
             machine: self.listing.machines.lock().entry(machine).or_insert_with(fresh).clone(),

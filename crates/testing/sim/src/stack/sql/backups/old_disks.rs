@@ -122,3 +122,48 @@ fn a_backup_that_an_earlier_release_took_of_old_disks_is_not_restored_as_the_lat
     assert!(recovered(remains.clone(), false).unwrap_err().contains("may be of old disks"));
     assert_eq!(recovered(remains, true), Ok(1));
 }
+
+/// Each restart of all machines begins a branch. Some are begun before the snapshots, and some after.
+#[test]
+fn machines_that_all_restart_on_snapshots_are_stopped_by_the_former_branch() {
+    let story = async |bank: Arc<Bank>, partitions, to: &'static str| {
+        bank.open_lightly(partitions).await;
+        bank.archive().await;
+        bank.move_to("first boot", bank.fleet.machines().collect()).await;
+        bank.back_up_anew().await;
+        let lost = async {
+            bank.pay().await;
+            bank.wait(5).await;
+            *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
+            *bank.stack.listing.place.lock() = "second boot";
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.wait(10).await;
+        bank.move_to("third boot", bank.fleet.machines().collect()).await;
+        *bank.stack.listing.files.closed_place.lock() = None;
+        bank.await_stop().await;
+        bank.rewind(to).await;
+        bank.entries(0).await
+    };
+    for (partitions, to, entries) in [(1, "latest", 1), (3, "latest", 1), (1, "present", 0)] {
+        assert_eq!(play(0, |bank| story(bank, partitions, to), |_, _| {}), entries);
+    }
+}
+
+#[test]
+fn a_test_bed_serves_though_its_original_has_gone_on() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let original = async {
+            bank.pay().await;
+            bank.rewind("latest").await;
+            *bank.stack.listing.place.lock() = "test bed";
+        };
+        bank.put_disks_back_after(original).await;
+        bank.back_up_anew().await;
+        bank.wait(30).await;
+        assert_eq!((bank.show(0).await.failure, bank.entries(0).await), (None, 0));
+    };
+    play(0, story, |_, _| {});
+}

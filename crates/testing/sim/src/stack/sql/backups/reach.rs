@@ -406,7 +406,7 @@ fn a_new_branch_on_old_disks_does_not_serve_the_moments_that_those_lack() {
         let moment = bank.quiet_moment().await;
         bank.pay().await;
         bank.wait(5).await;
-        *bank.stack.listing.place.lock() = "recovery";
+        *bank.stack.listing.place.lock() = "test bed";
         bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
         bank.fleet.machines().for_each(|it| bank.fleet.start(it));
         bank.wait(5).await;

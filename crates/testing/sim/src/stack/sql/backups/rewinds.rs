@@ -362,7 +362,7 @@ fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_for
         bank.pay().await;
         bank.wait(5).await;
         if are_old {
-            *bank.stack.listing.place.lock() = "elsewhere";
+            *bank.stack.listing.place.lock() = "test bed";
             bank.fleet.machines().for_each(|it| bank.fleet.restore(it, &disks[it]));
             bank.fleet.machines().for_each(|it| bank.fleet.start(it));
             bank.wait(5).await;
@@ -379,7 +379,13 @@ fn a_rewind_on_old_disks_that_have_begun_a_branch_keeps_no_password_that_the_for
         bank.back_up_anew().await;
         bank.wait(100).await;
         match then {
-            "move" => bank.move_to("yonder", bank.fleet.machines().collect()).await,
+            "move" => {
+                bank.move_to(
+                    if are_old { "another test bed" } else { "yonder" },
+                    bank.fleet.machines().collect(),
+                )
+                .await
+            }
             "rewind" => bank.rewind("latest").await,
             _ => {}
         }

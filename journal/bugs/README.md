@@ -8,6 +8,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A backup of old disks passed for the latest](backup-of-old-disks-passed-for-the-latest.md)
 - [`fleet restore` lacked databases that old disks never had, and revived one that had changed cells](lists-took-absence-for-an-end.md)
 - [Machines that all restarted on snapshots were not held against the archive](new-branch-had-no-witness.md)
+- [Old disks passed where the archive had no later commit of their own tenant](old-disks-passed-for-want-of-a-witness.md)
 - [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
 - [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)
 - [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)

@@ -73,6 +73,8 @@ pub(crate) enum Inheritance {
     Suspension,
     /// In place of an id it notes the [`rookery_backup::Hold::order`] of the rewind that made it. From format 10 on.
     Rewind,
+    /// A state that took its place in a history which its disks have lost (LIST-5). From format 12 on.
+    Successor,
 }
 
 impl Verifier {
@@ -91,7 +93,7 @@ impl Verifier {
 
     pub fn is_note(&self) -> bool {
         use Inheritance::*;
-        [Login, History, Lineage, Suspension, Rewind]
+        [Login, History, Lineage, Suspension, Rewind, Successor]
             .into_iter()
             .any(|it| self.inherited(it).is_some())
     }

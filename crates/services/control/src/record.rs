@@ -165,6 +165,16 @@ impl TenantRecord {
         self.former_verifiers.iter().filter_map(move |it| it.inherited(kind))
     }
 
+    /// The tenant whose archive has the last commits at its URL.
+    pub(crate) fn latest_state(&self) -> TenantId {
+        self.inherited(Inheritance::Successor).last().unwrap_or(self.id)
+    }
+
+    /// The other tenants that have had its URL, the latest last.
+    pub(crate) fn other_states(&self) -> impl Iterator<Item = TenantId> {
+        self.inherited(Inheritance::History).chain(self.inherited(Inheritance::Successor))
+    }
+
     /// Of the passwords that have been replaced and not yet retired, oldest first.
     pub(crate) fn former_passwords(&self) -> impl Iterator<Item = &Verifier> {
         self.former_verifiers.iter().filter(|it| !it.is_note())

@@ -214,6 +214,9 @@ impl Backups {
         for (partition, mut files) in by_partition {
             files.sort();
             let after = start.after.iter().find(|it| it.0.0 == partition);
+            if after.zip(files.first()).is_some_and(|(after, first)| first.0 < after.1) {
+                self.leave_out_witness(&mut files).await?;
+            }
             for (last, file, bytes) in files {
                 let is_older = match after {
                     Some(&(_, after)) => last < after,

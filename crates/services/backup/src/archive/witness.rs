@@ -174,6 +174,21 @@ impl Backups {
         Ok(last)
     }
 
+    /// Takes off `files`, which are in order, the last that has commits and all after it. Those must stay though
+    /// every backup has them, since disks that are older still would otherwise pass.
+    pub(super) async fn leave_out_witness(
+        &self,
+        files: &mut Vec<(u64, Address, u64)>,
+    ) -> Result<()> {
+        while let Some((_, file, bytes)) = files.pop() {
+            let head = self.read_head::<3>(&file, bytes).await?.sound();
+            if head.is_some_and(|it| it.sections.iter().any(has_commits)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     async fn last_unsorted(
         &self,
         archive: &Address,

@@ -248,11 +248,7 @@ impl Control {
     }
 
     async fn check_not_ended(&self, old: &ArchivedTenant) -> Result<()> {
-        let login = old.former_verifiers.iter().find_map(|it| it.inherited(Inheritance::Login));
-        let request = Request::Archive(ArchiveRequest::HasEnded((
-            login.unwrap_or(old.id),
-            old.verifier.nonce(),
-        )));
+        let request = Request::Archive(ArchiveRequest::HasEnded(old.login_key()));
         let ask = |cell| self.agent.ask_directory::<bool>(cell, &request, CHANGE_PATIENCE);
         match try_join_all(self.agent.cells().into_iter().map(ask)).await?.contains(&true) {
             true => {

@@ -96,8 +96,8 @@ impl Control {
         moment: Moment,
     ) -> Result<Vec<Entry>> {
         let series = |state| archive.series_of(record.given_name(), state);
-        let (own, earlier) =
-            (series(record.id), Vec::from_iter(record.inherited(Inheritance::History).map(series)));
+        let own = series(record.latest_state());
+        let earlier = Vec::from_iter(record.other_states().chain([record.id]).map(series));
         let is_earlier =
             |name: &str| earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name);
         let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);

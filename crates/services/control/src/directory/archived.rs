@@ -19,7 +19,7 @@ use super::{Archive, DirectoryLeader, DropRequest, DroppedTenant, Request};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
 use crate::node::node_sync::PATIENCE;
-use crate::record::{Subject, TenantRecord, Version};
+use crate::record::{BackupJob, Change, Subject, TenantRecord, Version};
 use crate::{Error, Result, Scope};
 
 /// Each [`PurgedArrival`], by its tenant. From format 12 on.
@@ -297,9 +297,31 @@ impl DirectoryLeader {
                 backups.save_list(shelf, cell, version, list.encode(format)).await?;
             }
             backups.retire_lists(shelf, cell, version).await?;
+            if has_sequel {
+                self.stop_superseded(&list).await?;
+            }
             keeper.lists.insert(cell, (version, list));
         }
         keeper.saved = Some(contents);
+        Ok(())
+    }
+
+    /// LIST-5.
+    async fn stop_superseded(&self, list: &List) -> Result<()> {
+        for successor in Vec::from_iter(list.carried()) {
+            let is_unaware = |it: &TenantRecord| {
+                it.login_key() == successor.login_key()
+                    && !it.other_states().chain([it.id]).any(|it| it == successor.id)
+            };
+            if self.agent().mirror.tenant(&successor.name).is_some_and(|it| is_unaware(&it)) {
+                let (rows, mut record) = self.lock_tenant(&successor.name, is_unaware).await?;
+                tracing::error!(tenant = %record.id, "a database's disks are from before a rewind, so it is stopped");
+                let note = record.verifier.noting(Inheritance::Successor, successor.id);
+                record.former_verifiers.push(note);
+                record.backup_job = Some(Box::new(BackupJob::LacksArchivedCommits));
+                rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
+            }
+        }
         Ok(())
     }
 
@@ -384,8 +406,14 @@ impl DirectoryLeader {
         missing: &mut BTreeMap<TenantId, Carried>,
         listed_in: &List,
     ) -> Result<()> {
-        let dropped = self.agent().mirror.dropped().into_iter();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let records = self.agent().mirror.tenants();
+        let dropped = records.iter().filter(|it| it.is_dropped());
         let dropped = BTreeMap::from_iter(dropped.map(|it| (it.id, it.name.clone())));
+        let served = records.iter().filter(|it| !it.is_dropped());
+        let rewound = BTreeSet::from_iter(served.flat_map(|it| it.inherited(Inheritance::History)));
         let mut rows = Rows::snapshot(&self.leader)?;
         for (id, mut carried) in std::mem::take(missing) {
             if let Some(name) = dropped.get(&id) {
@@ -395,7 +423,9 @@ impl DirectoryLeader {
                 carried.was_undropped |= version.is_some_and(|it| it <= listed_in.sequel.cursor)
                     && rows.dropped_at(id).await? < listed_in.directory.saved_at;
             }
-            let has_ended = dropped.contains_key(&id) || self.was_purged(&mut rows, id).await?;
+            let has_ended = dropped.contains_key(&id)
+                || rewound.contains(&id)
+                || self.was_purged(&mut rows, id).await?;
             if carried.was_undropped || !has_ended {
                 missing.insert(id, carried);
             }

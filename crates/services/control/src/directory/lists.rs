@@ -9,6 +9,8 @@
 //! LIST-3. A list names the tenants that have ended in its cell, for as long as another cell's may have them.
 //! LIST-4. Of each tenant, the word with the highest version counts. A carried one keeps the version of the
 //!         list that last had it served.
+//! LIST-5. A tenant that has the URL of a carried one, and knows nothing of that, is on disks from before a rewind.
+//!         It is stopped, like one that lacks commits of its own (WITNESS-2).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use super::root_sync::Edition;
 use crate::api::{RetirePolicy, Totals};
-use crate::credentials::Verifier;
-use crate::record::{TokenRecord, Version};
+use crate::credentials::{Inheritance, Verifier};
+use crate::record::{LoginKey, TokenRecord, Version};
 
 /// The low bits of a version. They put a leader's list after one that its predecessor has yet to write.
 const TERM_MASK: u64 = 0xffff;
@@ -76,6 +78,13 @@ pub(super) struct Carried {
     pub was_undropped: bool,
 }
 
+impl ArchivedTenant {
+    pub fn login_key(&self) -> LoginKey {
+        let login = self.former_verifiers.iter().find_map(|it| it.inherited(Inheritance::Login));
+        (login.unwrap_or(self.id), self.verifier.nonce())
+    }
+}
+
 /// LIST-2.
 pub(super) fn version_after(highest: u64, term: u64) -> u64 {
     (highest | TERM_MASK).saturating_add(1) | term & TERM_MASK
@@ -112,6 +121,10 @@ impl List {
 
     pub(super) fn ids(&self) -> BTreeSet<TenantId> {
         self.directory.tenants.iter().map(|it| it.id).collect()
+    }
+
+    pub(super) fn carried(&self) -> impl Iterator<Item = &ArchivedTenant> {
+        self.directory.tenants.iter().filter(|it| self.sequel.carried.contains_key(&it.id))
     }
 
     /// The tenants that it has served or ended.

@@ -37,7 +37,7 @@ pub fn rewinding_name(name: &str) -> String {
 
 /// What the successor of `former` has as its `former_verifiers`.
 fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
-    let histories = Vec::from_iter(former.inherited(Inheritance::History).chain([former.id]));
+    let histories = Vec::from_iter(former.other_states().chain([former.id]));
     let kept = &histories[histories.len().saturating_sub(HISTORIES_MAX)..];
     let notes = kept.iter().map(|&id| former.verifier.noting(Inheritance::History, id));
     let login = former.verifier.noting(Inheritance::Login, former.login_id());
@@ -94,7 +94,8 @@ impl DirectoryLeader {
         let Some(BackupJob::RestoreAt { source, .. }) = restored.backup_job.as_deref() else {
             return Ok(None);
         };
-        let series = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?.series(&former);
+        let archive = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?;
+        let series = archive.series_of(name, former.latest_state());
         let backups = &self.directory.backups;
         if self.withdrawer().knows_present(&former).await {
             return Ok(backups.rival_heritage(&series, &former.home().placed(), source).await?);

@@ -167,3 +167,51 @@ fn a_test_bed_serves_though_its_original_has_gone_on() {
     };
     play(0, story, |_, _| {});
 }
+
+/// The state that the disks have lacks none of its own commits.
+#[test]
+fn disks_from_before_a_rewind_are_stopped_and_latest_has_the_commits_since() {
+    let story = async |bank: Arc<Bank>, place: &'static str, to: &'static str| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let lost = async {
+            bank.rewind("latest").await;
+            bank.stack.listing.pool.lock().clear();
+            bank.pay().await;
+            *bank.stack.listing.place.lock() = place;
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.await_stop().await;
+        bank.rewind(to).await;
+        bank.wait(30).await;
+        assert_eq!(bank.show(0).await.failure, None);
+        (bank.entries(0).await, lose(&bank))
+    };
+    for (to, expected) in [("latest", 1), ("present", 0)] {
+        let (entries, remains) = play(0, |bank| story(bank, "", to), |_, _| {});
+        assert_eq!((entries, recovered(remains, false)), (expected, Ok(expected)), "{to}");
+        assert_eq!(play(0, |bank| story(bank, "second boot", to), |_, _| {}).0, expected);
+    }
+}
+
+#[test]
+fn the_last_commits_stay_as_a_witness_though_every_backup_has_them() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let lost = async {
+            bank.pay().await;
+            bank.wait(200).await;
+            bank.crash(bank.fleet.machines().collect());
+            bank.wait(15).await;
+            bank.entries(0).await;
+            bank.wait(200).await;
+            bank.push_backups_out().await;
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.await_stop().await;
+        bank.rewind("latest").await;
+        assert_eq!(bank.entries(0).await, 1);
+    };
+    play(0, story, |_, _| {});
+}

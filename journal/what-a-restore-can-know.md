@@ -33,3 +33,17 @@ A restore is a function of the bytes at its place. In each row, two histories le
 The third holds for a cell's list too: a fleet that had dropped those databases leaves their backups and logs, and no list that names them.
 Only something outside the place can tell such histories apart, and after the loss of a cluster that is the operator. So the command says until when
 the place was in use, or that an old archive cannot show it.
+
+## A clone of running machines
+A clone with its memory, addresses and disks is in the same state as its original, so whatever one would do, the other does. Each sees at the place only that another like it writes there.
+The place could let one of them win, by a conditional write. But that would be whichever came first, and the original, which must go on backing up, would lose as often as not.
+No rule can prefer the original, since exchanging the two changes nothing that either can observe. A reboot ends the likeness, and begins a branch.
+
+## The last seconds
+Take a commit that is acknowledged before the place has it, and destroy every disk at that instant. The place then has the same bytes as if that commit had never been sent.
+So either some commits can be lost with the cluster, or each waits for the place. Then every commit would take a bucket's latency, tens of milliseconds, which is most of the limit of 50 ms,
+and no database could write while the place is away. Shorter rounds would narrow the loss, at a request for each round and node, and cannot close it.
+
+## The backups of a purged database
+A purge that was meant, one of the wrong database, and one with a stolen token are the same request. If the first erased the backups, so would the others, and backups would not guard against
+the one command that replicas cannot undo. No state of the place is both restorable and erased. So the backups stay until somebody with access to the place removes them, which a customer's token does not give.

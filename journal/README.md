@@ -96,6 +96,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
 - [Functions and triggers](functions-and-triggers.md)
 - [Roles within a database](roles.md)
+- [Where a login gets its database's settings](stored-settings.md)
 - [Collations and domains](collations.md)
 - [Ranges and exclusion](ranges.md)
 - [Notifications, in memory at the home](notifications.md)

@@ -77,11 +77,6 @@ impl Plans {
 }
 
 impl Cache {
-    /// Has the catalog ready for the next statement.
-    pub async fn preload(&self, kv: &mut dyn Transaction) -> Result<()> {
-        self.current(kv).await.map(drop)
-    }
-
     pub(crate) async fn current(&self, kv: &mut dyn Transaction) -> Result<Arc<Generation>> {
         match self.get(kv.schema_version().sql()?) {
             Some(generation) => Ok(generation),

@@ -53,7 +53,7 @@ pub use logins::Logins;
 pub use notification::Notification;
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
-pub use role::{Identity, RoleLogin, SetRole};
+pub use role::{Identity, RoleLogin, SERVER_DATE_STYLE, SetRole};
 pub use scheme::resolve_layout;
 pub use session::{Drawn, Session};
 pub use system::is_named;

@@ -11,7 +11,7 @@ use rookery_kv::Transaction;
 use rookery_value::{Error, Result, SqlState, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, Entry, Oid, Privileges, Roles, Table, privilege};
+use crate::catalog::{Catalog, Entry, Oid, Privileges, Roles, SettingScope, Table, privilege};
 use crate::{Cache, Context};
 
 /// What a session says of itself.
@@ -30,18 +30,23 @@ pub struct SetRole<'a> {
     pub pinned: Option<Oid>,
 }
 
+/// From format 12. Among the settings of a [`RoleLogin`], the `DateStyle` of `ALTER ROLE ALL` is also under this name.
+pub const SERVER_DATE_STYLE: &str = "rookery.server_datestyle";
+
 /// What a gateway needs to let a role in.
 #[derive(Serialize, Deserialize)]
 pub struct RoleLogin {
     pub role: Oid,
+    /// The owner's is empty, since the directory has its passwords.
     pub verifier: String,
+    /// A later one overrides an earlier one of its name.
     pub settings: Vec<(String, String)>,
     /// To be told only to a client that knows the password.
     pub refusal: Option<Error>,
 }
 
 impl Cache {
-    /// `None` unless there is such a role, and its password is in force.
+    /// `None` unless there is such a role, and it is the owner or its password is in force.
     pub async fn find_login(
         &self,
         kv: &mut dyn Transaction,
@@ -61,17 +66,19 @@ impl Cache {
         let has_expired = role.valid_until.is_some_and(|it| it < now.0);
         let password = role.password.clone().filter(|it| it.set_under == owner && !has_expired);
         // As in PostgreSQL, a session does without a role that it may no longer become.
-        let may_become = |name| {
+        let may_become = |name: &str| {
             catalog.roles().named(name, owner).is_some_and(|it| catalog.roles().may_become(oid, it))
         };
+        let applies = |(name, value): &&(String, String)| {
+            name != "role" || value == "none" || may_become(value)
+        };
+        let of_server = catalog.roles().settings.get(&SettingScope::SERVER).into_iter().flatten();
+        let style = of_server.filter(|it| it.0 == "datestyle");
+        let style = style.map(|it| (SERVER_DATE_STYLE.into(), it.1.clone()));
         let settings =
-            role.settings.iter().filter(|(name, value)| name != "role" || may_become(value));
-        Ok(password.map(|it| RoleLogin {
-            role: oid,
-            verifier: it.verifier,
-            settings: settings.cloned().collect(),
-            refusal,
-        }))
+            catalog.roles().settings_at_login(oid).filter(applies).cloned().chain(style).collect();
+        let verifier = password.map(|it| it.verifier).or((oid == Roles::OWNER).then(String::new));
+        Ok(verifier.map(|verifier| RoleLogin { role: oid, verifier, settings, refusal }))
     }
 }
 

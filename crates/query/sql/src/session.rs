@@ -61,12 +61,20 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
         false
     }
 
-    /// The one value that `SET name TO a, b` means, if the setting can have it.
-    fn setting_value(&self, name: &str, values: &[String]) -> Result<String>;
+    /// The one value that `SET name TO a, b` means.
+    fn joined_value(&self, name: &str, values: &[String]) -> Result<String>;
+
+    /// As SHOW would give it, if the setting can have it.
+    fn shown_value(&self, name: &str, value: &str) -> Result<String>;
+
+    /// Both of those.
+    fn setting_value(&self, name: &str, values: &[String]) -> Result<String> {
+        self.shown_value(name, &self.joined_value(name, values)?)
+    }
 
     /// Earlier releases took, and stored, values out of range for the settings that change nothing. Those are passed over.
     fn is_out_of_range(&self, name: &str, value: &str) -> bool {
-        self.setting_value(name, &[value.to_owned()])
+        self.shown_value(name, value)
             .is_err_and(|it| it.state == rookery_value::SqlState::INVALID_PARAMETER_VALUE)
             && name != "timezone"
     }

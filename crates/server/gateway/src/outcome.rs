@@ -796,7 +796,7 @@ impl RemoteTransaction {
     }
 
     /// Takes up a new size, rate or layout, and notices that the database was dropped.
-    fn follow_tenant(&mut self) -> Result<()> {
+    pub fn follow_tenant(&mut self) -> Result<()> {
         let tenants = &self.gateway.tenants;
         if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
             let (tenant, edition) = tenants.follow(&self.tenant).ok_or_else(|| self.dropped())?;
@@ -806,7 +806,7 @@ impl RemoteTransaction {
         Ok(())
     }
 
-    fn leaderless(&self) -> Error {
+    pub fn leaderless(&self) -> Error {
         let replicas = self.tenant.replicas.get(&self.anchor);
         let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
         Error::aborted(AbortCause::Failover, format!("the database has no leader just now. {why}"))

@@ -18,6 +18,7 @@ use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Encoding, Error, Notice, Result, SqlState, Text};
 
 use crate::Gateway;
+use crate::authentication::initial_settings::Requested;
 use crate::authentication::startup::Admission;
 use crate::monitoring::statistics::Recorder;
 use crate::outcome::RemoteTransaction;
@@ -63,6 +64,8 @@ pub struct Session {
     pub retirement: Option<Box<Retirement>>,
     pub block: Block,
     pub settings: Layers,
+    /// What the client asked for, until those of its database have been put beneath that.
+    pub unsettled: Option<Box<Requested>>,
     pub drawn: Drawn,
     pub temporary_schema: Option<String>,
     pub listening: Option<Box<crate::listening::Listening>>,
@@ -100,7 +103,7 @@ impl Session {
         tcp: TcpTuner,
         admission: Admission,
     ) -> Session {
-        let Admission { tenant, settings, seat, share, verifier, pool } = admission;
+        let Admission { tenant, settings, unsettled, seat, share, verifier, pool } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
@@ -114,6 +117,7 @@ impl Session {
             retirement: pool.map(Retirement::new),
             block: Block::default(),
             settings: Layers::new(settings),
+            unsettled,
             drawn: Drawn::default(),
             temporary_schema: None,
             listening: None,
@@ -207,6 +211,7 @@ impl Session {
         if tag == b'S' {
             return self.end_implicit().await;
         }
+        self.settle().await?;
         let body = self.admit_message(tag, body)?;
         match tag {
             b'Q' => self.query(body).await,

@@ -45,6 +45,11 @@ impl Layers {
         Layers { committed: initial.clone(), initial, now, reported: None, summary }
     }
 
+    /// For a session that has yet to set any.
+    pub fn begin_with(&mut self, initial: Settings) {
+        *self = Layers { reported: self.reported.take(), ..Layers::new(initial) };
+    }
+
     /// Of the current settings.
     pub fn summary(&mut self) -> &Summary {
         let current = &self.now.current;

@@ -71,7 +71,6 @@ use open_txns::OpenTransactions;
 pub use owners::Owners;
 use protocol::{Action, Reply, Request, Step, Verdict};
 use trace::Traces;
-pub use waking::wake;
 
 pub struct Backend {
     me: std::sync::Weak<Backend>,
@@ -248,10 +247,7 @@ impl LeaderService for Backend {
                             &self.examine(account, found.as_mut()).await.ok().flatten(),
                         );
                     }
-                    Action::Wake => {
-                        let mut loading = Box::pin(waking::load_catalog(&leader, account));
-                        _ = self.examine(account, loading.as_mut()).await;
-                    }
+                    Action::Wake => {}
                     Action::Resolve(ticket) => {
                         self.coordinator.attend(&leader);
                         reply = format::encode(&leader.resolve(ticket).await.map(verdict));

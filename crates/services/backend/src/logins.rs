@@ -1,4 +1,4 @@
-//! Finding a role's password, which is in its database's catalog and not in the directory.
+//! Finding a role's password and settings, which are in its database's catalog and not in the directory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use rookery_cluster::Cluster;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::{NodeId, ServiceId, UnixMicros, format};
-pub use rookery_sql::RoleLogin;
 pub use rookery_sql::catalog::is_owners_name;
+pub use rookery_sql::{RoleLogin, SERVER_DATE_STYLE};
 use rookery_transaction::Leader;
 use rookery_value::Timestamp;
 

@@ -60,7 +60,7 @@ pub enum Action<S> {
     DiscardLeftovers,
     /// From format 6 on.
     Channels(crate::channels::ChannelAction),
-    /// See [`crate::wake`]. The reply is empty. It needs format 6.
+    /// Only builds up to format 11 send it, to have a leader elected. The reply is empty.
     Wake,
     /// From format 6, to the node that has a session's advisory locks. It is answered with those
     /// [`HeldLock`]s if their leader has handed over, and otherwise with none.

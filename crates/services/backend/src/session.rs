@@ -325,9 +325,12 @@ impl rookery_sql::Session for Session<'_, '_> {
         Ok(self.undoable.for_values.clone())
     }
 
-    fn setting_value(&self, name: &str, values: &[String]) -> Result<String> {
-        let value = settings::join(name, values)?;
-        Ok(settings::check(name, Some(&value))?.unwrap_or(value))
+    fn joined_value(&self, name: &str, values: &[String]) -> Result<String> {
+        settings::join(name, values)
+    }
+
+    fn shown_value(&self, name: &str, value: &str) -> Result<String> {
+        Ok(settings::check(name, Some(value))?.unwrap_or_else(|| value.into()))
     }
 
     fn save_settings(&self) -> Box<dyn Any + Send> {

@@ -21,6 +21,7 @@ mod routine;
 pub mod row;
 mod security;
 mod stale;
+mod stored_settings;
 mod stored_sql;
 mod table;
 
@@ -49,6 +50,7 @@ pub use routine::{
     RoutineParameter, Trigger, TriggerEvent,
 };
 pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};
+pub use stored_settings::{SettingList, SettingScope};
 pub use stored_sql::{Form, StoredSql};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, Exclusion, ForeignKey, Formula, Index,

@@ -3,13 +3,14 @@
 //! The fields of a table's record were fixed by format 1. What it has gained since is a list of
 //! [`Extension`]s after the entry, in format 5. A table without any is stored as before.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Oid, Table, Trigger, Tuning, stale};
+use super::{Entry, Oid, SettingList, SettingScope, Table, Trigger, Tuning, stale};
 
 /// The value of a field that the entry's own encoding skips. Append new variants.
 #[derive(Serialize, Deserialize)]
@@ -46,6 +47,9 @@ enum Extension {
     CheckedKeys,
     /// That of a sequence.
     Unlogged(bool),
+    // Since format 12.
+    /// That of the roles.
+    Settings(BTreeMap<SettingScope, SettingList>),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -59,6 +63,9 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
     }
     if let (Entry::Sequence(sequence), [Extension::Unlogged(it)]) = (&mut entry, &extensions[..]) {
         Arc::make_mut(sequence).is_unlogged = Some(*it);
+    }
+    if let (Entry::Roles(roles), [Extension::Settings(it)]) = (&mut entry, &extensions[..]) {
+        Arc::make_mut(roles).settings = it.clone();
     }
     if let Entry::Table(table) = &mut entry {
         let table = Arc::make_mut(table);
@@ -89,7 +96,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
-                Extension::BoundBody(_) | Extension::Unlogged(_) => {}
+                Extension::BoundBody(_) | Extension::Unlogged(_) | Extension::Settings(_) => {}
                 Extension::Clauses(clauses) => table.clauses = clauses,
             }
         }
@@ -106,6 +113,10 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
         }
         Entry::Sequence(sequence) if let Some(is_unlogged) = sequence.is_unlogged => {
             let extension = Extension::Unlogged(is_unlogged);
+            return format::encode_in(extension.format(), &(entry, vec![extension]));
+        }
+        Entry::Roles(roles) if !roles.settings.is_empty() => {
+            let extension = Extension::Settings(roles.settings.clone());
             return format::encode_in(extension.format(), &(entry, vec![extension]));
         }
         Entry::Composite(_) | Entry::Routine(_) | Entry::Extension(_) => {
@@ -139,6 +150,7 @@ impl Extension {
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
             CheckedKeys => Format::TEN,
+            Settings(_) => Format::TWELVE,
         }
     }
 }

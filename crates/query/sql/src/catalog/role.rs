@@ -9,13 +9,16 @@ use std::sync::Arc;
 use rookery_budget::Lazy;
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, Catalog, Entry, Oid, Securable};
+use super::{Acl, Catalog, Entry, Oid, Securable, SettingList, SettingScope};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
     pub by_oid: BTreeMap<Oid, DatabaseRole>,
     /// ALTER DEFAULT PRIVILEGES, by the role that creates an object and by its schema, if one was named.
     pub defaults: BTreeMap<(Oid, Option<Oid>, Securable), Acl>,
+    /// From format 12. No list is empty.
+    #[serde(skip)]
+    pub settings: BTreeMap<SettingScope, SettingList>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +35,7 @@ pub struct DatabaseRole {
     pub valid_until: Option<i64>,
     /// The roles that it was granted, and whether WITH ADMIN OPTION.
     pub member_of: BTreeMap<Oid, bool>,
-    /// What its sessions start with.
+    /// What `ALTER ROLE ... SET` gave it before format 12.
     pub settings: Vec<(String, String)>,
     pub comment: Option<String>,
 }
@@ -137,7 +140,7 @@ static PREDEFINED: Lazy<Arc<Roles>> = Lazy::new(|| {
         (Roles::WRITE_ALL_DATA, role("pg_write_all_data")),
         (Roles::OWNER, DatabaseRole { can_log_in: true, creates_roles: true, ..role("") }),
     ];
-    Arc::new(Roles { by_oid: all.into(), defaults: BTreeMap::new() })
+    Arc::new(Roles { by_oid: all.into(), defaults: BTreeMap::new(), settings: BTreeMap::new() })
 });
 
 impl Catalog {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use rookery_function::{SORT_KEY_VERSION, check_locale, quote_identifier};
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum};
-use rookery_syntax::{Class, Setting};
 use rookery_value::{Error, Result, SqlState};
 
 use super::editor::Editor;
@@ -106,21 +105,7 @@ impl Editor<'_, '_> {
     }
 
     /// `ALTER DATABASE name SET rookery.locale = 'en-US'`.
-    pub fn set_locale(&mut self, alter: &ast::AlterDatabaseSetStmt) -> Result<()> {
-        let locale = match rookery_syntax::classify_set(tree::given(alter.setstmt.as_ref())?) {
-            Class::Set { setting: Setting::Values { name, values }, .. }
-                if name == "rookery.locale" =>
-            {
-                values.concat()
-            }
-            _ => {
-                return Err(Error::unsupported("ALTER DATABASE ... SET")
-                    .with_hint("Use ALTER ROLE ... SET, or add `options` to the URL."));
-            }
-        };
-        self.names().require_format(Format::SEVEN, "a locale")?;
-        self.require_database(&alter.dbname)?;
-        self.require_owner(Oid::DATABASE)?;
+    pub fn set_locale(&mut self, locale: String) -> Result<()> {
         self.lookups().note_whole(&self.catalog);
         if self.catalog.tables().next().is_some() {
             let message = "a database's locale can be set only while it has no tables";

@@ -43,6 +43,7 @@ mod role;
 mod routine;
 mod sequence;
 mod storage_options;
+mod stored_settings;
 mod table;
 mod temporary;
 mod trigger;
@@ -193,7 +194,7 @@ async fn edit(
         NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
         NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
         NodeEnum::DefineStmt(create) => editor.create_collation(create)?,
-        NodeEnum::AlterDatabaseSetStmt(alter) => editor.set_locale(alter)?,
+        NodeEnum::AlterDatabaseSetStmt(alter) => editor.alter_database_settings(alter)?,
         NodeEnum::CreateDomainStmt(create) => editor.create_domain(create)?,
         NodeEnum::AlterDomainStmt(alter) => editor.alter_domain(alter).await?,
         NodeEnum::DiscardStmt(_) => editor.discard_temporary()?,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use rookery_auth::scram;
 use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum, RoleSpecType};
-use rookery_syntax::{Class, Setting};
 use rookery_value::{Error, Result, SqlState, Type, Value, text};
 
 use super::editor::Editor;
@@ -80,9 +79,11 @@ impl Editor<'_, '_> {
 
     pub fn require_manageable(&self, role: Oid) -> Result<()> {
         match role {
-            _ if !self.may_manage(role) => Err(denied(format!("permission denied to {}", self.command.to_lowercase()))),
+            _ if !self.may_manage(role) => {
+                Err(denied(format!("permission denied to {}", self.command.to_lowercase())))
+            }
             Roles::OWNER => Err(Error::unsupported("changing the role of the database's owner")
-                .with_hint("`rookery db password` changes its password. For settings, add `options` to the URL, or log in as a member of it.")),
+                .with_hint("`rookery db password` changes its password.")),
             _ if role < Oid::FIRST_USER => Err(reserved(self.role_name(role))),
             _ => Ok(()),
         }
@@ -210,32 +211,6 @@ impl Editor<'_, '_> {
         self.change_role(role, |it| it.name = new.into())
     }
 
-    pub fn alter_role_settings(&mut self, alter: &ast::AlterRoleSetStmt) -> Result<()> {
-        let role = alter.role.as_ref().map_or(Ok(Roles::OWNER), |it| self.find_role(it))?;
-        if role != self.role || role < Oid::FIRST_USER {
-            self.require_manageable(role)?;
-        }
-        if !alter.database.is_empty() {
-            self.require_database(&alter.database)?;
-        }
-        let (name, value) = match rookery_syntax::classify_set(tree::given(alter.setstmt.as_ref())?)
-        {
-            Class::Set { setting: Setting::Values { name, values }, .. }
-                if !matches!(&*name, "session_authorization" | "rookery.idempotency_key") =>
-            {
-                let value = self.context.session.setting_value(&name, &values)?;
-                (Some(name), Some(value))
-            }
-            Class::Set { setting: Setting::Default(name), .. } => (Some(name), None),
-            Class::Set { setting: Setting::Reset(name), .. } => (name, None),
-            _ => return Err(Error::unsupported("this form of ALTER ROLE ... SET")),
-        };
-        self.change_role(role, |role| {
-            role.settings.retain(|it| name.as_ref().is_some_and(|name| it.0 != *name));
-            role.settings.extend(name.zip(value));
-        })
-    }
-
     pub fn grant_role(&mut self, grant: &ast::GrantRoleStmt) -> Result<()> {
         let mut is_admin = false;
         for option in each!(DefElem in grant.opt) {
@@ -346,6 +321,7 @@ impl Editor<'_, '_> {
         }
         self.change_roles(|roles| {
             roles.by_oid.remove(&role);
+            roles.settings.retain(|scope, _| scope.role != role);
             roles.by_oid.values_mut().for_each(|it| _ = it.member_of.remove(&role));
         })
     }

@@ -30,8 +30,12 @@ pub fn tables() -> Vec<SystemTable> {
                 role.member_of.iter().for_each(|(&group, &is_admin)| sheet.push(values![group, member, Roles::OWNER, is_admin]));
             }
         }),
-        query(2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text",
-            "SELECT 0::oid, oid, rolconfig FROM pg_roles WHERE rolconfig IS NOT NULL"),
+        whole(2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text", |context, sheet| {
+            for (scope, list) in context.catalog().roles().setting_lists() {
+                let database = if scope.is_in_database { Oid::DATABASE } else { Oid(0) };
+                configuration(context, &list).into_iter().for_each(|it| sheet.push(values![database, scope.role, it]));
+            }
+        }),
         whole(826, "pg_default_acl", "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text", |context, sheet| {
             for ((&(role, schema, kind), acl), oid) in context.catalog().roles().defaults.iter().zip(FIRST_DEFAULT_ACL..) {
                 let letter = ["r", "S", "f", "T", "n", "d"][kind as usize];
@@ -115,14 +119,24 @@ pub fn acl_of(context: &Context<'_>, object: Oid) -> Value {
     context.catalog().security(object).acl.as_ref().map(|it| shown(context, it)).into()
 }
 
+/// As `pg_db_role_setting` shows it, unless there is nothing to show.
+fn configuration(context: &Context<'_>, list: &[(String, String)]) -> Option<Value> {
+    let known = context.session.all_settings();
+    let item = |(name, value): &(String, String)| {
+        let name =
+            known.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map_or(&**name, |it| it.0);
+        format!("{name}={value}").into()
+    };
+    let valid = list.iter().filter(|it| !context.session.is_out_of_range(&it.0, &it.1));
+    let items = Vec::from_iter(valid.map(item));
+    (!items.is_empty()).then(|| Value::array(Type::Text, items))
+}
+
 fn pg_roles(context: &Context<'_>, sheet: &mut Sheet) {
+    let lists = context.catalog().roles().setting_lists();
     for (&oid, role) in &context.catalog().roles().by_oid {
-        let settings = Vec::from_iter(
-            role.settings
-                .iter()
-                .filter(|it| !context.session.is_out_of_range(&it.0, &it.1))
-                .map(|(name, value)| format!("{name}={value}").into()),
-        );
+        let settings =
+            lists.get(&crate::catalog::SettingScope { role: oid, is_in_database: false });
         sheet.push(values![
             context.role_name(oid),
             role.inherits,
@@ -131,7 +145,7 @@ fn pg_roles(context: &Context<'_>, sheet: &mut Sheet) {
             role.can_log_in,
             role.valid_until.map(Timestamp),
             role.bypasses_row_security,
-            (!settings.is_empty()).then(|| Value::array(Type::Text, settings)),
+            settings.and_then(|it| configuration(context, it)),
             oid,
         ]);
     }

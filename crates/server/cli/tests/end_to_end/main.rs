@@ -61,6 +61,7 @@ mod spilling;
 mod splits;
 mod spread;
 mod stale_indexes;
+mod stored_settings;
 mod stored_sql;
 mod surrogates;
 mod temporary;

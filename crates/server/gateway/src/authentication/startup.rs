@@ -2,23 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
-use futures::future::poll_fn;
+use futures::future::{maybe_done, poll_fn};
 use pgwire::messages::startup::{
     Authentication, NegotiateProtocolVersion, SASLInitialResponse, Startup,
 };
 use rookery_admission::{RequestKind, SessionShare};
 use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
 use rookery_backend::logins::{self, RoleLogin};
-use rookery_backend::settings::{self, Settings};
+use rookery_backend::settings::Settings;
 use rookery_budget::prefetch::Recording;
 use rookery_control::Tenant;
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
 
 use crate::Gateway;
+use crate::authentication::initial_settings::{Requested, find_login};
 use crate::authentication::scram::{self, Refusal, Verifier};
 use crate::registry::Registration;
 use crate::retirement::Membership;
@@ -29,10 +31,14 @@ const CANCEL_REQUEST: u32 = 80_877_102;
 const SSL_REQUEST: u32 = 80_877_103;
 const GSSENC_REQUEST: u32 = 80_877_104;
 const PROTOCOL_3_0: i32 = 3 << 16;
+/// So long the owner's login waits for a leader, once the password has been exchanged.
+const LEADER_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Admission {
     pub tenant: Tenant,
     pub settings: Settings,
+    /// If those of the database are yet to be added.
+    pub unsettled: Option<Box<Requested>>,
     pub seat: Registration,
     pub share: SessionShare,
     /// That of the password which it knew.
@@ -148,10 +154,10 @@ impl Unauthenticated<'_> {
         let database = parameters.remove("database").filter(|name| !name.is_empty());
         let database = database.unwrap_or_else(|| user.clone());
         let tenant = find(gateway, &database, &user).await?;
-        // An election takes about as long as the password's exchange. A stranger can cause one a minute at most.
-        if user == tenant.user && !tenant.is_suspended {
-            gateway.cluster.wake(tenant.home);
-        }
+        let is_owner = user == tenant.user && !tenant.is_suspended;
+        let mut owners_login = Box::pin(maybe_done(async {
+            if is_owner { find_login(gateway, &tenant, &user).await } else { Some(None) }
+        }));
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
         let role = Box::pin(find_role(gateway, &tenant, &user)).await?;
         let known = match &role {
@@ -159,7 +165,8 @@ impl Unauthenticated<'_> {
             None if user == tenant.user => &tenant.verifiers[..],
             None => &[decoy(&tenant, &user)],
         };
-        let verifier = authenticate(gateway, client, known, &user, binding).await?;
+        let exchange = authenticate(gateway, client, known, &user, binding);
+        let verifier = beside(exchange, &mut owners_login).await?;
         role.as_ref().and_then(|it| it.refusal.clone()).map_or(Ok(()), Err)?;
         if tenant.is_suspended {
             let message = format!("database \"{database}\" has been suspended");
@@ -174,12 +181,15 @@ impl Unauthenticated<'_> {
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         let note = |error: &Error| gateway.note_error(&tenant.name, error);
         permit.admit(RequestKind::Login).await.map_err(too_fast).inspect_err(note)?;
-        let settings = initial_settings(
-            settings_of(&user, role)?,
-            parameters,
-            &tenant.user,
-            gateway.cluster.format(),
-        )?;
+        if !gateway.tenants.is_cut_off_from(&tenant, tenant.home) {
+            _ = gateway.env.timeout(LEADER_PATIENCE, &mut owners_login).await;
+        }
+        let login = role.map(Some).or(owners_login.as_mut().take_output().flatten());
+        drop(owners_login);
+        let requested = Requested::new(user, parameters)?;
+        let settings = requested.settings(&tenant, login.as_ref().and_then(Option::as_ref))?;
+        let may_have_some = gateway.cluster.format() >= rookery_runtime::format::Format::TWELVE;
+        let unsettled = (login.is_none() && may_have_some).then(|| Box::new(requested));
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
         let (address, now) = (self.origin.address, gateway.env.wall_clock());
@@ -195,9 +205,7 @@ impl Unauthenticated<'_> {
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect again. Its name leads elsewhere within seconds."));
         }
-        let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
-        rookery_backend::wake(&gateway.cluster, tenant.account, tenant.home, hints);
-        Ok(Admission { tenant, settings, seat, share, verifier, pool })
+        Ok(Admission { tenant, settings, unsettled, seat, share, verifier, pool })
     }
 
     async fn explain(&self, refusal: Error) -> Error {
@@ -208,6 +216,15 @@ impl Unauthenticated<'_> {
             );
         }
         refusal
+    }
+}
+
+/// Runs `main` to its end, and `other` for as long as that takes.
+async fn beside<T>(main: impl Future<Output = T>, other: impl Future) -> T {
+    tokio::select! {
+        biased;
+        never = other.then(|_| std::future::pending()) => never,
+        outcome = main => outcome,
     }
 }
 
@@ -252,11 +269,7 @@ async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Opt
     {
         return Ok(None);
     }
-    let hints = tenant.replicas.get(&tenant.home).map_or(&[][..], Vec::as_slice);
-    let found =
-        logins::find(&gateway.cluster, tenant.account, (tenant.home, hints), user, &tenant.user)
-            .await;
-    found.ok_or_else(|| {
+    find_login(gateway, tenant, user).await.ok_or_else(|| {
         Error::new(
             SqlState::CANNOT_CONNECT_NOW,
             "the database has no leader just now, and only that knows its roles",
@@ -318,63 +331,4 @@ async fn authenticate(
     client.output.send(Authentication::SASLFinal(server_final.into()));
     client.output.send(Authentication::Ok);
     Ok(verifier.clone())
-}
-
-fn settings_of(user: &str, role: Option<RoleLogin>) -> Result<Settings> {
-    let own = Settings::<&str>::default().with("session_authorization", Some(user))?;
-    let Some(role) = role else { return Ok(own) };
-    let own = own.with(settings::LOGIN, Some(&role.role.0.to_string()))?;
-    role.settings.iter().try_fold(own, |all, (name, value)| all.with(name, Some(value)))
-}
-
-/// What the startup message asks for, which is also what RESET returns to.
-fn initial_settings(
-    mut initial: Settings,
-    mut parameters: BTreeMap<String, String>,
-    user: &str,
-    format: rookery_runtime::format::Format,
-) -> Result<Settings> {
-    let replication = parameters.remove("replication");
-    if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
-        return Err(Error::unsupported("replication"));
-    }
-    // Our URLs have these, and drivers that do not know them pass them on.
-    for name in ["connect_timeout", "keepalives_idle", "keepalives_interval"] {
-        parameters.remove(name);
-    }
-    let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
-
-    for (name, value) in options.into_iter().chain(parameters) {
-        let name = name.to_ascii_lowercase();
-        if name == settings::IDEMPOTENCY_KEY {
-            settings::check_idempotency_key(Some(&value), false)?;
-        }
-        initial =
-            initial.with(&name, initial.admit(&name, Some(&value), user, format)?.as_deref())?;
-    }
-    Ok(initial)
-}
-
-/// Reads `-c name=value` and `--name=value`. A backslash makes the next character plain.
-fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
-    let mut words = Vec::new();
-    let mut word = String::new();
-    let mut characters = options.chars().chain([' ']);
-    while let Some(character) = characters.next() {
-        match character {
-            '\\' => word.extend(characters.next()),
-            _ if !character.is_ascii_whitespace() => word.push(character),
-            _ if word.is_empty() || word == "-c" => {}
-            _ => words.push(std::mem::take(&mut word)),
-        }
-    }
-    let parse = |word: &String| {
-        let assignment = word.strip_prefix("-c").or_else(|| word.strip_prefix("--"));
-        let (name, value) = assignment.and_then(|text| text.split_once('=')).ok_or_else(|| {
-            let message = format!("invalid command-line argument for server process: {word}");
-            Error::new(SqlState::SYNTAX_ERROR, message)
-        })?;
-        Ok((name.replace('-', "_"), value.to_owned()))
-    };
-    words.iter().map(parse).collect()
 }

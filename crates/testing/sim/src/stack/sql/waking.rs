@@ -205,3 +205,31 @@ fn followers_that_are_short_of_memory_do_not_unseat_the_leader_of_a_silent_trans
         client.batch_execute("COMMIT").await.unwrap();
     });
 }
+
+#[test]
+fn a_session_that_began_without_a_leader_has_its_databases_settings_before_its_first_statement() {
+    play(1000, async |it| {
+        let name = it.stack.listing.credentials(0).get_dbname().unwrap().to_owned();
+        let alter = format!("ALTER DATABASE \"{name}\" SET TimeZone = 'Asia/Tokyo'");
+        it.log_in(0, 0).await.batch_execute(&alter).await.unwrap();
+        let greeting = async |machine| {
+            let (listing, credentials) = (&it.stack.listing, it.stack.listing.credentials(0));
+            let stream = listing.dial(&it.fleet, machine).unwrap();
+            let (_client, connection) =
+                credentials.connect_raw(stream, tokio_postgres::NoTls).await.unwrap();
+            connection.parameter("TimeZone").unwrap().to_owned()
+        };
+        for machine in 0..3 {
+            assert_eq!(greeting(machine).await, "Asia/Tokyo");
+        }
+        let others = [1, 2].map(|machine| it.fleet.node(machine).unwrap().process);
+        others.iter().for_each(|process| process.set_paused(true));
+        let client = it.log_in(0, 0).await;
+        let refusal = client.batch_execute("SHOW TimeZone").await.unwrap_err();
+        assert_eq!(refusal.code().unwrap().code(), "40001");
+        others.iter().for_each(|process| process.set_paused(false));
+        it.pause(10).await;
+        let zone = client.query_one("SHOW TimeZone", &[]).await.unwrap();
+        assert_eq!(zone.get::<_, &str>(0), "Asia/Tokyo");
+    });
+}

@@ -1,0 +1,120 @@
+//! `ALTER DATABASE ... SET` and `ALTER ROLE ... SET`, against PostgreSQL.
+
+use crate::harness::{Cluster, eventually, sql, success, try_sql};
+use crate::reference::{Postgres, program};
+use crate::wire::Wire;
+
+const ANN: &str = "CREATE ROLE ann LOGIN PASSWORD 'a-long-enough-word'";
+const CHANGES: [&str; 19] = [
+    "ALTER ROLE ann IN DATABASE shop SET lock_timeout = 4000",
+    "ALTER ROLE ann SET lock_timeout = '3s'",
+    "ALTER DATABASE shop SET lock_timeout = '2s'",
+    "ALTER ROLE ALL SET lock_timeout = '1s'",
+    "ALTER DATABASE shop SET timezone = 'asia/tokyo'; ALTER DATABASE shop SET app.vat = 19",
+    "ALTER DATABASE shop SET search_path = 'A b', public; ALTER DATABASE shop SET datestyle = 'ISO, DMY'",
+    "ALTER ROLE CURRENT_USER SET TIME ZONE 'Europe/Oslo'; ALTER DATABASE shop SET timezone = 'Asia/Seoul'",
+    "ALTER ROLE ann IN DATABASE shop RESET lock_timeout",
+    "ALTER ROLE ann SET lock_timeout TO DEFAULT",
+    "BEGIN; ALTER DATABASE shop RESET ALL; ROLLBACK",
+    "BEGIN; SAVEPOINT s; ALTER DATABASE shop SET app.vat = 7; ROLLBACK TO s; COMMIT",
+    "SET search_path = x, \"Y\"; ALTER ROLE ALL IN DATABASE shop SET search_path FROM CURRENT",
+    "DO $$BEGIN EXECUTE format('ALTER DATABASE %I RESET lock_timeout', current_database()); END$$",
+    "ALTER DATABASE shop SET lock_timeout = 'soon'",
+    "ALTER DATABASE shop SET no_such = 1",
+    "ALTER DATABASE other SET lock_timeout = 1",
+    "SET ROLE ann; ALTER DATABASE shop SET lock_timeout = 1",
+    "SET ROLE ann; ALTER ROLE ALL SET lock_timeout = 1",
+    "ALTER DATABASE shop RESET ALL; ALTER ROLE CURRENT_USER RESET ALL",
+];
+const SHOWN: &str = "SELECT current_setting('lock_timeout'), current_setting('TimeZone'), current_setting('search_path'),
+    current_setting('app.vat', true), '01/02/2026'::date::text";
+const LISTED: &str = "SELECT setdatabase <> 0, setrole = 0, setrole = 'ann'::regrole, setconfig FROM pg_db_role_setting ORDER BY 1, 2, 3;
+    SELECT rolconfig FROM pg_roles WHERE rolname = 'ann'";
+
+fn as_ann(url: &str) -> String {
+    format!("postgres://ann:a-long-enough-word@{}", url.rsplit_once('@').unwrap().1)
+}
+
+fn with_options(url: &str, options: &str) -> String {
+    format!("{url}{}options={options}", if url.contains('?') { '&' } else { '?' })
+}
+
+fn seen_after(change: &str, url: &str) -> Vec<String> {
+    let state = try_sql(url, change).err().map(|it| it.code().unwrap().code().to_owned());
+    let mut seen = vec![state.unwrap_or_default(), sql(url, LISTED)];
+    for url in [url, &as_ann(url)] {
+        seen.push(sql(url, &format!("SHOW lock_timeout; {SHOWN}")));
+        seen.push(sql(url, &format!("SET lock_timeout = 9; RESET lock_timeout; {SHOWN}")));
+        let asking = with_options(url, "-clock_timeout%3D5s%20-cDateStyle%3DISO");
+        seen.push(sql(&asking, &format!("SET TimeZone = 'Iran'; RESET ALL; {SHOWN}")));
+    }
+    seen
+}
+
+#[test]
+fn stored_settings_override_each_other_as_in_postgresql() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start_with(&["--timezone=UTC"]));
+    postgres.create("shop");
+    let urls = [cluster.create_split("shop"), postgres.url("postgres", "shop")];
+    urls.iter().for_each(|url| drop(sql(url, ANN)));
+    for change in CHANGES {
+        let [ours, theirs] = urls.each_ref().map(|url| seen_after(change, url));
+        assert_eq!(ours, theirs, "{change}");
+    }
+}
+
+#[test]
+fn a_setting_holds_from_the_next_login_at_every_node() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let mut earlier = Wire::open(&url);
+    assert!(earlier.query("SHOW TimeZone").contains("row UTC"));
+    for (node, zone) in ["Asia/Tokyo", "Europe/Oslo", "Iran"].into_iter().enumerate() {
+        let at_node = cluster.url_at(&url, node);
+        sql(&url, &format!("ALTER DATABASE shop SET TimeZone = '{zone}'"));
+        assert_eq!(sql(&at_node, "SHOW TimeZone"), zone);
+    }
+    assert!(earlier.query("DISCARD ALL").contains("DISCARD"));
+    assert!(earlier.query("SHOW TimeZone").contains("row UTC"));
+}
+
+#[test]
+fn no_setting_locks_the_owner_out() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let large = format!("ALTER DATABASE shop SET app.large = '{}'", "x".repeat(70_000));
+    assert_eq!(try_sql(&url, &large).unwrap_err().code().unwrap().code(), "53400");
+    sql(
+        &url,
+        "ALTER DATABASE shop SET role = nobody; ALTER DATABASE shop SET transaction_read_only = on;
+         ALTER DATABASE shop SET default_transaction_read_only = on",
+    );
+    let reset = "ALTER DATABASE shop RESET ALL";
+    assert_eq!(try_sql(&url, reset).unwrap_err().code().unwrap().code(), "25006");
+    sql(&with_options(&url, "-cdefault_transaction_read_only%3Doff"), reset);
+    sql(&url, "CREATE TABLE t ()");
+}
+
+#[test]
+fn dumps_restores_and_rewinds_keep_the_settings() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, &format!("{ANN}; {}; {}", CHANGES[0], CHANGES[4]));
+    let dump = success(program("pg_dump").args(["--create", &url]));
+    let listed = success(program("psql").args(["-Atc", "\\drds", &url]));
+    for (text, part) in [
+        (&dump, "ALTER DATABASE shop SET \"TimeZone\" TO 'asia/tokyo';"),
+        (&dump, "ALTER ROLE ann IN DATABASE shop SET lock_timeout TO '4000';"),
+        (&listed, "ann|shop|lock_timeout=4000"),
+    ] {
+        assert!(text.contains(part), "{text}");
+    }
+    cluster.run(&format!("fleet backups --to {}/backups", cluster.dir.path().display()));
+    cluster.run("db backup shop");
+    assert_eq!(sql(&cluster.run("db restore copy --from shop"), "SHOW TimeZone"), "Asia/Tokyo");
+    let moment = jiff::Timestamp::now();
+    sql(&url, "SELECT pg_sleep(1.1); ALTER DATABASE shop RESET ALL");
+    cluster.run(&format!("db rewind shop --to {moment}"));
+    let zone = eventually("a login", || try_sql(&url, "SHOW TimeZone").ok());
+    assert_eq!(zone, "Asia/Tokyo");
+}

@@ -318,7 +318,10 @@ fn describe_chore(database: &Database) -> String {
     }
 }
 
-fn parse_locale(tag: &str) -> Result<String, String> {
+pub fn parse_locale(tag: &str) -> Result<String, String> {
+    if ["C", "C.UTF-8"].contains(&tag) {
+        return Ok(tag.into());
+    }
     rookery_function::check_locale(tag)
         .map(|()| tag.to_owned())
         .map_err(|_| "give a language tag, such as en-US".into())

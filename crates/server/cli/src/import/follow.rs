@@ -11,11 +11,13 @@ use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{PgLsn, ToSql};
 use postgres_protocol::escape::escape_identifier;
 
+use super::Import;
 use super::changes::Script;
 use super::connection::Server;
 use super::pgoutput::Message;
 use super::progress::{COMMITTED_LATE, Phase, Progress, SCHEMA, SCHEMA_CHANGED};
 use super::rows::{Checksums, compare};
+use super::rules::Omissions;
 use super::schema::{Schema, Stage};
 use super::source::{Snapshot, Source, Table};
 use crate::output::{size, spinner};
@@ -188,17 +190,19 @@ impl<'a, 'b> Follower<'a, 'b> {
     }
 
     /// After this, clients may use the new database. Returns the rows that both sides then have.
-    pub fn take_the_rest(&mut self) -> Result<Checksums> {
+    pub fn take_the_rest(&mut self, import: &Import) -> Result<Checksums> {
         self.source.refuse_writes()?; // IMPORT-4
-        let (schema, end) = (Schema::dump(self.source)?, self.flush()?);
+        let (schema, end) = (Schema::dump(self.source, import)?, self.flush()?);
         self.progress.check_schema(&schema)?;
-        let faults = self.source.faults()?;
-        ensure!(faults.is_empty(), "this would not be imported: {}", faults.join("; "));
+        Omissions { faults: self.source.faults()?, notes: Vec::new() }.forbid_faults()?;
         self.advance_to(end)?;
         let checksums = compare(&mut self.source.client, self.target, self.tables)?; // IMPORT-5
         self.target.batch_execute(&format!("BEGIN; {}", self.source.sequences()?.concat()))?;
         schema.create(Stage::Last, self.target)?;
+        let omissions = schema.bring_rules(self.target)?; // IMPORT-8
+        omissions.forbid_faults()?;
         self.progress.advance(self.target, Phase::Switched(checksums.clone()))?;
+        omissions.notes.iter().for_each(|note| eprintln!("{note}"));
         Ok(checksums)
     }
 }

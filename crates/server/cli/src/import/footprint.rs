@@ -286,6 +286,11 @@ impl Source<'_> {
         Ok(self.note()?.is_some_and(|it| it.refuses_writes))
     }
 
+    /// Whether this import has made it so, and it was not before.
+    pub fn has_made_read_only(&mut self) -> Result<bool> {
+        Ok(self.note()?.is_some_and(|it| it.refuses_writes && !it.was_read_only))
+    }
+
     /// Undoes [`Source::refuse_writes`]. Call it only on proof that there has been no switch.
     pub fn allow_writes(&mut self) -> Result<()> {
         let Some(note) = self.note()?.filter(|it| it.refuses_writes) else { return Ok(()) };

@@ -21,9 +21,12 @@ mod follow;
 mod footprint;
 mod lookout;
 mod pgoutput;
+mod privileges;
 mod progress;
 mod rows;
+mod rules;
 mod schema;
+mod settings;
 mod source;
 
 use std::thread::sleep;
@@ -36,7 +39,7 @@ use serde_json::json;
 use ureq::http::{Method, StatusCode};
 
 use crate::client::Client;
-use crate::db::{dropped, parse_size, set_locale};
+use crate::db::{dropped, parse_locale, parse_size, set_locale};
 use crate::output::{Output, spinner};
 use connection::{Server, is_transient};
 use follow::Follower;
@@ -77,6 +80,12 @@ pub struct Import {
     /// Whose tokens are to reach it [default: as for `db create`]
     #[arg(long)]
     customer: Option<String>,
+    /// How it orders text and changes its case, as for `db create` [default: as the source does]
+    #[arg(long, value_name = "TAG", value_parser = parse_locale)]
+    locale: Option<String>,
+    /// Go on though this setting, or the privileges of this object, cannot be brought. Give it with --finish too
+    #[arg(long, value_name = "NAME")]
+    without: Vec<String>,
 }
 
 impl Import {
@@ -149,7 +158,7 @@ impl Import {
     ) -> Result<Option<CreatedDatabase>> {
         let (server, created) = (source.server, self.create(api, source, key)?);
         let destination = Server::parse(&created.url)?;
-        let (mut target, schema) = (destination.connect()?, Schema::dump(source)?);
+        let (mut target, schema) = (destination.connect()?, Schema::dump(source, self)?);
         let progress = match Progress::read(&mut target)? {
             Some(progress) => progress,
             None if source.is_finished()? => return Ok(Some(created)),
@@ -164,6 +173,7 @@ impl Import {
             source.allow_writes()?;
             let lookout = Lookout::post(source)?;
             progress.check_schema(&schema)?;
+            schema.try_rules(&mut target)?;
             let tables = source.tables()?;
             source.check_published(&tables)?;
             rows::copy((server, &destination), &source.usual_path, &tables, &progress)?;
@@ -174,7 +184,7 @@ impl Import {
                 return self.follow(follower).map(|()| None);
             }
             drop(lookout);
-            follower.take_the_rest().or_else(|error| {
+            follower.take_the_rest(self).or_else(|error| {
                 // Any other error may have hidden the commit of the switch.
                 if !is_transient(&error) {
                     follower.source.allow_writes()?;
@@ -200,7 +210,7 @@ impl Import {
             Err(error) if error.has_status(StatusCode::NOT_FOUND) => {}
             Err(error) => return Err(error.into()),
         }
-        Schema::dump(source)?;
+        Schema::dump(source, self)?;
         let key = source.enter()?;
         self.create(api, source, &key).map(|_| key).or_else(|error| {
             if !is_transient(&error) {
@@ -245,8 +255,25 @@ impl Import {
     }
 
     /// Has the new database order text, and change its case, as the source does. Returns the fault, if it cannot.
-    fn adopt_locale(&self, source: &mut Source, url: &str) -> Result<Option<String>> {
-        let Some(Locale { tag, is_exact }) = source.locale()? else { return Ok(None) };
+    fn adopt_locale(
+        &self,
+        source: &mut Source,
+        schema: &Schema,
+        url: &str,
+    ) -> Result<Option<String>> {
+        let locale = match self.locale.clone() {
+            Some(tag) => Some(Locale { tag, is_exact: true }).filter(|it| it.tag != "C.UTF-8"),
+            None => source.locale()?,
+        };
+        let Some(Locale { tag, is_exact }) = locale else { return Ok(None) };
+        if tag == "C" && self.locale.is_none() {
+            let features = source.case_folding_features(&schema.text())?.join(", ");
+            if !features.is_empty() {
+                return Ok(Some(format!(
+                    "locale C: letters beyond ASCII would lose their case in {features}; to accept that, give --locale C.UTF-8"
+                )));
+            }
+        }
         if tag != "C"
             && let Err(error) = rookery_function::check_locale(&tag)
         {
@@ -274,9 +301,11 @@ impl Import {
         schema: &Schema,
     ) -> Result<Progress> {
         Progress::check_unused(target)?;
-        let mut faults = Vec::from_iter(self.adopt_locale(source, &created.url)?);
-        faults.extend([source.faults()?, schema.faults(target)?].concat());
+        let mut faults = Vec::from_iter(self.adopt_locale(source, schema, &created.url)?);
+        let omissions = schema.faults(target)?;
+        faults.extend([source.faults()?, omissions.faults].concat());
         if faults.is_empty() {
+            omissions.notes.iter().for_each(|note| eprintln!("{note}"));
             for table in source.tables()? {
                 for column in table.search_vectors {
                     let name = &table.name;

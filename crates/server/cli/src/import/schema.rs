@@ -12,7 +12,9 @@ use rookery_auth::{hash, hex};
 
 use super::connection::is_transient;
 use super::progress::SCHEMA;
+use super::rules::{self, Omissions, Rule};
 use super::source::Source;
+use super::{Import, privileges};
 use crate::output::spinner;
 
 /// What `pg_dump` writes before each object.
@@ -30,6 +32,10 @@ pub struct Schema {
     objects: Vec<Object>,
     /// It does not depend on which materialized views are populated.
     pub fingerprint: String,
+    /// They may change during the import, and are no part of the fingerprint.
+    rules: Vec<Rule>,
+    /// The keys of those that may be left out.
+    without: Vec<String>,
 }
 
 struct Object {
@@ -121,7 +127,7 @@ impl Object {
 }
 
 /// In a transaction, which goes on after an error.
-fn attempt(sql: &str, target: &mut Client) -> Result<Option<postgres::Error>> {
+pub fn attempt(sql: &str, target: &mut Client) -> Result<Option<postgres::Error>> {
     target.batch_execute("SAVEPOINT attempt")?;
     let error = target.batch_execute(sql).err();
     let undo = if error.is_some() { "ROLLBACK TO attempt;" } else { "" };
@@ -199,15 +205,9 @@ fn hide_quoted_breaks(dump: &str) -> Result<String> {
 }
 
 impl Schema {
-    pub fn dump(source: &mut Source) -> Result<Schema> {
+    pub fn dump(source: &mut Source, import: &Import) -> Result<Schema> {
         let mut command = Command::new("pg_dump");
-        command.args([
-            "--schema-only",
-            "--no-owner",
-            "--no-privileges",
-            "--no-publications",
-            "--no-subscriptions",
-        ]);
+        command.args(["--schema-only", "--no-owner", "--no-publications", "--no-subscriptions"]);
         command.args([
             "--no-tablespaces",
             "--no-security-labels",
@@ -235,6 +235,13 @@ impl Schema {
         let text = hide_quoted_breaks(text).context("cannot follow what pg_dump wrote")?;
         let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
+        // Default privileges are read from the catalog, which says whose they are.
+        objects.retain(|it| !it.title.starts_with("default acl "));
+        let mut rules = Vec::new();
+        for Object { title, sql, .. } in objects.extract_if(.., |it| it.title.starts_with("acl ")) {
+            let statements = sql.lines().map(|it| it.replace(QUOTED_BREAK, "\n"));
+            rules.extend(statements.filter_map(|it| privileges::of_public(&title, &it)));
+        }
         objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
         objects.sort_by_key(|it| it.stage);
         for sql in objects.iter_mut().flat_map(|it| it.validation.iter_mut().chain([&mut it.sql])) {
@@ -256,20 +263,43 @@ impl Schema {
             );
             objects.insert(first, Object { title, sql, stage: Stage::Last, validation: None });
         }
-        Ok(Schema { objects, fingerprint })
+        rules.extend(source.privileges(&import.name)?);
+        rules.extend(source.settings(&import.name, &whole)?);
+        Ok(Schema { objects, fingerprint, rules, without: import.without.clone() })
+    }
+
+    /// Without its comments.
+    pub fn text(&self) -> String {
+        let own = self.objects.iter().filter(|it| !it.title.starts_with("comment "));
+        own.map(|it| &*it.sql).collect()
+    }
+
+    /// In a transaction.
+    pub fn bring_rules(&self, target: &mut Client) -> Result<Omissions> {
+        rules::bring(&self.rules, &self.without, target)
+    }
+
+    /// Once the tables are there. It keeps none.
+    pub fn try_rules(&self, target: &mut Client) -> Result<()> {
+        target.batch_execute("BEGIN")?;
+        let omissions = self.bring_rules(target)?;
+        target.batch_execute("ROLLBACK")?;
+        omissions.forbid_faults()
     }
 
     /// Tries all of it, and keeps none.
-    pub fn faults(&self, target: &mut Client) -> Result<Vec<String>> {
+    pub fn faults(&self, target: &mut Client) -> Result<Omissions> {
         let _spinner = spinner("trying the schema".into());
         target.batch_execute("BEGIN")?;
         let failures = attempt_all(&self.objects, target)?;
+        let mut omissions = self.bring_rules(target)?;
         target.batch_execute("ROLLBACK")?;
         let describe = |(object, error): &(&Object, anyhow::Error)| {
             let said = error.downcast_ref().and_then(postgres::Error::as_db_error);
             format!("{}: {}", object.title, said.map_or("", |it| it.message()))
         };
-        Ok(failures.iter().map(describe).collect())
+        omissions.faults.splice(..0, failures.iter().map(describe));
+        Ok(omissions)
     }
 
     /// In a transaction.

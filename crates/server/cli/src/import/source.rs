@@ -8,6 +8,7 @@ use rookery_auth::{hash, hex};
 use serde::{Deserialize, Serialize};
 
 use super::connection::Server;
+use super::settings::set_locally;
 
 const VERSION_MIN: i32 = 120_000;
 pub const RELATIONS: &str = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -108,26 +109,6 @@ impl Snapshot {
     }
 }
 
-fn set_locally(name: &str, value: &str) -> String {
-    format!("SELECT pg_catalog.set_config('{name}', {}, true)", escape_literal(value))
-}
-
-/// Whether some call of a function of text search does not begin with a configuration's name.
-fn may_search_by_default(sql: &str) -> bool {
-    let names_one = |arguments: &str| {
-        let rest = arguments.strip_prefix("('").and_then(|it| it.split_once('\''));
-        rest.is_some_and(|it| it.1.starts_with(',') || it.1.starts_with("::regconfig"))
-    };
-    let functions = [
-        "to_tsvector",
-        "to_tsquery",
-        "ts_headline",
-        "get_current_ts_config",
-        "default_text_search_config",
-    ];
-    functions.iter().any(|it| !sql.split(it).skip(1).all(names_one))
-}
-
 impl Source<'_> {
     /// It waits until no other command works on this import.
     pub fn open<'a>(server: &'a Server, name: &str) -> Result<Source<'a>> {
@@ -150,47 +131,6 @@ impl Source<'_> {
         reading.rollback()?;
         let path = Vec::from_iter(schemas.iter().map(|it| escape_identifier(it))).join(", ");
         Ok(Source { server, client, slot, usual_path: set_locally("search_path", &path) })
-    }
-
-    /// Like `usual_path`, with all else that decides what a query gives. Rookery may lack one of the rarer, so those are
-    /// left out unless the `schema` could depend on them.
-    pub fn usual_settings(&mut self, schema: &str) -> Result<String> {
-        let query = "SELECT name, reset_val FROM pg_settings
-            WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output')
-                OR name = 'default_text_search_config' AND $2
-            UNION SELECT name, current_setting(name) FROM (
-                SELECT (regexp_matches($1, '''([a-z_][a-z0-9_]*[.][a-z0-9_.]+)''', 'g'))[1]
-                UNION SELECT 'pg_trgm.' || unnest(ARRAY['', 'word_', 'strict_word_']) || 'similarity_threshold'
-                    FROM pg_extension WHERE extname = 'pg_trgm'
-                UNION SELECT name FROM pg_db_role_setting, unnest(setconfig) s, split_part(s, '=', 1) name
-                    WHERE name LIKE '%.%' AND strpos($1, lower(split_part(name, '.', 1)) || '.') > 0
-            ) rarer (name) WHERE current_setting(name, true) IS NOT NULL";
-        let schema = schema.to_lowercase();
-        let mut script = String::new();
-        for row in self.client.query(query, &[&schema, &may_search_by_default(&schema)])? {
-            let value = match row.get(0) {
-                "TimeZone" => self.common_name_of_zone(row.get(1))?,
-                _ => row.get(1),
-            };
-            script += &(set_locally(row.get(0), &value) + "; ");
-        }
-        Ok(script + &self.usual_path)
-    }
-
-    /// Some zones are only files of the source's machine. Each is a copy of one that has always had the same time.
-    fn common_name_of_zone(&mut self, zone: &str) -> Result<String> {
-        let zone = zone.trim_start_matches("posix/");
-        if !["localtime", "posixrules"].contains(&zone) {
-            return Ok(zone.into());
-        }
-        let query = "SELECT name FROM pg_timezone_names
-            WHERE name ~ '^[A-Z].*/' AND abbrev = to_char(now(), 'TZ') AND NOT EXISTS (
-                SELECT FROM generate_series(timestamptz '1800-01-01', '2040-01-01', '25 hours') t
-                WHERE t AT TIME ZONE name <> t::timestamp)
-            ORDER BY name LIMIT 1";
-        let mut reading = self.client.transaction()?;
-        reading.batch_execute(&set_locally("TimeZone", zone))?;
-        Ok(reading.query_opt(query, &[])?.map_or(zone.into(), |it| it.get(0)))
     }
 
     pub fn is_wanted_by_another(&mut self) -> Result<bool> {
@@ -262,6 +202,17 @@ impl Source<'_> {
             true => row.get::<_, bool>(2).then(|| Locale { tag: "C".into(), is_exact: true }),
             false => Some(Locale { tag: name.replace('_', "-"), is_exact: row.get(1) }),
         })
+    }
+
+    /// Those of its features that would ignore the case of letters beyond ASCII here, even under the locale `C`.
+    pub fn case_folding_features(&mut self, schema: &str) -> Result<Vec<String>> {
+        let mut features = self.texts(
+            "SELECT extname::text FROM pg_extension WHERE extname IN ('citext', 'pg_trgm')",
+        )?;
+        let schema = schema.to_lowercase();
+        let searches = ["tsvector", "tsquery", "ts_headline"].iter().any(|it| schema.contains(it));
+        features.extend(searches.then(|| "text search".into()));
+        Ok(features)
     }
 
     /// The materialized views that are not populated, and whether one that is may read each, if only by a function.

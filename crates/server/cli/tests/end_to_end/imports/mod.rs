@@ -1,6 +1,7 @@
 //! `rookery db import`, from a real PostgreSQL. `scripts/import-under-load` does it at scale.
 
 mod interrupted;
+mod rules;
 mod sources;
 
 use std::io::{BufRead, BufReader};

@@ -43,7 +43,7 @@ const ROWS: &str = "SELECT t::text FROM t ORDER BY 1";
 const IDENTITY: &str = "SELECT relreplident FROM pg_class WHERE relname = 't'";
 const KEYLESS: &str = "CREATE TABLE t (n int); INSERT INTO t VALUES (1)";
 
-fn start(schema: &str) -> (Cluster, Postgres, String, String) {
+pub fn start(schema: &str) -> (Cluster, Postgres, String, String) {
     let (cluster, (postgres, old)) = (Cluster::start(), source());
     allow_replication(&postgres);
     sql(&old, schema);
@@ -51,13 +51,13 @@ fn start(schema: &str) -> (Cluster, Postgres, String, String) {
     (cluster, postgres, old, import)
 }
 
-fn failure(cluster: &Cluster, words: &str) -> String {
+pub fn failure(cluster: &Cluster, words: &str) -> String {
     let output = cluster.command(words).output().unwrap();
     assert!(!output.status.success(), "{output:?}");
     String::from_utf8(output.stderr).unwrap()
 }
 
-fn is_read_only(url: &str) -> bool {
+pub fn is_read_only(url: &str) -> bool {
     sql(url, "SHOW transaction_read_only") == "on"
 }
 
@@ -68,7 +68,8 @@ fn each_change_reaches_the_row_that_it_was_made_to() {
         let name = format!("case{number}");
         let old = postgres.create(&name);
         sql(&old, &schema.replace("$MEMBERS", MEMBERS).replace("$NAME", &name));
-        let (identity, import) = (sql(&old, IDENTITY), format!("db import {name} --from {old}"));
+        let import = format!("db import {name} --from {old} --without standard_conforming_strings");
+        let identity = sql(&old, IDENTITY);
         follow_once(&cluster, &import);
         sql(&old, change);
         let new = cluster.run(&format!("{import} --finish"));
@@ -106,9 +107,18 @@ fn letters_have_the_case_that_they_had_at_the_source() {
              CREATE INDEX ON t (upper(a)); INSERT INTO t VALUES ('Été added');
              CREATE FUNCTION folded(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'",
         );
-        let new = cluster.run(&format!("db import {name} --from {old} --finish"));
-        let query = r"SELECT b, lower('É'), upper(a), initcap(a), folded(a), a ILIKE 'é%', a ~* '^é', a ~ '^\w',
-            regexp_replace(a, '\W', '', 'g'), words @@ plainto_tsquery('english', a) FROM t WHERE upper(a) = upper('Été added')";
+        let import = format!("db import {name} --from {old} --finish");
+        let mut search = "words @@ plainto_tsquery('english', a)";
+        if locale != "C.UTF-8" {
+            assert!(failure(&cluster, &import).contains("lose their case in text search"));
+            sql(&old, "ALTER TABLE t DROP words");
+            search = "true";
+        }
+        let new = cluster.run(&import);
+        let query = &format!(
+            r"SELECT b, lower('É'), upper(a), initcap(a), folded(a), a ILIKE 'é%', a ~* '^é', a ~ '^\w',
+            regexp_replace(a, '\W', '', 'g'), {search} FROM t WHERE upper(a) = upper('Été added')"
+        );
         assert_eq!(sql(&new, query), sql(&old, query), "{locale}");
     }
 }
@@ -176,7 +186,8 @@ fn views_are_filled_under_the_sources_own_settings_and_after_those_that_their_fu
         "ALTER DATABASE old SET default_text_search_config = 'simple'; ALTER DATABASE old SET app.vat = 19",
     );
     sql(&old, "SET shop.fee = 3; REFRESH MATERIALIZED VIEW z; REFRESH MATERIALIZED VIEW a");
-    let import = import + "?options=-cshop.fee%3D3%20-cstandard_conforming_strings%3Don";
+    let import =
+        import + "?options=-cshop.fee%3D3%20-cstandard_conforming_strings%3Don --locale C.UTF-8";
     assert_eq!(sql(&cluster.run(&format!("{import} --finish")), "TABLE a"), sql(&old, "TABLE a"));
 }
 

@@ -165,6 +165,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`fleet restore` brought back a revoked token](fleet-restore-revived-a-revoked-token.md)
 - [A rewind kept the passwords of copied disks, and revived others before an upgrade](rewind-kept-passwords-of-copied-disks.md)
 - [To drop a table gave it back to a reader that had lost it](drop-undid-a-revocation.md)
+- [A drop gave a reader back what it had lost indirectly](drop-hid-an-indirect-loss.md)
+- [A formula called an extension's function that was revoked](formula-called-a-revoked-function.md)
 
 ## Nodes that ended, or passed their memory or disk
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
@@ -338,6 +340,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Giving every cursor images broke three other things](cursors-images-broke-other-things.md)
 - [EXECUTE saw what its argument wrote](execute-saw-its-argument.md)
 - [Format 7 was given what it cannot read](format-7-was-given-what-it-cannot-read.md)
+- [An import dropped its source's settings and revocations in silence](import-dropped-settings-and-privileges.md)
 - [An import computed otherwise than its source](import-computed-otherwise-than-its-source.md)
 - [A moment of a split database held a later commit without an earlier one](moment-lacked-an-earlier-commit.md)
 - [A statement wrote a row that its own function had written](nested-write-was-told-by-values.md)

@@ -9,7 +9,7 @@
 **Fix.** What has been dropped is put back for the comparison, so a lost membership counts. From format 11 the catalog's head also lists the last 256 entries that were changed so that someone may have less.
 An object whose grants or owner are among them is not put back, and counts as lost. So does a table whose policies, or their functions, are among them, unless the role bypasses row security. A plain drop fails no reader.
 
-**What is left.** Until `fleet upgrade` there is no list, and a revocation on the dropped object itself is missed. Three ways stay open after it:
+**What was left,** until [one rule replaced the list](drop-hid-an-indirect-loss.md). Until `fleet upgrade` there is no list, and a revocation on the dropped object itself is missed. Three ways stay open after it:
 - The owner of a view or function loses a privilege, and the view or function is then dropped. To count that was tried, and failed a backup role's `pg_dump` at `DROP OWNED`, which does both at once.
 - An extension's function is revoked, and the extension is dropped.
 - A function that a policy calls by name is dropped and made anew, and the table is then dropped. The list does not say which drop came first.

@@ -96,12 +96,12 @@ struct Private {
     generation: Arc<Generation>,
     edits: Arc<BTreeSet<Oid>>,
     /// For the head to record.
-    narrowed: Arc<BTreeSet<Oid>>,
+    has_narrowed: bool,
 }
 
 impl Private {
     fn unedited(generation: Arc<Generation>) -> Private {
-        Private { generation, edits: Arc::default(), narrowed: Arc::default() }
+        Private { generation, edits: Arc::default(), has_narrowed: false }
     }
 }
 
@@ -244,9 +244,9 @@ impl Context<'_> {
         }
         if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
             let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
-            let narrowed = private.narrowed.clone();
+            let has_narrowed = private.has_narrowed;
             Box::pin(self.lock_changed_names(&committed, &edits)).await?;
-            Box::pin(crate::ddl::write_head(self, &narrowed)).await?;
+            Box::pin(crate::ddl::write_head(self, has_narrowed)).await?;
         }
         if self.state.has_searches() {
             Box::pin(self.validate_searches()).await?;
@@ -438,11 +438,11 @@ impl Context<'_> {
     pub(crate) fn adopt(&mut self, catalog: Catalog, changed: &BTreeSet<Oid>) {
         let before = self.generation().clone();
         let generation = Generation::new(before.version, catalog);
-        let narrowed =
-            changed.iter().filter(|&&it| before.catalog.is_narrowed_in(&generation.catalog, it));
+        let narrows =
+            changed.iter().any(|&it| before.catalog.is_narrowed_in(&generation.catalog, it));
         let private = self.state.private.get_or_insert_with(|| Private::unedited(before.clone()));
         Arc::make_mut(&mut private.edits).extend(changed);
-        Arc::make_mut(&mut private.narrowed).extend(narrowed);
+        private.has_narrowed |= narrows;
         private.generation = generation;
     }
 

@@ -1,8 +1,11 @@
 //! A transaction that has only read gives way to a change of privileges, and goes on at a snapshot from
 //! before it, catalog and all. So a role's statement there is also held against the present catalog.
 //!
-//! To drop an object takes nothing from such a reader, or no dump could outlast a migration. So what has been
-//! dropped is compared as if it were still there, unless its grants were narrowed first (`catalog/narrowings.rs`).
+//! To drop an object takes nothing from such a reader, or no dump could outlast a migration. But it leaves nothing to
+//! compare, and so could hide a revocation.
+//!
+//! ROLE-6. If since its snapshot anything was dropped and anything was narrowed (`catalog/narrowings.rs`), a reader
+//!         gets 40001, unless it has the owner's privileges. Temporary objects count for neither.
 
 use std::collections::BTreeSet;
 
@@ -11,37 +14,28 @@ use rookery_value::{AbortCause, Error, Result};
 
 use crate::Context;
 use crate::catalog::privilege::SELECT;
-use crate::catalog::{Catalog, Entry, Oid, Roles, RowPolicy, Security, Table, named_in};
+use crate::catalog::{Catalog, Entry, Oid, Roles, RowPolicy, Table, named_in};
 
 /// Something in the snapshot's catalog, and the same in the present one.
 type Both<T> = [T; 2];
 
 /// A search for anything that a role could do at a snapshot, and no longer can.
 struct Comparison<'a> {
-    /// The second has what was only dropped put back.
     catalogs: Both<&'a Catalog>,
-    present: &'a Catalog,
     /// An object, or else every one, with whose privileges count for it: a view's owner's, for what that reads.
     unseen: Vec<(Both<Oid>, Option<Oid>)>,
 }
 
 impl Comparison<'_> {
-    fn upholds([then, present]: Both<&Catalog>, roles: &[Oid]) -> bool {
-        let entries =
-            Vec::from_iter(then.entries().filter(|it| it.securable().is_some()).map(Entry::oid));
-        let dropped = entries.iter().filter(|&&it| {
-            present.entry(it).is_none() && !present.has_narrowed_since(then, Security::entry_of(it))
-        });
-        let dropped = BTreeSet::from_iter(dropped.flat_map(|&it| [it, Security::entry_of(it)]));
-        let restored = (!dropped.is_empty()).then(|| present.overlaid(then, &dropped));
-        let catalogs = [then, restored.as_ref().unwrap_or(present)];
+    fn upholds(catalogs: Both<&Catalog>, roles: &[Oid]) -> bool {
+        let entries = catalogs[0].entries().filter(|it| it.securable().is_some()).map(Entry::oid);
         let unseen = roles.iter().map(|&role| ([role; 2], None)).collect();
-        let (mut search, mut seen) = (Comparison { catalogs, present, unseen }, BTreeSet::new());
+        let (mut search, mut seen) = (Comparison { catalogs, unseen }, BTreeSet::new());
         let functions = catalogs[1]
             .securities()
             .map(|it| it.object)
             .filter(|&it| catalogs[0].extension_function(it).is_some());
-        let everything = Vec::from_iter(entries.into_iter().chain(functions));
+        let everything = Vec::from_iter(entries.chain(functions));
         while let Some((roles, object)) = search.unseen.pop() {
             let objects = if object.is_some() { object.as_slice() } else { &everything };
             if seen.insert((roles, object)) && !objects.iter().all(|&it| search.keeps(roles, it)) {
@@ -53,6 +47,9 @@ impl Comparison<'_> {
 
     fn keeps(&mut self, roles: Both<Oid>, object: Oid) -> bool {
         let [then, now] = self.catalogs;
+        if then.entry(object).is_some() && now.entry(object).is_none() {
+            return true;
+        }
         let security = then.security(object);
         let mut columns = security.columns.keys().copied().map(Some).chain([None]);
         if columns.any(|it| {
@@ -65,15 +62,9 @@ impl Comparison<'_> {
         };
         match [then.entry(object), now.entry(object)] {
             _ if then.privileges_anywhere(roles[0], object)[0] == 0 => {}
-            [Some(_), None] => return false,
             [Some(Entry::Table(old)), Some(Entry::Table(new))] => {
-                return match self.is_redefined_and_dropped(object) {
-                    true => now.roles().has(roles[1], |it| it.bypasses_row_security),
-                    false => self.keeps_rows(roles, [old, new]),
-                };
+                return self.keeps_rows(roles, [old, new]);
             }
-            // Its owner's privileges may have gone along with it, as by DROP OWNED.
-            _ if self.present.entry(object).is_none() => {}
             [Some(Entry::View(old)), _] => {
                 let roles = acting(
                     self.catalogs.map(|it| !it.security(object).has_option("security_invoker")),
@@ -90,13 +81,6 @@ impl Comparison<'_> {
             _ => {}
         }
         true
-    }
-
-    fn is_redefined_and_dropped(&self, object: Oid) -> bool {
-        let then = self.catalogs[0];
-        then.entry(object).is_some()
-            && self.present.entry(object).is_none()
-            && self.present.has_narrowed_since(then, object)
     }
 
     /// Whether the table's policies are known to hide no more from a reader than they did.
@@ -119,18 +103,15 @@ impl Comparison<'_> {
             .flat_map(|it| named_in(&it.1.sql).chain(it.1.sources.iter().map(|it| it.oid)));
         old.iter().all(|it| !it.0 || new.contains(it))
             && new.iter().all(|it| it.0 || old.contains(it))
-            && self.keeps_definitions(tables[0].oid, used.collect())
+            && self.keeps_definitions(used.collect())
     }
 
     /// Whether the functions and views among these, and all that those may use, compute what they did.
-    fn keeps_definitions(&self, table: Oid, mut unseen: Vec<Oid>) -> bool {
-        let ([then, restored], mut seen) = (self.catalogs, BTreeSet::new());
-        // While their table lasts, another may have taken the name of one that was dropped.
-        let now = if self.present.entry(table).is_some() { self.present } else { restored };
+    fn keeps_definitions(&self, mut unseen: Vec<Oid>) -> bool {
+        let ([then, now], mut seen) = (self.catalogs, BTreeSet::new());
         while let Some(oid) = unseen.pop() {
             match [then.entry(oid), now.entry(oid)] {
                 _ if !seen.insert(oid) => {}
-                _ if self.is_redefined_and_dropped(oid) => return false,
                 [Some(entry @ Entry::Routine(old)), Some(Entry::Routine(new))]
                     if old.acts_as(new) =>
                 {
@@ -173,7 +154,13 @@ impl Context<'_> {
         let remains = |role: &Oid| {
             now.roles().by_oid.contains_key(role) && now.roles().may_become(own, *role)
         };
-        if !(roles.iter().all(remains) && Comparison::upholds([then, now], &roles)) {
+        // ROLE-6.
+        let may_hide_a_loss = !now.roles().has_privileges_of(current, Roles::OWNER)
+            && now.has_narrowed_since(then)
+            && now.has_dropped_since(then);
+        if may_hide_a_loss
+            || !(roles.iter().all(remains) && Comparison::upholds([then, now], &roles))
+        {
             let message = "could not serialize access due to a concurrent change of privileges";
             return Err(Error::aborted(AbortCause::SchemaChange, message));
         }

@@ -13,9 +13,9 @@ use rookery_value::{Error, Result, SqlState, Type};
 use super::scope::Scope;
 use super::{Binder, Clause, Origin, unplaced};
 use crate::catalog::privilege::{EXECUTE, SELECT, UPDATE};
-use crate::catalog::{Oid, Privileges, Roles, RowPolicy, View};
+use crate::catalog::{Oid, Privileges, Roles, RowPolicy, Security, View};
 use crate::ddl::formula::select_in;
-use crate::expr::{Expr, Op, Slot};
+use crate::expr::{Effect, Expr, Op, Slot};
 use crate::plan::{Relation, Stage, TableRow};
 use crate::role::denied;
 use crate::tree;
@@ -36,6 +36,8 @@ pub(super) struct Authority {
     /// The names in FROM whose rows the present query locks. Empty is all.
     pub locked: Option<Vec<String>>,
     pub denial: Option<Error>,
+    /// The extensions' functions with privileges of their own that a formula calls, whose role is known only when it runs.
+    calls: Vec<Oid>,
     /// A table whose rows are filtered.
     pub filtered: Option<Oid>,
 }
@@ -59,6 +61,7 @@ impl Authority {
             policies,
             locked,
             denial,
+            calls: Vec::new(),
             filtered,
         }
     }
@@ -95,14 +98,38 @@ impl Binder<'_> {
 
     /// For a function of an extension. The formula of an index is bound by whoever might read that, who calls nothing.
     pub(super) fn require_executable(&mut self, function: impl FnOnce() -> Option<Oid>) {
-        if self.authority.is_enforced
-            && self.authority.current_user != Roles::OWNER
+        if !self.authority.is_enforced {
+            let has_privileges = |it: &Oid| self.catalog.entry(Security::entry_of(*it)).is_some();
+            self.authority.calls.extend(function().filter(has_privileges));
+        } else if self.authority.current_user != Roles::OWNER
             && self.scope().clause != Clause::Index
             && let Some(oid) = function()
         {
             self.rely_on([oid]);
             self.require_of((self.authority.current_user, oid), None, EXECUTE);
         }
+    }
+
+    /// What `bind` gives, and a condition that fails for a role which may not call all that it does, if there can be one.
+    pub fn with_guard<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Option<Expr>)> {
+        self.authority.calls.clear();
+        let bound = bind(self)?;
+        let tests = Vec::from_iter(self.authority.calls.drain(..).map(Effect::require_execute));
+        Ok((bound, (!tests.is_empty()).then(|| Expr::junction(Op::And, tests))))
+    }
+
+    /// A formula that is computed outside any statement's plan, behind that condition.
+    pub fn guarded(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        Ok(match self.with_guard(bind)? {
+            (expr, None) => expr,
+            (expr, Some(guard)) => {
+                let branches = vec![guard, expr.clone(), Expr::null(expr.ty)];
+                Expr::apply(Op::Case, branches, expr.ty).typed_like(&expr)
+            }
+        })
     }
 
     /// For a relation in FROM.

@@ -51,7 +51,8 @@ impl<'a> Binder<'a> {
             let message =
                 format!("value for domain {name} violates check constraint \"{}\"", check.name);
             let error = Error::new(SqlState::CHECK_VIOLATION, message).with_constraint(&check.name);
-            rules.push((inner.formula(&check.condition.sql, &row, Clause::Check)?, error));
+            let rule = inner.guarded(|it| it.formula(&check.condition.sql, &row, Clause::Check))?;
+            rules.push((rule, error));
         }
         self.work = inner.work;
         let (ty, typmod, collation) =

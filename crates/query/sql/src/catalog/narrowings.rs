@@ -1,58 +1,94 @@
-//! Which entries have lately been changed to give someone less. That outlives them, so that a reader on an older
-//! snapshot can tell an object that was just dropped from one that was revoked first (`crate::revocation`).
+//! When the schema was last changed so that some role may have less. That outlives what was changed, so that a reader
+//! on an older snapshot can tell a plain drop from one that hides a revocation (`crate::revocation`).
 
-use std::collections::BTreeSet;
-
+use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, Catalog, Entry, Oid, Security};
+use super::{Acl, Catalog, DatabaseRole, Entry, Oid, Security, is_temporary};
 
-const NARROWINGS_MAX: usize = 256;
+/// A build of format 11 looks for the entry that it asks about, unless it finds so many that are later than its snapshot.
+const FORMAT_11_NARROWINGS_MAX: usize = 256;
 
-/// The latest ones, in order, each with the number of its change of the schema. The head has them from format 11.
+/// The head has it from format 11. Only the number of the last change counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Narrowings(pub Vec<(u64, Oid)>);
 
 impl Catalog {
     /// For the transaction that is about to write the head.
-    pub(crate) fn record_narrowed(&mut self, entries: &BTreeSet<Oid>) {
-        let all = &mut self.narrowings.0;
-        all.retain(|it| !entries.contains(&it.1));
-        all.extend(entries.iter().map(|&it| (self.changes + 1, it)));
-        all.drain(..all.len().saturating_sub(NARROWINGS_MAX));
+    pub(crate) fn record_narrowing(&mut self, in_force: Format) {
+        let copies = if in_force >= Format::TWELVE { 1 } else { FORMAT_11_NARROWINGS_MAX };
+        self.narrowings.0 = vec![(self.changes + 1, Oid::HEAD); copies];
     }
 
-    /// It errs towards yes, once more entries were narrowed than it remembers.
-    pub(crate) fn has_narrowed_since(&self, earlier: &Catalog, entry: Oid) -> bool {
-        let all = &self.narrowings.0;
-        let later = &all[all.partition_point(|it| it.0 <= earlier.changes)..];
-        later.len() == NARROWINGS_MAX || later.iter().any(|it| it.1 == entry)
+    /// A role that is granted another comes under that one's restrictive policies, so any change of a membership counts.
+    pub(crate) fn has_narrowed_since(&self, earlier: &Catalog) -> bool {
+        let is_changed = |(oid, old): (&Oid, &DatabaseRole)| {
+            self.roles().by_oid.get(oid).is_some_and(|new| {
+                (&new.member_of, new.inherits, new.bypasses_row_security)
+                    != (&old.member_of, old.inherits, old.bypasses_row_security)
+            })
+        };
+        self.narrowings.0.last().is_some_and(|it| it.0 > earlier.changes)
+            || earlier.roles().by_oid.iter().any(is_changed)
     }
 
-    /// Whether an entry may give some role less in `after`, where its object still is.
+    pub(crate) fn has_dropped_since(&self, earlier: &Catalog) -> bool {
+        let mut objects = earlier.entries().filter(|it| it.securable().is_some());
+        objects.any(|it| self.entry(it.oid()).is_none() && !earlier.is_of_one_session(it))
+    }
+
+    fn is_of_one_session(&self, entry: &Entry) -> bool {
+        entry.names().first().is_some_and(|&(schema, name)| match self.entry(schema) {
+            Some(Entry::Schema(schema)) => is_temporary(&schema.name),
+            _ => is_temporary(name),
+        })
+    }
+
+    /// Whether one statement's change of an entry may give some role less.
     pub(crate) fn is_narrowed_in(&self, after: &Catalog, entry: Oid) -> bool {
         let object = match self.entry(entry).or(after.entry(entry)) {
             Some(Entry::Security(own)) => own.object,
             _ => entry,
         };
-        let (Some(old), Some(new)) = (self.entry(object), after.entry(object)) else {
+        let (old, new) = (self.entry(object), after.entry(object));
+        if old.is_some_and(|it| self.is_of_one_session(it))
+            || new.is_some_and(|it| after.is_of_one_session(it))
+        {
             return false;
-        };
-        match [old, new] {
-            _ if object != entry => {
-                let mut former = self.security(object).into_owned();
-                if let Entry::Table(table) = new {
-                    former.columns.retain(|id, _| table.columns.iter().any(|it| it.id == *id));
-                }
-                !after.security(object).covers(&former)
+        }
+        if object != entry {
+            let has_it = |it: &Catalog| {
+                it.entry(object).is_some() || it.extension_function(object).is_some()
+            };
+            let mut former = self.security(object).into_owned();
+            if let Some(Entry::Table(table)) = new {
+                former.columns.retain(|id, _| table.columns.iter().any(|it| it.id == *id));
             }
-            [Entry::Table(old), Entry::Table(new)] => {
+            return has_it(self) && has_it(after) && !after.security(object).covers(&former);
+        }
+        // A policy can reach any function or view by its name.
+        let has_policies = || after.tables().any(|it| !it.policies.is_empty());
+        match (old, new) {
+            (Some(Entry::Table(old)), Some(Entry::Table(new))) => {
                 new.has_row_security
                     && (true, new.forces_row_security, &new.policies)
                         != (old.has_row_security, old.forces_row_security, &old.policies)
             }
-            [Entry::View(old), Entry::View(new)] => old.sql != new.sql,
-            [Entry::Routine(old), Entry::Routine(new)] => !old.acts_as(new),
+            (Some(Entry::View(old)), Some(Entry::View(new))) => {
+                (old.schema, &old.name, &old.sql) != (new.schema, &new.name, &new.sql)
+                    && has_policies()
+            }
+            (Some(Entry::Routine(old)), Some(Entry::Routine(new))) => {
+                old.is_security_definer != new.is_security_definer
+                    || !old.acts_as(new) && has_policies()
+            }
+            (None, Some(Entry::Routine(_) | Entry::View(_))) => has_policies(),
+            (Some(old @ (Entry::Routine(_) | Entry::View(_))), None) => {
+                let is_namesake = |it: &Entry| {
+                    it.names().iter().any(|it| old.names().iter().any(|own| own.1 == it.1))
+                };
+                has_policies() && after.entries().any(is_namesake)
+            }
             _ => false,
         }
     }
@@ -70,27 +106,5 @@ impl Security {
                 .columns
                 .iter()
                 .all(|(id, it)| covers(self.columns.get(id).unwrap_or(&none), it))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn what_is_forgotten_counts_as_narrowed_for_those_who_may_have_missed_it() {
-        let mut catalog = Catalog::empty();
-        let mut commit = |objects: std::ops::Range<u32>| {
-            catalog.record_narrowed(&objects.map(Oid).collect());
-            catalog.changes += 1;
-            catalog.clone()
-        };
-        let [first, second, third, fourth] =
-            [0..0, 1..2, 2..NARROWINGS_MAX as u32 + 2, 2..3].map(&mut commit);
-        let narrowed = |now: &Catalog, then| [1, 2].map(|it| now.has_narrowed_since(then, Oid(it)));
-        assert_eq!(narrowed(&second, &first), [true, false]);
-        assert_eq!(narrowed(&second, &second), [false, false]);
-        assert_eq!(narrowed(&fourth, &first), [true, true]);
-        assert_eq!(narrowed(&fourth, &third), [false, true]);
     }
 }

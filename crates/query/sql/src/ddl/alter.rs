@@ -201,12 +201,10 @@ impl Editor<'_, '_> {
         let fill = {
             let mut binder = self.binder();
             let row = binder.add_table(&table, None);
-            let expr = match column.generation() {
-                Some(formula) => {
-                    binder.column_formula(&formula.sql, &row, column, Clause::Generated)?
-                }
-                None => default_of(&mut binder, &row, position)?,
-            };
+            let expr = binder.guarded(|it| match column.generation() {
+                Some(formula) => it.column_formula(&formula.sql, &row, column, Clause::Generated),
+                None => default_of(it, &row, position),
+            })?;
             Fill {
                 values: vec![(position, binder.in_domain(expr, column.domain)?)],
                 conformed: Vec::new(),

@@ -163,6 +163,7 @@ pub(super) async fn fill_batch(
         row::decode(table, stored, own.inputs, &mut values)?;
         // As its owner, like any build of an index.
         let owner = context.restricted_to(context.catalog().owner(table.oid));
+        own.require_executable(owner.context, &values)?;
         let terms = own.term_entries(owner.context, &values, row_key);
         let entry = own.entry(owner.context, &values, row_key, &mut key);
         wanted.extend(terms?.into_iter().map(|key| (key, row_key, Vec::new())));

@@ -424,12 +424,12 @@ pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Res
 }
 
 /// Shows those who read the whole catalog that it has changed. Call it last before the commit.
-pub async fn write_head(context: &mut Context<'_>, narrowed: &BTreeSet<Oid>) -> Result<()> {
+pub async fn write_head(context: &mut Context<'_>, has_narrowed: bool) -> Result<()> {
     lock(context, Oid::HEAD).await?;
     context.refresh().await?;
     let mut catalog = Catalog::clone(context.catalog());
-    if context.session.format() >= Format::ELEVEN {
-        catalog.record_narrowed(narrowed);
+    if has_narrowed {
+        catalog.record_narrowing(context.session.format());
     }
     write(context, &mut catalog, Oid::HEAD).await
 }

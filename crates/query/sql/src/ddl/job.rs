@@ -273,6 +273,7 @@ async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWrite
     let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));
     let mut sorter = context.kv.spread().is_none().then(|| ByteSorter::new(context));
     while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
+        index.require_executable(context, &rows.values)?;
         let terms = index.term_entries(context, &rows.values, &row_key)?;
         let unique_bytes = index.entry(context, &rows.values, &row_key, &mut key)?.map(|entry| {
             if matches!(entry.uniqueness, Uniqueness::Free | Uniqueness::Exclusive) {
@@ -358,7 +359,7 @@ async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -
     let condition = {
         let mut binder = context.formula_binder();
         let row = binder.add_table(table, None);
-        binder.formula(&check.condition.sql, &row, Clause::Check)?
+        binder.guarded(|it| it.formula(&check.condition.sql, &row, Clause::Check))?
     };
     let mut rows = Rows::of(table, table.rows, check.condition.columns.iter().copied().collect());
     while rows.next(context).await?.is_some() {

@@ -61,9 +61,11 @@ impl Editor<'_, '_> {
             let mut binder = self.binder();
             let (row, mut values) = (binder.add_table(&old, None), Vec::new());
             for (position, new, using) in &rewritten {
-                let expr = binder
-                    .expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
-                let expr = binder.assign(expr, new).map_err(|error| uncastable(error, "", new))?;
+                let expr = binder.guarded(|it| {
+                    let expr =
+                        it.expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
+                    it.assign(expr, new).map_err(|error| uncastable(error, "", new))
+                })?;
                 values.push((*position, binder.in_domain(expr, new.domain)?));
             }
             Box::new(Fill { values, conformed: Vec::new(), row, shape: binder.finish()?.shape })

@@ -32,6 +32,13 @@ static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
     .collect()
 });
 
+/// No SQL can name it.
+static REQUIRE_EXECUTE: Lazy<Effect> = Lazy::new(|| {
+    Effect::lookup("require_execute(oid) -> bool", |a, c| {
+        c.catalog().require(c.role(), oid(&a[0]), privilege::EXECUTE).map(|()| true.into())
+    })
+});
+
 pub struct Effect {
     signature: Signature,
     pub(super) volatility: Volatility,
@@ -162,6 +169,12 @@ impl Effect {
     pub fn call(name: &'static str, arguments: Vec<Expr>, ty: Type) -> Expr {
         let effect = Effect::named(name).next().expect("it is in the table");
         Expr::apply(Op::Effect(effect), arguments, ty)
+    }
+
+    /// It is true, or fails if whoever computes it may not call `function`.
+    pub fn require_execute(function: Oid) -> Expr {
+        let function = Expr::constant(function.0.into(), Type::Oid);
+        Expr::apply(Op::Effect(&REQUIRE_EXECUTE), vec![function], Type::Bool)
     }
 
     pub fn is_pure(&self) -> bool {

@@ -213,6 +213,7 @@ impl OnConflict {
         index: &IndexWriter,
     ) -> Result<Option<Vec<u8>>> {
         let mut key = Vec::new();
+        index.require_executable(context, frame.row(target))?;
         let entry = index.entry(context, frame.row(target), &[], &mut key)?;
         if entry.is_none_or(|entry| entry.uniqueness != Uniqueness::ByKey) {
             return Ok(None);

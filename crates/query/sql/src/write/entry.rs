@@ -18,6 +18,8 @@ pub struct IndexWriter {
     pub inputs: ColumnSet,
     pub(super) parts: Vec<Expr>,
     predicate: Option<Expr>,
+    /// Those of the predicate and of the parts: see [`Binder::with_guard`].
+    guards: [Option<Expr>; 2],
     pub(super) is_intricate: bool,
     /// See `super::removal`.
     pub(super) has_fickle_part: bool,
@@ -47,17 +49,22 @@ pub enum Uniqueness {
 impl IndexWriter {
     /// `row` must start at slot zero.
     pub fn new(binder: &mut Binder<'_>, row: &TableRow, index: &Index) -> Result<IndexWriter> {
-        let parts = index.parts.iter().map(|part| match &part.source {
-            PartSource::Column(id) => {
-                Ok(Expr::slot(row.slot(row.table.position(*id)), row.table.column(*id).ty))
-            }
-            PartSource::Expression(formula) => binder.formula(&formula.sql, row, Clause::Index),
-        });
-        let parts: Vec<_> = parts.collect::<Result<_>>()?;
-        let predicate = match &index.predicate {
-            Some(formula) => Some(binder.formula(&formula.sql, row, Clause::Index)?),
-            None => None,
-        };
+        let (parts, of_parts) = binder.with_guard(|binder| {
+            let parts = index.parts.iter().map(|part| match &part.source {
+                PartSource::Column(id) => {
+                    Ok(Expr::slot(row.slot(row.table.position(*id)), row.table.column(*id).ty))
+                }
+                PartSource::Expression(formula) => binder.formula(&formula.sql, row, Clause::Index),
+            });
+            parts.collect::<Result<Vec<_>>>()
+        })?;
+        let (predicate, of_predicate) = binder.with_guard(|binder| {
+            index
+                .predicate
+                .as_ref()
+                .map(|it| binder.formula(&it.sql, row, Clause::Index))
+                .transpose()
+        })?;
         Ok(IndexWriter {
             index: index.clone(),
             inputs: index.inputs().collect(),
@@ -66,7 +73,22 @@ impl IndexWriter {
             has_fickle_predicate: predicate.iter().any(Expr::is_fickle),
             parts,
             predicate,
+            guards: [of_predicate, of_parts],
         })
+    }
+
+    /// Before a row is given its entries. To find or remove them needs no privilege.
+    #[inline]
+    pub fn require_executable(&self, context: &mut Context<'_>, values: &[Value]) -> Result<()> {
+        if let Some(guard) = &self.guards[0] {
+            guard.eval_row(context, values)?;
+        }
+        if let Some(guard) = &self.guards[1]
+            && self.takes(context, values)?
+        {
+            guard.eval_row(context, values)?;
+        }
+        Ok(())
     }
 
     pub(super) fn takes(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {

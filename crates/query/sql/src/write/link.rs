@@ -440,7 +440,7 @@ impl Link {
                 let (default, shape) = {
                     let mut binder = context.formula_binder();
                     let row = binder.add_table(&self.child, None);
-                    (default_of(&mut binder, &row, position)?, binder.finish()?.shape)
+                    (binder.guarded(|it| default_of(it, &row, position))?, binder.finish()?.shape)
                 };
                 default.value(context, &mut Frame::new(&shape, Vec::new())).await
             }

@@ -97,7 +97,7 @@ impl TableWriter {
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
         for check in &table.checks {
-            let expr = binder.formula(&check.condition.sql, row, Clause::Check)?;
+            let expr = binder.guarded(|it| it.formula(&check.condition.sql, row, Clause::Check))?;
             checks
                 .push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
         }
@@ -110,7 +110,8 @@ impl TableWriter {
                 ));
             }
             let Some(formula) = column.generation() else { continue };
-            let expr = binder.column_formula(&formula.sql, row, column, Clause::Generated)?;
+            let expr = binder
+                .guarded(|it| it.column_formula(&formula.sql, row, column, Clause::Generated))?;
             let inputs = formula.columns.iter().copied().collect();
             generated.push((position, Derived { expr, inputs }));
         }
@@ -305,6 +306,7 @@ impl TableWriter {
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
         for index in &self.secondary {
+            index.require_executable(context, values)?;
             if index.index.has_terms {
                 Box::pin(index.change_terms(context, None, Some((row_key, values)))).await?;
             } else if let Some(entry) = index.entry(context, values, row_key, key)? {
@@ -430,6 +432,7 @@ impl TableWriter {
             if !moved && change.positions.iter().all(is_kept) {
                 continue;
             }
+            index.require_executable(context, new)?;
             if index.index.has_terms {
                 let (old, new) = (Some((old.key, old.values)), Some((row_key, &*new)));
                 Box::pin(index.change_terms(context, old, new)).await?;

@@ -26,7 +26,11 @@ fn a_reader_on_an_older_snapshot_loses_what_is_revoked_and_nothing_else() {
             ("REVOKE SELECT ON pay FROM staff; COMMIT; DROP TABLE pay; CREATE TABLE pay ()", false),
             ("REVOKE staff FROM clerk; GRANT SELECT ON news TO clerk; DROP TABLE pay", false),
             ("ALTER TABLE pay ENABLE ROW LEVEL SECURITY; DROP TABLE pay", false),
-            ("REVOKE SELECT ON news FROM other; DROP TABLE pay", true),
+            ("REVOKE SELECT ON news FROM other; DROP TABLE pay", false),
+            (
+                "CREATE TEMP TABLE t (); GRANT ALL ON t TO other; REVOKE ALL ON t FROM other; DROP TABLE pay",
+                true,
+            ),
             ("CREATE POLICY own ON pay USING (false); DROP TABLE pay", true),
             (
                 "GRANT UPDATE (amount) ON pay TO other; ALTER TABLE pay DROP amount; DROP TABLE pay",
@@ -99,13 +103,14 @@ fn a_session_is_listed_under_its_role_from_its_start() {
     assert_eq!(sql(&url, listed), "till");
 }
 
+const GUARDS: &str = "CREATE EXTENSION pgcrypto; GRANT CREATE ON SCHEMA public TO other; CREATE TABLE later AS TABLE pay; GRANT SELECT ON later TO other;
+    CREATE VIEW shown AS TABLE later; ALTER VIEW shown OWNER TO other; GRANT SELECT ON shown TO staff;
+    CREATE FUNCTION lent() RETURNS int SECURITY DEFINER STABLE LANGUAGE sql AS 'TABLE pay'; ALTER FUNCTION lent OWNER TO other;
+    CREATE FUNCTION inmost() RETURNS bool STABLE RETURN true; CREATE FUNCTION allowed() RETURNS bool STABLE LANGUAGE sql AS 'SELECT inmost()';
+    CREATE POLICY own ON pay USING (allowed()); ALTER TABLE pay ENABLE ROW LEVEL SECURITY";
+
 #[test]
 fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do() {
-    const GUARDS: &str = "GRANT CREATE ON SCHEMA public TO other; CREATE TABLE later AS TABLE pay; GRANT SELECT ON later TO other;
-        CREATE VIEW shown AS TABLE later; ALTER VIEW shown OWNER TO other; GRANT SELECT ON shown TO staff;
-        CREATE FUNCTION lent() RETURNS int SECURITY DEFINER STABLE LANGUAGE sql AS 'TABLE pay'; ALTER FUNCTION lent OWNER TO other;
-        CREATE FUNCTION inmost() RETURNS bool STABLE RETURN true; CREATE FUNCTION allowed() RETURNS bool STABLE LANGUAGE sql AS 'SELECT inmost()';
-        CREATE POLICY own ON pay USING (allowed()); ALTER TABLE pay ENABLE ROW LEVEL SECURITY";
     let cluster = Cluster::start();
     let cases = [
         ("DROP FUNCTION lent; REVOKE SELECT ON later FROM other", "TABLE shown", false),
@@ -129,10 +134,23 @@ fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do(
         (
             "DROP FUNCTION lent; ALTER ROLE clerk BYPASSRLS; ALTER ROLE staff BYPASSRLS; DROP POLICY own ON pay; DROP TABLE pay",
             "TABLE pay",
-            true,
+            false,
         ),
-        ("ALTER FUNCTION lent RENAME TO former; DROP FUNCTION former", "TABLE pay", true),
-        ("DROP OWNED BY other; DROP ROLE other", "TABLE pay", true),
+        ("DROP FUNCTION lent; DROP VIEW shown", "TABLE shown", true),
+        ("DROP OWNED BY other; DROP ROLE other", "TABLE pay", false),
+        ("REVOKE SELECT ON later FROM other; DROP VIEW shown", "TABLE shown", false),
+        ("REVOKE SELECT ON pay FROM other; DROP FUNCTION lent", "SELECT lent()", false),
+        (
+            "REVOKE EXECUTE ON FUNCTION digest(text, text) FROM PUBLIC; DROP EXTENSION pgcrypto",
+            "SELECT 84 + length(digest('a'::text, 'md5'))",
+            false,
+        ),
+        ("DROP EXTENSION pgcrypto", "SELECT 84 + length(digest('a'::text, 'md5'))", true),
+        (
+            "DROP FUNCTION inmost; CREATE FUNCTION inmost() RETURNS bool RETURN false; DROP TABLE pay",
+            "TABLE pay",
+            false,
+        ),
         (
             "DROP FUNCTION inmost; CREATE FUNCTION inmost() RETURNS bool RETURN false",
             "TABLE pay",
@@ -163,6 +181,27 @@ fn a_reader_on_an_older_snapshot_loses_what_its_views_functions_and_policies_do(
         let heard = clerk.query(query);
         assert_eq!(heard.contains("row 100"), still_reads, "{change}: {heard}");
     }
+}
+
+#[test]
+fn no_drop_beside_a_revocation_fails_the_owners_reader_nor_does_that_of_a_temporary_table_fail_a_roles()
+ {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, SCHEMA);
+    sql(&url, &format!("CREATE ROLE admin IN ROLE {}", sql(&url, "SELECT current_user")));
+    let mut changer = Wire::open(&url);
+    changer.query("CREATE TEMP TABLE scratch ()");
+    let [mut clerk, mut owner, mut admin] = [&as_clerk(&url), &url, &url].map(|it| Wire::open(it));
+    admin.query("SET ROLE admin");
+    for reader in [&mut clerk, &mut owner, &mut admin] {
+        reader.query("BEGIN; TABLE news");
+    }
+    changer.query("UPDATE news SET n = 2; REVOKE SELECT ON pay FROM other; DROP TABLE scratch");
+    assert!(clerk.query("TABLE pay").contains("row 100"));
+    changer.query("DROP TABLE pay");
+    assert!(clerk.query("TABLE pay").contains("40001"));
+    assert!([owner, admin].iter_mut().all(|it| it.query("TABLE pay").contains("row 100")));
 }
 
 #[test]

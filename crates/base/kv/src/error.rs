@@ -61,10 +61,10 @@ pub enum Error {
     /// With the statement that took the lock.
     #[error("could not serialize access: a transaction that must come first has long been idle")]
     IdleHolder(Option<QueryId>),
-    /// From format 6. The leader has handed over, so the same may be asked of its successor.
+    /// The leader has handed over, so the same may be asked of its successor.
     #[error("the transaction could not follow its database's leader to another node")]
     LeaderMoved,
-    /// From format 7. Only a search gets it, which can then go on: see [`crate::Transaction::set_plain_read`].
+    /// Only a search gets it, which can then go on: see [`crate::Transaction::set_plain_read`].
     #[error("could not serialize access: a transaction that must come first has long been idle")]
     SearchHeldUp,
 }

@@ -67,7 +67,7 @@ pub trait Spread: Send {
     fn prefetch_reads(&mut self, reads: Vec<Read>) -> BoxFuture<'_, Result<()>>;
 
     /// The same for the start of scans of one index, which only read. It may wait for their locks. If they are of
-    /// entries, their `rows` are read too where those lie beside them, and the other entries are returned. It needs format 6.
+    /// entries, their `rows` are read too where those lie beside them, and the other entries are returned.
     /// One that sees the statement's own writes must be of all the keys with some prefix.
     fn prefetch_scans(
         &mut self,

@@ -7,8 +7,8 @@
 //! F2. Bytes name the oldest format that has their shape. So what has not changed is read by all.
 //! F3. Nothing is written in a format until that is *in force*, which it is only once every node
 //!     has durably come to *require* it. An older build can then neither start there nor link to them.
-//! F4. A build cannot write what came before [`Format::BASE`], so that one is required from a node's
-//!     start and is always in force. Its new messages and variants go by the first format's number.
+//! F4. A build cannot work as one did before [`Format::BASE`], so that one is always in force. A node
+//!     links only to those that require it, and leaves an older disk alone until all nodes are stopped.
 
 use std::any::type_name;
 use std::fmt;
@@ -23,9 +23,9 @@ pub struct Format(pub u8);
 
 impl Format {
     pub const FIRST: Format = Format(1);
-    /// The oldest that this build can run in (F4).
-    pub const BASE: Format = Format(4);
-    /// What each of these added is written and sent only once it is in force (F3).
+    /// The oldest that this build can run in (F4): the last release's newest.
+    pub const BASE: Format = Format::ELEVEN;
+    /// These only name the shapes of bytes (F2).
     pub const FIVE: Format = Format(5);
     pub const SIX: Format = Format(6);
     pub const SEVEN: Format = Format(7);
@@ -33,6 +33,7 @@ impl Format {
     pub const NINE: Format = Format(9);
     pub const TEN: Format = Format(10);
     pub const ELEVEN: Format = Format(11);
+    /// What it added is written and sent only once it is in force (F3).
     pub const TWELVE: Format = Format(12);
     /// The newest that this build reads.
     pub const NEWEST: Format = Format::TWELVE;
@@ -75,6 +76,10 @@ impl Default for Formats {
     }
 }
 
+/// The field of a variant that no build which can link sends any more. The variant keeps the later ones' numbers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Retired {}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     #[error("{0} is newer than this build reads ({newest}); upgrade this node", newest = Format::NEWEST.0)]
@@ -83,7 +88,7 @@ pub enum FormatError {
     Malformed,
 }
 
-/// For a type that has had no other shape since [`Format::BASE`], and reads all that it had before.
+/// For a type that has had no other shape, but for variants at the end of an enum.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     encode_in(Format::FIRST, value)
 }

@@ -118,11 +118,11 @@ pub enum ServiceId {
     Room,
     /// A gateway's consent to a commit.
     Consent,
-    /// From format 5: an order to compare a partition's replicas, at its leader.
+    /// An order to compare a partition's replicas, at its leader.
     Consistency,
-    /// From format 5: the checksum of a slice of any replica.
+    /// The checksum of a slice of any replica.
     Checksum,
-    /// From format 9: the bytes of a link between two other nodes.
+    /// The bytes of a link between two other nodes.
     Tunnel,
 }
 

@@ -394,20 +394,6 @@ impl Type {
             None
         }
     }
-
-    /// Nodes that know only earlier formats cannot read it.
-    pub const fn first_format(self) -> u8 {
-        use Type::*;
-        match self.base().ty() {
-            Unknown | Bool | Int2 | Int4 | Int8 | Float4 | Float8 | Numeric | Text | Varchar
-            | Bpchar | Name | Char | Oid | Regclass | Regtype | Regproc | Regprocedure
-            | Regrole | Regnamespace | Xid8 | Bytea | Uuid | Inet | Cidr | Date | Time | Timetz
-            | Timestamp | Timestamptz | Interval | Json | Jsonb | Void | Record | Int2Vector
-            | OidVector | Enum(_) | Array(_) => 4,
-            canonical_text!() | Citext | Row(_) => 6,
-            Int4Range | Int8Range | DateRange | TsRange | TstzRange => 7,
-        }
-    }
 }
 
 impl fmt::Display for Type {

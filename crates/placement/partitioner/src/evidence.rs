@@ -32,8 +32,6 @@ pub(crate) struct RowId(pub u32);
 
 pub(crate) struct Evidence<'a> {
     pub schema: &'a Schema,
-    /// See [`crate::Background`].
-    pub is_before_format_6: bool,
     pub transactions: Vec<Transaction<'a>>,
     /// For each table.
     pub usage: Vec<Usage>,
@@ -99,7 +97,6 @@ impl<'a> Evidence<'a> {
     ) -> Evidence<'a> {
         let mut evidence = Evidence {
             schema,
-            is_before_format_6: false,
             transactions: Vec::new(),
             usage: vec![Usage::default(); schema.tables.len()],
             index_usage: FxHashMap::default(),

@@ -179,9 +179,7 @@ impl<'a> CostModel<'a> {
     }
 
     fn is_registered(&self, touch: &Touch<'_>) -> bool {
-        touch.claims_key
-            && !self.evidence.is_before_format_6
-            && self.scheme().placement(touch.traced.index).can_be_parent()
+        touch.claims_key && self.scheme().placement(touch.traced.index).can_be_parent()
     }
 
     pub fn scheme(&self) -> &Scheme {

@@ -53,16 +53,8 @@ pub struct Request {
     pub goal: Goal,
     /// METIS is C, and has been known to crash. Whoever survives that can ask again without it.
     pub with_metis: bool,
-    /// It never leaves the node, and goes to a child process beside the rest.
+    /// As the last cut left it. It never leaves the node, and goes to a child process beside the rest.
     #[serde(skip)]
-    pub background: Background,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Background {
-    /// Before format 6 no row goes where it is made, and a key that a client chose is locked everywhere.
-    pub is_before_format_6: bool,
-    /// As the last cut left it.
     pub summary: GraphSummary,
 }
 
@@ -83,7 +75,7 @@ pub struct Cut {
     pub explanation: Explanation,
     /// Only of a review.
     pub sketch: Option<Sketch>,
-    /// For the next [`Background`], unless that is to stay as it was.
+    /// For the next [`Request`], unless that is to stay as it was.
     #[serde(skip)]
     pub summary: Option<GraphSummary>,
 }
@@ -98,8 +90,7 @@ pub enum Answer {
 }
 
 pub fn answer(request: &Request) -> Answer {
-    let mut evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
-    evidence.is_before_format_6 = request.background.is_before_format_6;
+    let evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
     let cut = match request.goal {
         Goal::Review => search::review(request, &evidence),
         Goal::Partitions(partitions) => search::run(request, &evidence, partitions),

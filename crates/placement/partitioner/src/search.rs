@@ -240,12 +240,11 @@ impl<'a> Search<'a> {
         let is_reused =
             |&table: &usize| evidence.usage[table].inserts * 2 < evidence.usage[table].writers;
         let written = [self.busiest().find(is_written), self.busiest().find(is_reused)];
-        let free = (!evidence.is_before_format_6).then_some(Floating::Free);
         let mut roots: Vec<_> = self.busiest().flat_map(|table| self.roots(kin, table)).collect();
         // Of roots that seat all alike, one that starts a key makes the best explanation.
         roots.sort_by_key(|root| !root.2);
         for (table, columns, starts_key) in roots {
-            for floating in [Floating::Avoided, Floating::Allowed].into_iter().chain(free) {
+            for floating in [Floating::Avoided, Floating::Allowed, Floating::Free] {
                 let plan = Plan::grow(evidence, kin, Some((table, &columns)), floating);
                 by_keys
                     .extend((written.contains(&Some(table)) && starts_key).then(|| plan.clone()));
@@ -323,15 +322,13 @@ impl<'a> Search<'a> {
 
     /// The summary of earlier traces, unless it has some of what is held back.
     fn earlier(&self) -> Option<&GraphSummary> {
-        let (summary, first) =
-            (&self.request.background.summary, &self.evidence.transactions[self.held_back]);
+        let (summary, first) = (&self.request.summary, &self.evidence.transactions[self.held_back]);
         (!summary.edges.is_empty() && summary.until_ms <= first.at_ms).then_some(summary)
     }
 
     /// What is held back is left for next time, when it may be held back again.
     fn summarise(&self, plans: &[Plan]) -> GraphSummary {
-        let (former, all) =
-            (&self.request.background.summary, &self.evidence.transactions[..self.held_back]);
+        let (former, all) = (&self.request.summary, &self.evidence.transactions[..self.held_back]);
         let new = &all[all.partition_point(|it| it.at_ms <= former.until_ms)..];
         let mut summing = former.aged_until(all[all.len() - 1].at_ms);
         for plan in plans {

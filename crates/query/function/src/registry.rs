@@ -91,6 +91,7 @@ pub(crate) struct Function {
 }
 
 impl Function {
+    #[allow(dead_code, reason = "not every format adds a function")]
     pub fn since(&mut self, format: u8) -> &mut Function {
         self.first_format = format;
         self
@@ -122,8 +123,6 @@ impl AsRef<Signature> for Function {
 #[derive(Default)]
 pub(crate) struct Registry {
     by_name: FxHashMap<&'static str, Vec<Function>>,
-    /// That of the entries which are added now.
-    pub first_format: u8,
 }
 
 impl Registry {
@@ -144,13 +143,7 @@ impl Registry {
         let signature = Signature::parse(line.into().leak());
         let overloads = self.by_name.entry(signature.name).or_default();
         let volatility = Volatility::Immutable;
-        overloads.push_mut(Function {
-            signature,
-            body,
-            strict: true,
-            volatility,
-            first_format: self.first_format,
-        })
+        overloads.push_mut(Function { signature, body, strict: true, volatility, first_format: 1 })
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rookery_kv::{IndexId, SchemaVersion, Transaction};
-use rookery_runtime::format::Format;
 use rookery_syntax::plpgsql::Program;
 use rookery_value::Result;
 use rustc_hash::FxHashMap;
@@ -45,8 +44,7 @@ pub(crate) struct Generation {
     pub version: SchemaVersion,
     pub catalog: Arc<Catalog>,
     plans: RwLock<Plans>,
-    /// By table, and by the number of the format in force.
-    writers: RwLock<FxHashMap<(Oid, u8), Arc<TableWriter>>>,
+    writers: RwLock<FxHashMap<Oid, Arc<TableWriter>>>,
     programs: RwLock<FxHashMap<Oid, Compiled>>,
 }
 
@@ -100,8 +98,8 @@ impl Cache {
     }
 
     /// The first step of work that should be done in the background.
-    pub fn take_chore(&self, session: &dyn crate::Session) -> Option<DdlContinuation> {
-        let is_due = self.chore.read().is_some() && session.format() >= Format::SIX;
+    pub fn take_chore(&self) -> Option<DdlContinuation> {
+        let is_due = self.chore.read().is_some();
         is_due.then(|| self.chore.write().take()).flatten()
     }
 
@@ -184,18 +182,17 @@ impl Generation {
         Ok(program)
     }
 
-    pub fn writer(&self, table: Oid, in_force: Format) -> Result<Arc<TableWriter>> {
-        if let Some(writer) = self.writers.read().get(&(table, in_force.0)) {
+    pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
+        if let Some(writer) = self.writers.read().get(&table) {
             return Ok(writer.clone());
         }
-        let writer =
-            Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table), in_force)?);
+        let writer = Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table))?);
         // A short CHECK can bind to hundreds of kilobytes, so these give way as plans do.
         let mut writers = self.writers.write();
         if rookery_budget::is_memory_tight() || writers.len() == WRITERS_MAX {
             writers.clear();
         } else {
-            writers.insert((table, in_force.0), writer.clone());
+            writers.insert(table, writer.clone());
         }
         Ok(writer)
     }

@@ -774,8 +774,8 @@ impl Context<'_> {
             role: names.role,
             catalog: catalog.clone(),
             sizes: sizes.collect(),
-            stale: catalog.stale_tables(&bound.shape.targets, format),
-            unverified: first_verification(catalog, &bound, format),
+            stale: catalog.stale_tables(&bound.shape.targets),
+            unverified: first_verification(catalog, &bound),
             format,
             uses: AtomicU32::new(0),
             bound,
@@ -796,12 +796,8 @@ fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'
     })
 }
 
-fn first_verification(
-    catalog: &Catalog,
-    bound: &Bound,
-    format: Format,
-) -> Option<Box<DdlContinuation>> {
-    tables(catalog, bound).find_map(|table| ddl::next_check(table, format)).map(Box::new)
+fn first_verification(catalog: &Catalog, bound: &Bound) -> Option<Box<DdlContinuation>> {
+    tables(catalog, bound).find_map(ddl::next_check).map(Box::new)
 }
 
 /// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.

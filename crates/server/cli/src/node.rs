@@ -30,6 +30,10 @@ pub struct Options {
     /// Where this node keeps its data. An empty directory makes a new node
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// State that no node of an earlier release runs any more, so that a data directory which cannot be
+    /// upgraded node by node is taken over. No earlier release starts on it afterwards
+    #[arg(long, env = "ROOKERY_ALL_STOPPED", value_parser = clap::builder::BoolishValueParser::new())]
+    all_stopped: bool,
     /// Where other nodes connect
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
     listen: SocketAddr,
@@ -211,6 +215,7 @@ impl Options {
             certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
             proxies: self.proxies,
             data_dir: self.data_dir,
+            are_all_stopped: self.all_stopped,
             name: self.name,
             zone: self.zone,
             listen: self.listen,

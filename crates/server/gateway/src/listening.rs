@@ -7,7 +7,6 @@ use std::task::{Context, Poll};
 
 use pgwire::messages::response::NotificationResponse;
 use rookery_backend::channels::{ChannelAction, Delivery, HubRoute};
-use rookery_runtime::format::Format;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 use tokio::sync::mpsc;
 
@@ -104,9 +103,6 @@ async fn fetch(route: HubRoute, listener: u64, session: mpsc::Sender<Vec<Deliver
 
 impl Session {
     pub async fn listen(&mut self, channel: &str) -> Result<&'static str> {
-        if self.gateway.cluster.format() < Format::SIX {
-            return Err(Error::unsupported("LISTEN before `rookery fleet upgrade`"));
-        }
         let (sender, deliveries) = mpsc::channel(1);
         let (is_new, tenant) = (self.listening.is_none(), self.remote.tenant().await);
         let listening = self.listening.get_or_insert_with(|| {

@@ -229,9 +229,6 @@ impl RemoteTransaction {
         };
         let (session, cluster) = (self.last_step.session, &self.gateway.cluster);
         let list = self.encode(Action::ListMovedLocks { session });
-        if cluster.format() < format::Format::SIX {
-            return false;
-        }
         let listed = cluster.call_at(former, partition, ServiceId::Backend, list).await;
         let locks = listed.ok().and_then(|it| format::decode::<Vec<HeldLock>>(&it).ok());
         let Some(locks) = locks.filter(|it| !it.is_empty()) else { return false };
@@ -617,7 +614,7 @@ impl RemoteTransaction {
         client: Option<&mut Client>,
         was_withdrawn: &mut bool,
     ) -> Infallible {
-        if is_timeout(alarm) && self.gateway.cluster.format() >= format::Format::NINE {
+        if is_timeout(alarm) {
             let rest = Watch { deadline: self.transaction_deadline, ..watch };
             *alarm = tokio::select! {
                 biased;
@@ -729,7 +726,7 @@ impl RemoteTransaction {
             *self.clock.lock() = leader.clock();
             return Ok((me, reply));
         }
-        let is_timed = self.tenant.replicas.len() > 1 && cluster.format() >= format::Format::NINE;
+        let is_timed = self.tenant.replicas.len() > 1;
         let request =
             self.encode(if is_timed { Action::StepAfter(clock, step) } else { Action::Step(step) });
         *is_too_large = request.len() > REQUEST_BYTES_MAX;

@@ -294,8 +294,6 @@ impl Session {
             return Err(Error::unsupported(format!(
                 "{WHAT} in a transaction that is not READ ONLY"
             )));
-        } else if self.gateway.cluster.format() < rookery_runtime::format::Format::SIX {
-            return Err(Error::unsupported(format!("{WHAT} before `rookery fleet upgrade`")));
         }
         (self.block.has_queried, self.block.has_snapshot) = (true, true);
         self.step(Work::ImportSnapshot(id), Ending::Stay).await.map(drop)
@@ -316,12 +314,7 @@ impl Session {
         if name == IDEMPOTENCY_KEY {
             settings::check_idempotency_key(value, local)?;
         }
-        let value = self.settings.current().admit(
-            name,
-            value,
-            &self.user,
-            self.gateway.cluster.format(),
-        )?;
+        let value = self.settings.current().admit(name, value)?;
         let changes = value.as_deref() != self.settings.current().get(name);
         let is_after = |event| event || self.block.depth() > 0;
         let is_late = match name {

@@ -10,6 +10,7 @@ use rookery_storage::DiskSpec;
 
 pub struct Config {
     pub data_dir: PathBuf,
+    pub are_all_stopped: bool,
     /// What operators call this machine. By default, its advertised address.
     pub name: Option<String>,
     /// What fails together with this node. This and the other fields that are off by default are

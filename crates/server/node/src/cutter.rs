@@ -30,7 +30,7 @@ fn ask_child(request: &Request) -> Result<Answer> {
         .stdout(Stdio::null())
         .stderr(Stdio::null())
         .spawn()?;
-    let reply = exchange(ours, [format::encode(request), format::encode(&request.background)]);
+    let reply = exchange(ours, [format::encode(request), format::encode(&request.summary)]);
     if reply.is_err() {
         child.kill()?;
     }
@@ -79,8 +79,8 @@ fn receive(socket: &mut UnixStream) -> io::Result<Frames> {
 pub fn serve_cut() -> Result<Infallible> {
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let request = {
-        let [request, background] = receive(&mut socket)?;
-        Request { background: format::decode(&background)?, ..format::decode(&request)? }
+        let [request, summary] = receive(&mut socket)?;
+        Request { summary: format::decode(&summary)?, ..format::decode(&request)? }
     };
     let answer = rookery_partitioner::answer(&request);
     let summary = if let Answer::Cut(cut) = &answer { cut.summary.as_ref() } else { None };

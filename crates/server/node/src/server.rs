@@ -376,7 +376,7 @@ async fn open(
 ) -> Result<Opened> {
     let (merge, disk) = (rookery_kv::cells::merge, config.disk);
     let options = |salt| StorageOptions { merge, salt, disk, memory_bytes, cores };
-    match directory.open(&credentials.fingerprints(), options)? {
+    match directory.open(&credentials.fingerprints(), config.are_all_stopped, options)? {
         Ok(opened) => Ok(opened),
         Err(halted) => {
             let (keyring, who) = (credentials.keyring.clone(), name_and_address(config, listening));

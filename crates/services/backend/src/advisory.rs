@@ -23,7 +23,6 @@ use futures::future::try_join_all;
 use rookery_coordinator::{AdvisoryWaitEdge, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
@@ -133,14 +132,6 @@ impl Holdings {
 }
 
 impl Backend {
-    /// A6.
-    async fn outlast_layout(&self, holder: &mut TenantTransaction, key: &[u8]) -> kv::Result<()> {
-        match self.coordinator.format() >= Format::SEVEN {
-            true => holder.outlast_layout(key).await,
-            false => Ok(()),
-        }
-    }
-
     /// A5.
     pub(crate) async fn adopt_locks(
         &self,
@@ -157,7 +148,7 @@ impl Backend {
             if !transaction.share_lock(holder, kv::IndexId::ADVISORY_LOCKS, &encoded).await? {
                 return Err(kv::Error::LeaderLost);
             }
-            self.outlast_layout(&mut transaction, &encoded).await?;
+            transaction.outlast_layout(&encoded).await?;
             let transaction = Arc::new(self.owners.list(owner, pid, transaction.into()));
             Ok((key, Holding { owner, transaction, is_shared, counts, told: counts }))
         };
@@ -253,10 +244,7 @@ impl AdvisoryLocks<'_> {
             if !is_taken {
                 return Ok(false);
             }
-            self.backend
-                .outlast_layout(&mut transaction, &lock.encode_key())
-                .await
-                .map_err(kv_error)?;
+            transaction.outlast_layout(&lock.encode_key()).await.map_err(kv_error)?;
             transaction.owner()
         };
         let holdings = self

@@ -69,7 +69,7 @@ impl Backend {
                     if !is_passing(error.state) && !error.state.as_str().starts_with("55") =>
                 {
                     has_failed = true;
-                    (part.after_failure(&error, self.coordinator.format()).map(Box::new), 0)
+                    (part.after_failure(&error).map(Box::new), 0)
                 }
                 Err(_) => (Some(part), failures + 1),
             };

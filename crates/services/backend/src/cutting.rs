@@ -11,7 +11,7 @@ use rookery_coordinator::Report;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::{Account, PartitionId};
 use rookery_partitioner::schema::Schema;
-use rookery_partitioner::{self as cutter, Answer, Background, Cut, Goal};
+use rookery_partitioner::{self as cutter, Answer, Cut, Goal};
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
 use rookery_sql::kv_error;
@@ -100,23 +100,10 @@ impl Backend {
         let (present, rows, may_want, with_metis) =
             (report.layout.scheme.clone(), Vec::new(), true, true);
         let summary = (goal != Goal::Review).then(|| self.traces.summary(account.tenant)).flatten();
-        let background = Background {
-            is_before_format_6: self.coordinator.format() < format::Format::SIX,
-            summary: self
-                .env
-                .offload(|| summary.map(Arc::unwrap_or_clone).unwrap_or_default())
-                .await,
-        };
-        let mut request = cutter::Request {
-            schema,
-            traces,
-            rows,
-            may_want,
-            present,
-            goal,
-            with_metis,
-            background,
-        };
+        let summary =
+            self.env.offload(|| summary.map(Arc::unwrap_or_clone).unwrap_or_default()).await;
+        let mut request =
+            cutter::Request { schema, traces, rows, may_want, present, goal, with_metis, summary };
         let (cut, mut hops) = (*cutter, 0);
         loop {
             let answer;

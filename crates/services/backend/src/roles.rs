@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use rookery_runtime::format::Format;
 use rookery_sql::catalog::Catalog;
-use rookery_sql::{Session as _, kv_error};
+use rookery_sql::kv_error;
 use rookery_transaction::Leader;
 use rookery_value::Result;
 
@@ -16,9 +15,7 @@ impl Worker<'_, '_, '_> {
     /// After the work of a session that may be another's than the owner's.
     pub async fn confirm_role(&mut self, work: &Work<'_>) -> Result<()> {
         self.sql().0.confirm_role().await?;
-        if self.session.format() >= Format::EIGHT {
-            self.pin_roles();
-        }
+        self.pin_roles();
         // A cursor keeps the privileges that it was opened with.
         if !matches!(work, Work::Execute(..) | Work::Open(..)) {
             return Ok(());
@@ -38,9 +35,6 @@ impl Worker<'_, '_, '_> {
             if is_current() {
                 return confirmed;
             }
-        }
-        if self.session.format() < Format::NINE {
-            return Ok(());
         }
         let (home, known) = (leader.layout().home(), self.sql().0.privileges_upheld_at());
         match self.session.coordinator().catalog_since(home, known).await.map_err(kv_error)? {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::{AdvisoryLock, Drawn};
@@ -176,9 +176,7 @@ impl<'a, 'k> Session<'a, 'k> {
 
     /// Has the gateway keep the literals of its prepared statement as they are read now.
     pub fn note_reading(&mut self, basis: u64) {
-        if self.advisory_locks.backend.coordinator.format() >= Format::FIVE {
-            self.effects.note_reading(basis, self.labels.as_deref());
-        }
+        self.effects.note_reading(basis, self.labels.as_deref());
     }
 
     pub fn follows_command(&self) -> bool {
@@ -229,7 +227,7 @@ fn schemas(path: &str, view: &SessionView<'_>, user: &str) -> Arc<[String]> {
 impl Session<'_, '_> {
     /// If planning has come across one.
     pub fn start_chore(&self, attachment: &Arc<crate::step::Attachment>) {
-        if let Some(first) = attachment.cache.take_chore(self) {
+        if let Some(first) = attachment.cache.take_chore() {
             let AdvisoryLocks { backend, leader, account, .. } = *self.advisory_locks;
             backend.start_chore(leader, account, attachment, first);
         }
@@ -523,8 +521,7 @@ impl rookery_function::Context for Session<'_, '_> {
                 return Err(Error::unsupported("setting two idempotency keys in one statement"));
             }
         }
-        let value =
-            self.settings().admit(name, value, self.user(), rookery_sql::Session::format(self))?;
+        let value = self.settings().admit(name, value)?;
         let changed = self.settings().with(name, value.as_deref())?;
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.undoable.for_values = changed.for_values(self.undoable.for_values.now)?;

@@ -13,7 +13,6 @@ use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_memory::Shortage;
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
@@ -390,10 +389,8 @@ impl Backend {
         if step.needs_consent == Need::Never {
             return Some(Some(CommitRecord { ticket: ticket?, note: Vec::new() }));
         }
-        // A gateway of a build before format 8 takes a COMMIT that is put off for done.
         let may_be_put_off = !matches!(step.work, Work::Nothing)
-            || !std::mem::replace(&mut open.has_tried_to_commit, true)
-                && self.coordinator.format() >= Format::EIGHT;
+            || !std::mem::replace(&mut open.has_tried_to_commit, true);
         let is_slow = may_be_put_off && self.env.now() - draft.began > COMMITTING_STEP_MAX;
         let ticket = ticket.filter(|_| !advisory_locks.has_news() && !is_slow)?;
         Some(Some(CommitRecord { ticket, note: draft.note()? }))

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use rookery_layout::LayoutVersion;
 use rookery_runtime::NodeId;
-use rookery_runtime::format::Format;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
@@ -261,8 +260,7 @@ impl Worker<'_, '_, '_> {
     }
 
     fn labels_of(&mut self, prepared: &Prepared) -> Option<String> {
-        let (mut sql, _) = self.sql();
-        sql.labels_of(prepared).filter(|_| sql.session.format() >= Format::NINE)
+        self.sql().0.labels_of(prepared)
     }
 
     /// Has the session know, or the gateway learn, what the labels of a prepared statement mean.

@@ -98,12 +98,6 @@ impl Backups {
         self.last_heritage(&backups).await.map(Some)
     }
 
-    /// Whether a role would have a password, were that restored.
-    pub async fn has_passwords(&self, source: &Source, replay: Option<Replay>) -> Result<bool> {
-        let heritage = self.heritage_of(source, self.reopen(source).await?, replay).await?;
-        Ok(heritage.logins.has_passwords())
-    }
-
     async fn backups_in(&self, series: &Series) -> Result<Vec<Entry>> {
         self.read_marker(&series.root).await?;
         self.list(&series.folder(), Some(&series.writer), |it| series.has(it)).await

@@ -10,7 +10,6 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_layout::TenantId;
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 
 use crate::series::Name;
 use crate::service::Question;
@@ -78,8 +77,7 @@ impl Backups {
 
     /// The tenants whose backups wait for their place, and why, on the nodes that answer.
     pub async fn stalls(&self) -> BTreeMap<TenantId, String> {
-        let (env, mut nodes) = (self.cluster.env(), self.cluster.network().linked());
-        nodes.retain(|_| self.cluster.format() >= Format::NINE);
+        let (env, nodes) = (self.cluster.env(), self.cluster.network().linked());
         let ask = |node| {
             env.timeout(
                 QUESTION_PATIENCE,

@@ -237,8 +237,7 @@ impl Backups {
         folder: &Address,
         manifest: &mut Manifest,
     ) -> Result<()> {
-        let (env, mut reader) =
-            (self.cluster.env(), Reader::new(export, inventories, manifest.format).await?);
+        let (env, mut reader) = (self.cluster.env(), Reader::new(export, inventories).await?);
         if let Some(bookmark) = self.resume(unfinished, folder, manifest).await {
             reader.skip_to(bookmark);
         }
@@ -304,11 +303,7 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    async fn new(
-        export: &'a Export,
-        inventories: &[(PartitionId, Inventory)],
-        format: Format,
-    ) -> Result<Self> {
+    async fn new(export: &'a Export, inventories: &[(PartitionId, Inventory)]) -> Result<Self> {
         let (home, mut catalog, mut rest) = (export.layout.home(), Vec::new(), KeyRange::ALL);
         while !rest.is_empty() {
             catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
@@ -318,9 +313,8 @@ impl<'a> Reader<'a> {
         passed_over.insert(IndexId::CATALOG);
         let mut stretches = Vec::new();
         for (part, (partition, inventory)) in inventories.iter().enumerate() {
-            let outcomes = (format >= Format::NINE).then_some(&TRANSACTIONS);
             let homes_own =
-                IndexId::TENANTS_OWN.iter().chain(outcomes).filter(|_| *partition == home);
+                IndexId::TENANTS_OWN.iter().chain([&TRANSACTIONS]).filter(|_| *partition == home);
             for &index in homes_own
                 .chain(&inventory.indexes)
                 .filter(|it| !passed_over.contains(&it.without_overflow()))

@@ -278,9 +278,6 @@ pub const STILL_READING: &str =
 pub const END_UNCHECKED: &str = "the archive is an earlier release's, and cannot show whether it has lost \
     its last files, or was left for another place";
 
-pub const DROPS_NOT_KEPT: &str = "a dropped database cannot be kept until `rookery fleet upgrade` has run; \
-    run that first, or erase it for good with `rookery db drop --purge`";
-
 /// A database that has been dropped, and can be brought back.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DroppedDatabase {

@@ -26,7 +26,6 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rookery_auth::{hash, hex, sign};
 use rookery_layout::PartitionId;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -137,26 +136,6 @@ pub struct Endpoints {
     decoy: Option<[u8; 32]>,
 }
 
-/// The same with one address, which is all that format 4 has room for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Resolution {
-    address: IpAddr,
-    /// For a decoy, its affinity to the label.
-    decoy: Option<[u8; 32]>,
-}
-
-impl From<Resolution> for Endpoints {
-    fn from(Resolution { address, decoy }: Resolution) -> Endpoints {
-        Endpoints { all: vec![Endpoint { address, sessions: 0 }], decoy }
-    }
-}
-
-impl From<Endpoints> for Resolution {
-    fn from(Endpoints { all, decoy }: Endpoints) -> Resolution {
-        Resolution { address: all[0].address, decoy }
-    }
-}
-
 /// What a resolver is told.
 #[derive(Clone, Copy, Debug)]
 pub struct NameAnswer {
@@ -258,11 +237,7 @@ impl Names {
 
     /// Whether the database's name may lead to several nodes.
     pub fn is_spread(&self, database: &str) -> bool {
-        self.agent.mirror.tenant(database).is_some_and(|record| self.spreads(&record))
-    }
-
-    fn spreads(&self, record: &TenantRecord) -> bool {
-        record.is_split() && self.agent.cluster.format() >= Format::FIVE
+        self.agent.mirror.tenant(database).is_some_and(|record| record.is_split())
     }
 
     /// How many of a split database's sessions this node should now pass on to its other leaders.
@@ -373,15 +348,10 @@ impl Names {
 
     async fn search(&self, label: Label) -> Option<Endpoints> {
         let ask = async |cell| {
-            let found = if self.agent.cluster.format() >= Format::FIVE {
-                self.agent.ask_cell(cell, &CellRequest::Endpoints(label), CELL_PATIENCE).await
-            } else {
-                let cell_rpc = CellRequest::Resolve(label);
-                self.agent
-                    .ask_cell::<Resolution>(cell, &cell_rpc, CELL_PATIENCE)
-                    .await
-                    .map(Endpoints::from)
-            };
+            let found = self
+                .agent
+                .ask_cell::<Endpoints>(cell, &CellRequest::Endpoints(label), CELL_PATIENCE)
+                .await;
             (cell, found.ok())
         };
         let last_cell = self.cache.lock().foreign.get(&label).copied();
@@ -406,15 +376,15 @@ impl Names {
     pub(crate) async fn resolve_here(&self, label: Label) -> Result<Endpoints> {
         self.check_serving()?;
         let Some(record) = self.agent.mirror.labelled(label) else {
-            return Ok(self.decoy(label).await.into());
+            return Ok(self.decoy(label).await);
         };
-        let all = if self.spreads(&record) {
+        let all = if record.is_split() {
             self.find_leaders(&record).await?
         } else {
             Vec::from_iter(self.find_home(&record).await?)
         };
         if all.is_empty() {
-            return Ok(Resolution { decoy: None, ..self.decoy(label).await }.into());
+            return Ok(Endpoints { decoy: None, ..self.decoy(label).await });
         }
         Ok(Endpoints { all, decoy: None })
     }
@@ -581,14 +551,17 @@ impl Names {
         candidates
     }
 
-    async fn decoy(&self, label: Label) -> Resolution {
+    async fn decoy(&self, label: Label) -> Endpoints {
         let mut nodes = self.decoy_order(label);
         nodes.truncate(REPLICAS);
         let (node, address) = match self.poll(&nodes, None).await.first() {
             Some((node, candidacy)) => (node.id, candidacy.address),
             None => (self.agent.cluster.network().me(), self.settings.sql.ip()),
         };
-        Resolution { address, decoy: Some(label.affinity(node)) }
+        Endpoints {
+            all: vec![Endpoint { address, sessions: 0 }],
+            decoy: Some(label.affinity(node)),
+        }
     }
 
     /// In a minority, real names fail if their replicas are out of reach. So must others, or that

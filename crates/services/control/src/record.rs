@@ -481,7 +481,7 @@ impl Default for Succession {
 /// What an operator has decided for the whole fleet, and every node must know.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetSettings {
-    /// The one that is in force.
+    /// The one that is in force, unless it is older than [`Format::BASE`].
     pub format: Format,
     pub backups: Option<BackupPolicy>,
 }
@@ -489,7 +489,7 @@ pub struct FleetSettings {
 impl FleetSettings {
     /// Without a schedule nothing would bound the archive, or the time that a restore takes.
     pub fn archives_logs(&self) -> bool {
-        self.format >= Format::SIX && self.backups.as_ref().is_some_and(|it| it.period.is_some())
+        self.backups.as_ref().is_some_and(|it| it.period.is_some())
     }
 }
 

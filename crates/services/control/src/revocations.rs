@@ -14,7 +14,6 @@ use futures::future::{join_all, try_join_all};
 use rookery_backup::{Backups, Heritage};
 use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
-use rookery_runtime::format::Format;
 use rookery_transaction::{Revocations, Suspension};
 
 use crate::calls::CHANGE_PATIENCE;
@@ -78,10 +77,7 @@ impl Withdrawer<'_> {
         heir: &TenantRecord,
     ) -> Result<()> {
         let cluster = &self.agent.cluster;
-        if cluster.format() < Format::NINE
-            || !self.knows_present(former).await
-            || !self.is_living(heir.home()).await
-        {
+        if !self.knows_present(former).await || !self.is_living(heir.home()).await {
             return Ok(());
         }
         heir.visitors().iter().for_each(|node| cluster.network().introduce(node));

@@ -58,9 +58,7 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
         let Ledger { history, tokens, .. } = &*crowd.ledger();
         let logged = std::mem::take(&mut trace.lock().timestamps);
         let of = |&(attempt, token)| Some((attempt, *logged.get(&format!("{:?}", Some(token)))?));
-        // Rows that move in a commit without a timestamp do not take theirs along.
-        let timestamps =
-            tokens.iter().filter(|_| !crowd.scenario.upgrades).filter_map(of).collect();
+        let timestamps = tokens.iter().filter_map(of).collect();
         history.check_with(&timestamps).map_err(|anomaly| history.explain(&anomaly))
     }));
     let failure = match verdict {

@@ -62,7 +62,7 @@ pub struct Scenario {
     /// Whether each recovery must end with every node `up` in `fleet status`.
     pub awaits_up: bool,
     pub is_skewed: bool,
-    /// Its nodes start in the last format without timestamps, and take up the next one by one.
+    /// Its nodes start in the last release's format, and take up the next one by one.
     pub upgrades: bool,
 }
 

@@ -129,7 +129,7 @@ impl Consistency {
 }
 
 impl Cluster {
-    /// Works on an ordered pass for a few seconds, from the first row if it `begins`. It needs format 5.
+    /// Works on an ordered pass for a few seconds, from the first row if it `begins`.
     pub async fn verify(
         &self,
         partition: PartitionId,
@@ -149,7 +149,7 @@ impl Cluster {
         loop {
             let next_look = self.env.now() + LOOK_INTERVAL.min(interval);
             let mut leaders = self.leaders();
-            leaders.retain(|it| self.format() >= Format::FIVE && !self.is_unused(it));
+            leaders.retain(|it| !self.is_unused(it));
             for leader in &leaders {
                 if let Err(error) = self.take_routine_turn(leader, interval).await {
                     tracing::debug!(partition = %leader.partition(), %error, "a check is put off");

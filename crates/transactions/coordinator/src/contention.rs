@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
+use rookery_runtime::format::Retired;
 use rookery_transaction::{GlobalTxnId, Leader, SerialScope, SoftLockRequest, SoftWait, WaitCount};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
-    TakeSerialLock(SoftLockRequest, Vec<IndexId>),
+    TakeSerialLock(Retired),
     RenewSerialLock(GlobalTxnId, BTreeSet<IndexId>),
     /// With whether it has been renewed, since word of that may come later than this.
     FreeSerialLock(GlobalTxnId, bool),
@@ -37,7 +37,6 @@ pub(crate) enum Ask {
         former: Option<ByteBuf>,
         bytes: ByteBuf,
     },
-    /// Since format 5, as is the next.
     TakeScopedSerialLock(SoftLockRequest, SerialScope, Vec<IndexId>),
     /// Of any partition.
     Waits,
@@ -46,16 +45,10 @@ pub(crate) enum Ask {
 impl Ask {
     pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
         match self {
-            Ask::TakeSerialLock(applicant, indexes) => {
-                reply(leader.take_serial_lock(applicant, SerialScope::EVERYTHING, &indexes).await)
-            }
             Ask::TakeScopedSerialLock(applicant, scope, indexes) => {
                 reply(leader.take_serial_lock(applicant, scope, &indexes).await)
             }
-            Ask::Waits => {
-                let waits = leader.meter().waits.read().into_iter();
-                reply(Ok(Vec::from_iter(waits.filter(|it| it.kind.is_in(leader.format())))))
-            }
+            Ask::Waits => reply(Ok(leader.meter().waits.read())),
             Ask::RenewSerialLock(owner, indexes) => {
                 leader.renew_serial_lock(owner, indexes.into_iter());
                 reply(Ok(()))
@@ -111,9 +104,6 @@ impl Coordinator {
 
     /// Since the partition's leader began. There are none if it does not say.
     pub async fn waits_at(&self, partition: PartitionId) -> Vec<WaitCount> {
-        if self.format() < Format::FIVE {
-            return Vec::new();
-        }
         self.ask_briefly(partition, Ask::Waits).await.unwrap_or_default()
     }
 
@@ -195,10 +185,7 @@ impl SerialLock {
         let wait = match &self.home {
             Home::Here(..) => here,
             Home::Elsewhere { coordinator, partition, .. } => {
-                let ask = match self.has_scopes() {
-                    true => Ask::TakeScopedSerialLock(applicant, scope, indexes),
-                    false => Ask::TakeSerialLock(applicant, indexes),
-                };
+                let ask = Ask::TakeScopedSerialLock(applicant, scope, indexes);
                 Box::pin(
                     self.anchor.queue_at_home(self.owner, coordinator.ask_briefly(*partition, ask)),
                 )
@@ -219,14 +206,6 @@ impl SerialLock {
                     .ask_briefly::<()>(*partition, Ask::FreeSerialLock(self.owner, false))
                     .await;
             }
-        }
-    }
-
-    /// Whether it can be taken for less than everything.
-    pub fn has_scopes(&self) -> bool {
-        match &self.home {
-            Home::Here(..) => true,
-            Home::Elsewhere { coordinator, .. } => coordinator.format() >= Format::FIVE,
         }
     }
 

@@ -24,18 +24,13 @@ pub(crate) struct RequestCounts([AtomicU64; KINDS.len()]);
 impl RequestCounts {
     pub fn count(&self, request: &Request) {
         let kind = match request {
-            Request::Work(work) | Request::TimedWork(work)
+            Request::TimedWork(work)
                 if matches!(work.op, Op::Reconfirm | Op::Certify | Op::AdvanceClock(_)) =>
             {
                 "confirmation"
             }
-            Request::Work(_) | Request::TimedWork(_) | Request::IsOpen(_) | Request::AreOpen(_) => {
-                "rows"
-            }
-            Request::Prepare(..)
-            | Request::PrepareAt(..)
-            | Request::Decide(..)
-            | Request::Inquire(_) => "commit",
+            Request::TimedWork(_) | Request::IsOpen(_) | Request::AreOpen(_) => "rows",
+            Request::PrepareAt(..) | Request::Decide(..) | Request::Inquire(_) => "commit",
             Request::KeyMap(MapAsk::Register(..)) | Request::Survey(_) => "new_key",
             Request::Probe(..) | Request::Neighbours(..) | Request::KeyMap(_) => "location",
             Request::SequenceDraw(..)

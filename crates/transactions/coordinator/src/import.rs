@@ -10,7 +10,6 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::{Account, PartitionId};
-use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, NodeId};
 use rookery_transaction::{GlobalTxnId, Leader};
 
@@ -28,9 +27,6 @@ impl Coordinator {
         id: u128,
         account: Account,
     ) -> Option<NodeId> {
-        if self.format() < Format::NINE {
-            return None;
-        }
         let request = &Request::HasExport(id, account);
         let ask = |node| async move {
             matches!(self.ask_at(node, partition, request).await, Ok(Ok(true))).then_some(node)
@@ -68,8 +64,7 @@ impl Coordinator {
         id: u128,
         account: Account,
     ) -> kv::Result<Option<Box<(Arc<Leader>, TenantTransaction)>>> {
-        let leader = self.exporter(anchor, id, account).filter(|_| self.format() >= Format::NINE);
-        let Some(leader) = leader else { return Ok(None) };
+        let Some(leader) = self.exporter(anchor, id, account) else { return Ok(None) };
         let Some(mut begun) = leader.begin_on_export(id, None, account)? else { return Ok(None) };
         if begun.1.layout().is_whole() {
             return Ok(Some(Box::new((leader, begun.0.into()))));

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use rookery_budget::uncharged;
 use rookery_kv::{self as kv, SequenceId, SequenceRule};
 use rookery_layout::PartitionId;
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::Drawn;
 use serde::{Deserialize, Serialize};
@@ -111,11 +110,7 @@ impl Coordinator {
     }
 
     async fn draw(self: &Arc<Self>, anchor: &Arc<CoordinatorState>, draw: Draw) -> Outcome {
-        let (home, Draw { id, rule, spare }) = (anchor.leader.layout().home(), draw);
-        if self.format() < Format::SIX {
-            let request = Request::SequenceDraw(id, rule, spare, self.cluster.witness(home));
-            return self.ask(home, &request).await;
-        }
+        let home = anchor.leader.layout().home();
         let (sender, outcome) = oneshot::channel();
         let is_first = {
             let mut waiting = anchor.draws.waiting.lock();

@@ -9,7 +9,6 @@
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId, Savepoint};
-use rookery_runtime::format::Format;
 
 use crate::Coordinator;
 use crate::two_phase::branches::Branches;
@@ -136,7 +135,7 @@ impl Branches {
     /// DISK-7.
     pub async fn check_disks(&mut self, commits: bool) -> kv::Result<()> {
         let writers = self.members_that(|_, member| member.wrote);
-        if writers.len() < 2 || self.terms.coordinator.format() < Format::SEVEN {
+        if writers.len() < 2 {
             return Ok(());
         }
         let need = |answer| match answer {

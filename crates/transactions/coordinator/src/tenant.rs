@@ -82,7 +82,6 @@ impl Coordinator {
     }
 
     /// The rows of a tenant's catalog as whoever leads its home has them now, unless that is the `known` version.
-    /// It needs format 9.
     pub async fn catalog_since(
         &self,
         home: PartitionId,

@@ -27,7 +27,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::{Command, State, Tally, Timestamp, View};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::{Moment, NodeId};
 use tokio::sync::oneshot;
 
@@ -863,8 +863,7 @@ impl LocalTransaction {
                     let are_idle = || shared.are_idle_before(self.owner, env.now());
                     let has_waited_for_all = self.was_held_up && are_idle().all(|it| it);
                     if has_waited_for_all || shared.is_time_to_overtake(began, env.now()) {
-                        if is_search && leader.format() >= Format::SEVEN && are_idle().any(|it| it)
-                        {
+                        if is_search && are_idle().any(|it| it) {
                             self.was_held_up = true;
                             return Err(kv::Error::SearchHeldUp);
                         }

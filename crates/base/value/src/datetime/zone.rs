@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
+use jiff::tz::{AmbiguousOffset, Offset};
 use rookery_budget::Lazy;
 use serde::{Deserialize, Serialize};
 
@@ -53,17 +53,6 @@ impl TimeZone {
             .or_else(|| TimeZone::listed(name))
             .or_else(|| TimeZone::posix(name))
             .ok_or_else(|| unrecognized(name))
-    }
-
-    /// The same, with the history that builds before format 9 gave it.
-    pub fn formerly_in_expression(name: &str) -> Result<TimeZone> {
-        let zone = TimeZone::in_expression(name)?;
-        let place = match abbreviation::meaning(name) {
-            Some(Meaning::EastMinutes(_)) => return Ok(zone),
-            Some(Meaning::Place(place)) => place,
-            None => name,
-        };
-        Ok(TimeZone { rules: TimeZoneDatabase::bundled().get(place).unwrap_or(zone.rules), ..zone })
     }
 
     /// Offsets of more than a day are cut to a day.

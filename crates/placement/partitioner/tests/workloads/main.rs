@@ -407,11 +407,11 @@ fn circles_that_no_one_trace_shows_are_learned_from_several() {
         it.forget_trace();
         transfers_among(&mut it, &ids, 8_000);
         let mut request = it.request(4);
-        request.background.summary = summary;
+        request.summary = summary;
         let cut = stage::cut(&request);
         shares.push(predicted(&cut).cross_partition_share);
         // Asked again at once, it must not be judged on what it has learnt from.
-        request.background.summary = cut.summary.unwrap();
+        request.summary = cut.summary.unwrap();
         let again = stage::cut(&request);
         assert!(predicted(&again).cross_partition_share > shares[shares.len() - 1] - 0.08);
         summary = again.summary.unwrap();
@@ -438,7 +438,4 @@ fn a_header_that_names_no_owner_goes_where_it_is_made() {
     let cut = it.cut(4);
     assert_placed(&cut, &[("postings", "where it is made"), ("entries", "by account")]);
     assert!(predicted(&cut).cross_partition_share < 0.02 && cut.explanation.pays);
-    let mut request = it.request(4);
-    request.background.is_before_format_6 = true;
-    assert!(!stage::cut(&request).scheme.placements.values().any(|it| *it == Placement::WhereMade));
 }

@@ -130,7 +130,7 @@ impl Stage {
             present,
             goal: Goal::Partitions(partitions),
             with_metis: true,
-            background: Default::default(),
+            summary: Default::default(),
         }
     }
 

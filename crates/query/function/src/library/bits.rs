@@ -38,8 +38,7 @@ pub fn register(r: &mut Registry) {
                 let rest = from + count.unwrap_or(new.len() as i64);
                 [part(a, 1, Some(from - 1))?, new, part(a, rest, None)?].concat()
             }),
-        )
-        .since(7);
+        );
         r.function(
             format!("substring(bit, int4{length}) -> bit"),
             pure!(|a: &str, from: i64, count: Option<i64>| part(a, from, count)?),

@@ -44,7 +44,6 @@ pub fn register(r: &mut Registry) {
     session::register(r);
     string::register(r);
     time::register(r);
-    r.first_format = 6;
     bits::register(r);
     comparison::register_for(r, "bit varbit tsvector tsquery regconfig citext hstore");
     crypto::register(r);
@@ -52,17 +51,13 @@ pub fn register(r: &mut Registry) {
     json::path::register(r);
     search::register(r);
     trigram::register(r);
-    r.first_format = 7;
     cipher::register(r);
     collation::register(r);
     pgp::register(r);
     range::register(r);
-    r.first_format = 9;
     collation::register_later(r);
     order_key::register(r);
-    r.first_format = 10;
     collation::register_latest(r);
-    time::register_former_zones(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -4,7 +4,6 @@
 use rookery_function::{
     Call, Kind, Volatility, choose, is_ordered_set, resolve_named, variadic_parameters,
 };
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::hstore::Hstore;
@@ -108,9 +107,6 @@ impl Binder<'_> {
         if let ("pg_typeof", [value @ Expr { declared: Some(declared), .. }]) =
             (name, &arguments[..])
         {
-            if value.domain().is_some() {
-                self.require_format_to_store(Format::NINE, "pg_typeof of a domain")?;
-            }
             // The value is still computed, and may fail.
             let (test, ty) = (
                 Expr::apply(Op::IsNull, vec![value.clone()], Type::Bool),
@@ -128,9 +124,6 @@ impl Binder<'_> {
         }
         if Effect::named(name).next().is_some() && names.is_empty() {
             let choice = choose(name, Effect::named(name), &types)?;
-            if matches!(name, "pg_notify" | "pg_trigger_depth") {
-                self.all_names().require_upgrade(name)?;
-            }
             let mut arguments = self.convert_all(arguments, &choice.arguments)?;
             // A NULL does not know its enum, and `enum_range(NULL::mood)` needs to.
             let enumeration = choice.arguments.first().and_then(|ty| ty.enumeration());
@@ -181,12 +174,6 @@ impl Binder<'_> {
                 vec![key("_pg_sort_key", value)?, key("_pg_sort_keys", bounds)?],
                 &[],
             );
-        }
-        if self.has_former_zones
-            && let ("timezone", [Type::Text, Type::Timestamp | Type::Timestamptz]) =
-                (name, &function.arguments[..])
-        {
-            return super::collation::internal_call("_pg_former_timezone", arguments);
         }
         let ty = function.result;
         self.volatiles += usize::from(function.volatility() == Volatility::Volatile);

@@ -28,9 +28,6 @@ impl Binder<'_> {
             .filter(|ty| ty.extension().is_none())
             .or_else(|| self.own_type(&names, name.location))
         {
-            Some(ty) if let Err(error) = self.admit_type(ty) => {
-                return Err(error);
-            }
             Some(ty) if self.catalog.domain_of(ty).is_some() => {
                 return Err(Error::unsupported(
                     "a domain other than as the type of a table's column, a variable or a cast",
@@ -68,15 +65,6 @@ impl Binder<'_> {
                 SqlState::UNDEFINED_OBJECT,
                 format!("type \"{}\" does not exist", path.join(".")),
             ),
-        }
-    }
-
-    pub fn admit_type(&self, ty: Type) -> Result<()> {
-        match Format(ty.first_format()) {
-            format if format > self.format => {
-                self.all_names().require_format(format, &format!("the type {ty}"))
-            }
-            _ => Ok(()),
         }
     }
 
@@ -311,12 +299,6 @@ impl Binder<'_> {
             value => (value?, false),
         };
         if to.relation().is_some() {
-            if self.hides_names(&Expr::null(to)) {
-                self.require_format_to_store(
-                    Format::NINE,
-                    "a definition with a name in the literal of a row",
-                )?;
-            }
             // A field may depend on the session, so it is only checked now.
             self.catalog.complete(value, to, &Settings::default())?;
             return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));

@@ -3,7 +3,6 @@
 //! Equality is that of bytes under every collation, so grouping, joins and uniqueness need no key.
 
 use rookery_function::{Call, Comparison, resolve_named};
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, Node};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type};
@@ -16,13 +15,7 @@ use crate::tree;
 
 impl<'a> Binder<'a> {
     pub fn collation_at(&mut self, path: &[Node]) -> Result<Oid> {
-        let oid = self
-            .catalog
-            .require_collation(tree::names(path).pop().unwrap_or_default(), self.lookups)?;
-        if self.catalog.locale(oid).is_some() {
-            self.all_names().require_format(Format::SEVEN, "an ICU collation")?;
-        }
-        Ok(oid)
+        self.catalog.require_collation(tree::names(path).pop().unwrap_or_default(), self.lookups)
     }
 
     pub(super) fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
@@ -51,9 +44,7 @@ impl<'a> Binder<'a> {
 
     /// Whether these are texts whose collations conflict. As in PostgreSQL, that is an error only once some are compared.
     pub(super) fn lacks_collation(&self, exprs: &[Expr]) -> bool {
-        Collation::of(exprs) == Collation::UNKNOWN
-            && exprs.iter().all(|it| it.ty.is_string())
-            && self.format >= Format::NINE
+        Collation::of(exprs) == Collation::UNKNOWN && exprs.iter().all(|it| it.ty.is_string())
     }
 
     /// What the parameters and variables of a tenant's own function take.
@@ -190,10 +181,7 @@ impl<'a> Binder<'a> {
             return uncollated(operands);
         } else if orders {
             operands = match self.sort_keys(operands.clone()) {
-                Err(error)
-                    if error.state == SqlState::INDETERMINATE_COLLATION
-                        && self.format >= Format::TEN =>
-                {
+                Err(error) if error.state == SqlState::INDETERMINATE_COLLATION => {
                     let keys = self.keys_around_conflict(operands)?;
                     return internal_call(&format!("_pg_uncollated_{}", call.name()), keys);
                 }

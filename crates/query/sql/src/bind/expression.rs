@@ -92,9 +92,7 @@ impl Binder<'_> {
 
     fn dispatch(&mut self, node: &NodeEnum) -> Result<Expr> {
         let (expr, location) = match node {
-            NodeEnum::AConst(node) => {
-                (constant(node).and_then(|it| self.admit_type(it.ty).map(|()| it)), node.location)
-            }
+            NodeEnum::AConst(node) => (constant(node), node.location),
             NodeEnum::ColumnRef(node) => {
                 (self.column(node).map(|column| column.expr), node.location)
             }

@@ -25,7 +25,6 @@ mod literal;
 mod locking;
 mod mention;
 mod output;
-mod overloaded_index;
 mod record;
 mod routine;
 mod scope;
@@ -123,10 +122,6 @@ pub struct Binder<'a> {
     authority: access::Authority,
     nests: Nests,
     format: Format,
-    /// Where a bare call in an index's formula is looked for too (`overloaded_index`).
-    overloading_schema: Option<Oid>,
-    /// See [`crate::catalog::Index::keeps_former_zones`].
-    has_former_zones: bool,
     writes: bool,
     declines_to_wait: bool,
     effects: bool,
@@ -256,8 +251,6 @@ impl<'a> Binder<'a> {
             view: None,
             mentions: None,
             usages: Vec::new(),
-            overloading_schema: None,
-            has_former_zones: false,
             extension_operators: None,
             applied_extensions: Vec::new(),
             referents: None,
@@ -434,7 +427,6 @@ impl<'a> Binder<'a> {
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
         for ty in self.parameters.clone().into_iter().flatten() {
-            self.admit_type(ty)?;
             self.rely_on_type(ty);
         }
         let typed = |(position, ty): (usize, &Option<Type>)| {
@@ -468,11 +460,6 @@ impl<'a> Binder<'a> {
             feedback: self.planner.feedback,
             searched: self.planner.searched,
         })
-    }
-
-    /// The one in force.
-    pub fn format(&self) -> Format {
-        self.format
     }
 
     /// The catalog and the search path that names are looked up in just now.

@@ -2,7 +2,6 @@
 //! sets. The first stands only in FROM, where the text says what its columns are. An hstore's `#=` is of the same kind.
 
 use rookery_function::{Call, resolve_function};
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, RangeFunction};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -85,7 +84,6 @@ impl Binder<'_> {
 
     /// `row #= hstore`.
     pub(super) fn with_hstore_fields(&mut self, row: Expr, fields: Expr) -> Result<Expr> {
-        self.require_format_to_store(Format::EIGHT, "a definition with #=")?;
         let (columns, fields) =
             (self.columns_of_model(&row)?, self.demand(fields, Type::Hstore, "#=")?);
         self.computed_once(row, |binder, row| {
@@ -141,7 +139,7 @@ impl Binder<'_> {
         Ok((model, columns, self.demand(document, ty, name)?))
     }
 
-    /// `NULL::purchase` makes no value of a row type, and so needs no upgrade of the cluster.
+    /// `NULL::purchase` makes no value of a row type.
     fn model(&mut self, node: &Node) -> Result<Expr> {
         match &node.node {
             Some(NodeEnum::TypeCast(cast))

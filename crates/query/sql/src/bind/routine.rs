@@ -8,7 +8,6 @@ use rookery_function::{
     Choice, Signature, Volatility, choose_named, extension, instantiate, quote_identifier,
     signatures_named,
 };
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{CallStmt, FuncCall};
 use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
@@ -169,12 +168,6 @@ impl Binder<'_> {
         let (is_stored, is_of_index) =
             (self.names().is_of_stored_text(), self.scope().clause == Clause::Index);
         match (&present, &former) {
-            (Ok(_), Err(_)) => self
-                .require_format_to_store(
-                    Format::EIGHT,
-                    "a definition that uses a polymorphic default",
-                )
-                .and(present),
             (Err(_), Ok(_)) if is_stored => former,
             (Ok(new), Ok(old)) if is_of_index && new.element != old.element => match is_stored {
                 true => former,
@@ -210,10 +203,6 @@ impl Binder<'_> {
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
         // A call of `lower` locks no name, unless the tenant has a `lower` too.
         let names = self.all_names();
-        let path = match (path, self.overloading_schema) {
-            (&[name], Some(schema)) => &[self.catalog.schema(schema).name.as_str(), name][..],
-            _ => path,
-        };
         if !all.is_empty() && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
         {
             return Vec::new();

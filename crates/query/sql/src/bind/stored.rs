@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{Node, NodeEnum};
 use rookery_value::{Result, Type, Value};
 
@@ -249,11 +248,6 @@ impl<'a> Binder<'a> {
         let (mentions, usages) =
             (self.mentions.take().unwrap_or_default(), std::mem::take(&mut self.usages));
         Survey { literals: self.relative_literals.clone(), usages, mentions, outcome }
-    }
-
-    /// For what the release before `format` could not bind, if the text is about to be stored.
-    pub(super) fn require_format_to_store(&self, format: Format, feature: &str) -> Result<()> {
-        self.mentions.as_ref().map_or(Ok(()), |_| self.all_names().require_format(format, feature))
     }
 
     pub fn note_usage(&mut self, location: i32, usage: impl FnOnce() -> Usage) {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{Node, NodeEnum, SubLink, SubLinkType};
 use rookery_value::{Error, Result, SqlState, Type};
 
@@ -99,14 +98,6 @@ impl Binder<'_> {
             })?;
         self.has_nested_mention |= self.writes_read.len() > mentions;
         self.resolve_outputs(&mut outputs, hints)?;
-        if outputs.iter().any(|it| it.expr.collation.is_explicit)
-            && (link.testexpr.is_some() || outputs.len() > 1)
-        {
-            self.require_format_to_store(
-                Format::NINE,
-                "a definition that compares with a subquery's COLLATE",
-            )?;
-        }
         // Like the columns of a subquery in FROM.
         outputs.iter_mut().for_each(|output| output.expr.collation.is_explicit = false);
         let outputs = outputs.into_iter().map(|output| output.expr).collect();

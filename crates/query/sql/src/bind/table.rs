@@ -255,10 +255,7 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
         self.note_read(row.table.oid);
-        let format = self.all_names().format;
-        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable(format));
-        let catalog = self.catalog;
-        let indexes = indexes.filter(|it| it.1.overloads(catalog, &row.table).is_empty());
+        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
@@ -283,8 +280,7 @@ impl<'a> Binder<'a> {
             Some(formula) => self.formula(&formula.sql, row, Clause::Index)?.conjuncts(),
             None => Vec::new(),
         };
-        let is_in_doubt =
-            index.entries != row.table.rows && index.awaits_verification(self.all_names().format);
+        let is_in_doubt = index.entries != row.table.rows && index.awaits_verification();
         Ok(IndexShape { position, parts, predicate, is_in_doubt })
     }
 

@@ -343,7 +343,7 @@ impl Catalog {
     }
 
     /// Adds or replaces an entry. The caller has made sure that its names are free.
-    pub(crate) fn put(&mut self, entry: Entry) {
+    pub fn put(&mut self, entry: Entry) {
         let oid = entry.oid();
         self.remove(oid);
         if let Entry::Schema(schema) = &entry {
@@ -368,7 +368,7 @@ impl Catalog {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
         if let Entry::Table(table) = &entry {
-            self.may_have_stale_index |= table.needs_building(Format::NEWEST);
+            self.may_have_stale_index |= table.needs_building();
             self.may_have_triggers |= !table.triggers.is_empty();
             self.holders.extend(table.part_oids().map(|part| (part, oid)));
         }

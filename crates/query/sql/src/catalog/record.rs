@@ -75,7 +75,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
                 Extension::VerifiedIndex(oid) => {
                     let index = table.index_mut(oid);
-                    index.is_verified = index.settled_in() == Format::EIGHT;
+                    index.is_verified = !index.may_use_zone();
                 }
                 Extension::VerifiedZones(oid) => table.index_mut(oid).is_verified = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
@@ -155,7 +155,7 @@ impl Extension {
     }
 }
 
-/// Those that no earlier format can express. Nothing sets them until format 5 is in force.
+/// Those that no earlier format can express.
 fn extensions_of(table: &Table) -> Vec<Extension> {
     let abandoned = table.indexes.iter().filter(|index| index.is_abandoned);
     let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
@@ -165,9 +165,9 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(
             inverted.map(|it| Extension::InvertedIndex { oid: it.oid, is_filling: it.is_filling }),
         )
-        .chain(verified.map(|index| match index.settled_in() {
-            Format::EIGHT => Extension::VerifiedIndex(index.oid),
-            _ => Extension::VerifiedZones(index.oid),
+        .chain(verified.map(|index| match index.may_use_zone() {
+            false => Extension::VerifiedIndex(index.oid),
+            true => Extension::VerifiedZones(index.oid),
         }))
         .chain(tuned.map(|column| Extension::ColumnTuning(column.id, column.tuning.clone())))
         .chain(table.indexes.iter().filter_map(|it| {

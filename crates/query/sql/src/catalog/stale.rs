@@ -4,7 +4,7 @@
 //! some expressions got PostgreSQL's meaning. A table's row in the catalog is written in format 1 for as long as it has such an index, or
 //! else lists it (`super::record`), so a backup keeps that too.
 //!
-//! Any index from before format 8 *awaits verification* once that format is in force, and becomes stale if it fails
+//! Any index from before format 8 *awaits verification* , and becomes stale if it fails
 //! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, which is
 //! likeliest in an intricate index. So that is not read. The first write builds it again if it is to refuse rows, and a setting or a
 //! tenant's function may have changed what its formulas mean.
@@ -64,48 +64,28 @@ fn calls(sql: &str) -> impl Iterator<Item = &str> {
     words.filter(|name| !name.is_empty())
 }
 
-impl Formula {
-    /// Whether it calls a function by a name that one in `schema` has.
-    pub(crate) fn may_call_into(&self, catalog: &Catalog, schema: Oid) -> bool {
-        calls(&self.sql).any(|name| catalog.routines.contains_key(&(schema, name.replace('"', ""))))
-    }
-}
-
 impl Index {
     /// Whether it computes a part, or its predicate may call a function, convert a value or use a zone.
     pub fn is_intricate(&self) -> bool {
         let converts = |sql: &str| ["::", "||", "."].iter().any(|syntax| sql.contains(syntax));
         self.parts.iter().any(|part| part.column().is_none())
-            || self.settled_in() > Format::EIGHT
+            || self.may_use_zone()
             || self.predicate.iter().any(|it| converts(&it.sql) || calls(&it.sql).next().is_some())
     }
 
-    fn is_in_doubt(&self, in_force: Format) -> bool {
-        !self.is_verified
-            && in_force >= self.settled_in()
-            && self.is_complete()
-            && self.has_entries()
+    fn is_in_doubt(&self) -> bool {
+        !self.is_verified && self.is_complete() && self.has_entries()
     }
 
-    /// The format in which it can be verified. Before format 9, many a time zone had another's times before 1970.
-    pub(crate) fn settled_in(&self) -> Format {
+    ///  Before format 9, many a time zone had another's times before 1970.
+    pub(crate) fn may_use_zone(&self) -> bool {
         let has_zone = |formula: &Formula| {
             let sql = formula.sql.to_ascii_lowercase().replace('"', "");
             let mut zones =
                 ["at time zone ", "timezone("].into_iter().flat_map(|it| sql.split(it).skip(1));
             zones.any(|it| !it.starts_with("'utc'"))
         };
-        if self.formulas().any(has_zone) { Format::NINE } else { Format::EIGHT }
-    }
-
-    /// Whether writers give it the keys of the zones' former histories until format 9 is in force. It refuses rows by the
-    /// entries that it has, and nodes of an earlier build may still be adding to those.
-    pub(crate) fn keeps_former_zones(&self) -> bool {
-        (self.unique || self.exclusion.is_some()) && self.may_have_former_zones()
-    }
-
-    fn may_have_former_zones(&self) -> bool {
-        !self.is_verified && self.settled_in() > Format::EIGHT
+        self.formulas().any(has_zone)
     }
 
     /// Nothing but a build shows that no two of its rows conflict.
@@ -113,22 +93,19 @@ impl Index {
         self.exclusion.is_some() && self.timing() != Timing::NotDeferrable
     }
 
-    pub(crate) fn awaits_verification(&self, in_force: Format) -> bool {
-        self.is_in_doubt(in_force) && !self.is_stale && !self.defers_exclusion()
+    pub(crate) fn awaits_verification(&self) -> bool {
+        self.is_in_doubt() && !self.is_stale && !self.defers_exclusion()
     }
 
-    pub(crate) fn is_readable(&self, in_force: Format) -> bool {
-        // This build's queries compute its keys otherwise from its start, before that can be verified.
-        let has_other_keys = self.may_have_former_zones();
-        let may_lack_entries =
-            self.is_stale || has_other_keys || self.is_in_doubt(in_force) && self.is_intricate();
+    pub(crate) fn is_readable(&self) -> bool {
+        let may_lack_entries = self.is_stale || self.is_in_doubt() && self.is_intricate();
         self.is_complete() && self.has_entries() && !may_lack_entries
     }
 
     /// Whether a write must first build it again, unless it is presumed sound.
-    fn needs_building(&self, in_force: Format) -> bool {
+    fn needs_building(&self) -> bool {
         self.is_stale
-            || self.is_in_doubt(in_force)
+            || self.is_in_doubt()
                 && (self.defers_exclusion()
                     || (self.unique || self.exclusion.is_some()) && self.is_intricate())
     }
@@ -136,9 +113,9 @@ impl Index {
 
 impl Table {
     /// First those that no query can read meanwhile.
-    pub(crate) fn next_to_verify(&self, in_force: Format) -> Option<&Index> {
-        let waiting = self.indexes.iter().filter(|index| index.awaits_verification(in_force));
-        waiting.min_by_key(|index| index.is_readable(in_force))
+    pub(crate) fn next_to_verify(&self) -> Option<&Index> {
+        let waiting = self.indexes.iter().filter(|index| index.awaits_verification());
+        waiting.min_by_key(|index| index.is_readable())
     }
 
     /// Whether each key is one row's, and deleting that updates no other row here.
@@ -149,8 +126,8 @@ impl Table {
             && !self.foreign_keys.iter().any(|key| key.parent == self.oid && updates(key))
     }
 
-    pub(super) fn needs_building(&self, in_force: Format) -> bool {
-        self.indexes.iter().any(|index| index.needs_building(in_force))
+    pub(super) fn needs_building(&self) -> bool {
+        self.indexes.iter().any(|index| index.needs_building())
     }
 
     fn has_stale_index(&self) -> bool {
@@ -160,7 +137,7 @@ impl Table {
 
 impl Catalog {
     /// Whether it awaits verification, but no setting, and no function that the tenant has now, bears on its entries.
-    fn is_presumed_sound(&self, table: &Table, index: &Index, in_force: Format) -> bool {
+    fn is_presumed_sound(&self, table: &Table, index: &Index) -> bool {
         let is_built_in = |name: &str| {
             UNCHANGED_CALLS.contains(&name) && self.routines.keys().all(|it| it.1 != name)
         };
@@ -170,17 +147,15 @@ impl Catalog {
             let converts = sql.contains("::") || sql.contains("||");
             calls(&sql).all(is_built_in) && (!converts || formula.columns.iter().all(is_text))
         };
-        index.awaits_verification(in_force)
-            && index.settled_in() == Format::EIGHT
-            && index.formulas().all(is_steady)
+        index.awaits_verification() && !index.may_use_zone() && index.formulas().all(is_steady)
     }
 
-    pub(crate) fn must_build(&self, table: &Table, index: &Index, in_force: Format) -> bool {
-        index.needs_building(in_force) && !self.is_presumed_sound(table, index, in_force)
+    pub(crate) fn must_build(&self, table: &Table, index: &Index) -> bool {
+        index.needs_building() && !self.is_presumed_sound(table, index)
     }
 
     /// The tables with an index that needs building, among `relations` and those that a write to them may cascade to.
-    pub(crate) fn stale_tables(&self, relations: &[Oid], in_force: Format) -> Vec<Oid> {
+    pub(crate) fn stale_tables(&self, relations: &[Oid]) -> Vec<Oid> {
         if !self.may_have_stale_index {
             return Vec::new();
         }
@@ -192,9 +167,7 @@ impl Catalog {
             }
         }
         let is_stale = |&oid: &Oid| match self.entry(oid) {
-            Some(Entry::Table(table)) => {
-                table.indexes.iter().any(|it| self.must_build(table, it, in_force))
-            }
+            Some(Entry::Table(table)) => table.indexes.iter().any(|it| self.must_build(table, it)),
             _ => false,
         };
         reached.into_iter().filter(is_stale).collect()

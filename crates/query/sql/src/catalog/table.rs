@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, IndexId};
-use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
@@ -565,9 +564,9 @@ impl Index {
     }
 
     /// For one that is getting new storage.
-    pub(crate) fn adopt(&mut self, format: Format) {
-        self.has_terms |= self.method == Method::Gin && format >= Format::SIX;
-        (self.is_filling, self.is_verified) = (false, format >= self.settled_in());
+    pub(crate) fn adopt(&mut self) {
+        self.has_terms |= self.method == Method::Gin;
+        (self.is_filling, self.is_verified) = (false, true);
         self.sort_key_version = self.sort_key_version.map(|_| rookery_function::SORT_KEY_VERSION);
     }
 

@@ -76,7 +76,7 @@ impl Load {
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         Ok(Load {
-            writer: TableWriter::new(binder.catalog(), &table, binder.format())?,
+            writer: TableWriter::new(binder.catalog(), &table)?,
             format: Format::parse(copy, &names)?,
             named: positions.iter().copied().filter(|&at| is_named(table.columns[at].ty)).collect(),
             filter,

@@ -2,7 +2,6 @@
 //! those that change types are done together (`retype`).
 
 use rookery_function::Volatility;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
 use rookery_value::{Error, Result, SqlState, cell};
 use std::collections::BTreeSet;
@@ -121,11 +120,8 @@ impl Editor<'_, '_> {
         Ok(true)
     }
 
-    /// Before format 5 there is no place for it, and it is forgotten.
     fn tune_column(&mut self, table: Oid, position: usize, change: impl FnOnce(&mut Tuning)) {
-        if self.context.session.format() >= Format::FIVE {
-            self.change_table(table, |table| change(&mut table.columns[position].tuning));
-        }
+        self.change_table(table, |table| change(&mut table.columns[position].tuning));
     }
 
     async fn alter_once(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<()> {

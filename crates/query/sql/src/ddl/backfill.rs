@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use rookery_kv::{Access, Direction, KeyRange, Read, Scan, Sees, cells};
-use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
 use rookery_value::{Error, Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
@@ -42,25 +41,12 @@ const PATIENCE_PER_FAILURE: Duration = Duration::from_millis(5);
 /// What is still to be done of a statement that takes several transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DdlContinuation {
-    Define {
-        text: String,
-    },
-    Fill {
-        index: Oid,
-        rest: KeyRange,
-    },
-    Validate {
-        index: Oid,
-    },
-    /// Since format 5.
-    Abandon {
-        index: Oid,
-    },
-    /// Since format 6.
+    Define { text: String },
+    Fill { index: Oid, rest: KeyRange },
+    Validate { index: Oid },
+    Abandon { index: Oid },
     Invert(Inversion),
-    /// Since format 8.
     Verify(Verification),
-    /// Since format 10.
     FindOrphans(OrphanSearch),
 }
 
@@ -73,12 +59,12 @@ pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
 
 impl DdlContinuation {
     /// The step that cleans up after this one has failed for good.
-    pub fn after_failure(&self, error: &Error, format: Format) -> Option<DdlContinuation> {
+    pub fn after_failure(&self, error: &Error) -> Option<DdlContinuation> {
         // After an outage, a timeout or a cancel, the client would not wait for one more lock.
         let is_given_up =
             ["08", "40", "55", "57"].iter().any(|class| error.state.to_string().starts_with(class));
         match *self {
-            DdlContinuation::Fill { index, .. } if !is_given_up && format >= Format::FIVE => {
+            DdlContinuation::Fill { index, .. } if !is_given_up => {
                 Some(DdlContinuation::Abandon { index })
             }
             DdlContinuation::Invert(ref step) if !is_given_up => {
@@ -147,8 +133,7 @@ pub(super) async fn fill_batch(
     rest: KeyRange,
     failures: u32,
 ) -> Result<KeyRange> {
-    let writer =
-        context.generation().writer(table_of(context, index)?, context.session.format())?;
+    let writer = context.generation().writer(table_of(context, index)?)?;
     let (table, mut indexes) = (&*writer.table, writer.secondary.iter());
     let own = indexes.find(|it| it.index.oid == index).ok_or_else(dropped)?;
     let (access, sees) = (Access::read(own.inputs), Sees::Everything);

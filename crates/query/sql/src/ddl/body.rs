@@ -77,10 +77,6 @@ impl Editor<'_, '_> {
         if (routine.language, routine.result) == (Language::Sql, DeclaredType::TRIGGER) {
             return invalid("SQL functions cannot return type trigger");
         }
-        if routine::has_result_variable(routine) && routine.body.contains("$0") {
-            self.names()
-                .require_format(rookery_runtime::format::Format::EIGHT, "a function with $0")?;
-        }
         let is_strict =
             self.context.session.setting("check_function_bodies").is_none_or(|it| it == "on");
         let judge = |outcome: Result<()>, is_binding: bool| match outcome {

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use rookery_function::{SORT_KEY_VERSION, check_locale, quote_identifier};
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 
@@ -23,7 +22,6 @@ use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn create_collation(&mut self, create: &ast::DefineStmt) -> Result<()> {
-        self.names().require_format(Format::SEVEN, self.command)?;
         let path = tree::range_var(&tree::names(&create.defnames))?;
         let (schema, name) = (self.home_of(&path)?, path.relname);
         match self
@@ -113,7 +111,7 @@ impl Editor<'_, '_> {
         }
         let locale = Some(locale).filter(|it| it != "C.UTF-8");
         match locale.as_deref() {
-            Some("C") => self.names().require_format(Format::NINE, "the locale C")?,
+            Some("C") => {}
             tag => tag.map_or(Ok(()), check_locale)?,
         }
         let default =

@@ -14,7 +14,6 @@ const ATTRIBUTES_MAX: usize = 1600;
 
 impl Editor<'_, '_> {
     pub fn create_composite(&mut self, create: &ast::CompositeTypeStmt) -> Result<()> {
-        self.names().require_upgrade("CREATE TYPE AS")?;
         let name = tree::given(create.typevar.as_ref())?;
         let (schema, name) = (self.home_of(name)?, name.relname.clone());
         self.admit_type_name(schema, &name)?;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, Node};
 use rookery_value::{Error, Result, SqlState, Type};
 
@@ -108,7 +107,6 @@ impl Editor<'_, '_> {
     }
 
     fn add_exclusion(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
-        self.names().require_format(Format::SEVEN, "an exclusion constraint")?;
         let (table, method) = (self.table(oid), self.method_named(&constraint.access_method)?);
         let (mut parts, mut range) = (Vec::new(), None);
         for pair in tree::each!(List in constraint.exclusions) {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rookery_kv::IndexId;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 
@@ -16,7 +15,6 @@ use crate::tree::{self, each};
 
 impl Editor<'_, '_> {
     pub fn create_domain(&mut self, create: &ast::CreateDomainStmt) -> Result<()> {
-        self.names().require_format(Format::SEVEN, self.command)?;
         let path = tree::range_var(&tree::names(&create.domainname))?;
         let (schema, name, oid) =
             (self.home_of(&path)?, path.relname, self.catalog.new_type_oid()?);

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
-use rookery_runtime::format::Format;
 use rookery_syntax::ast;
 use rookery_value::{AbortCause, Error, Notice, Result, SqlState};
 
@@ -221,7 +220,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         for &oid in &changed {
             if let Some(Entry::Table(_)) = self.catalog.entry(oid) {
                 // Its formulas may have stopped making sense.
-                self.context.generation().writer(oid, self.context.session.format())?;
+                self.context.generation().writer(oid)?;
             }
         }
         // Old rows can be read until the commit, and no longer count against the tenant's size.
@@ -251,7 +250,6 @@ impl<'a, 'c> Editor<'a, 'c> {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        self.admit_types(before, changed)?;
         let is_temporary = |entry: &Entry| {
             let schemas = entry.names().into_iter().filter_map(|it| self.catalog.entry(it.0));
             schemas
@@ -263,13 +261,6 @@ impl<'a, 'c> Editor<'a, 'c> {
         }
         self.admit_reshaped(before, changed)?;
         self.admit_inert_clauses(changed)?;
-        if self.names().format < Format::EIGHT
-            && let Some(index) = self.catalog.index_with_other_overloads(before)
-        {
-            let feature =
-                format!("changing the overloads of a function that index \"{}\" calls", index.name);
-            self.names().require_format(Format::EIGHT, &feature)?;
-        }
         // NEST-5, in `crate::routine`.
         let is_strict = |oid| {
             STRICT_COMMANDS.contains(&self.command)

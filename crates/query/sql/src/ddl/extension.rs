@@ -28,7 +28,6 @@ impl Editor<'_, '_> {
         }
         let own = extension::named(name)
             .ok_or_else(|| Error::unsupported(format!("CREATE EXTENSION {name}")))?;
-        self.names().require_upgrade(self.command)?;
         if name == "citext" {
             self.catalog.admit_citext()?;
         }

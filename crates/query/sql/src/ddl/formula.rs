@@ -71,7 +71,6 @@ impl Editor<'_, '_> {
     /// a relation, a type, a schema or a function by its oid. Gives those of the relations too.
     fn pin(&mut self, text: &str, survey: Survey) -> Result<(String, Vec<Oid>)> {
         survey.outcome.clone()?;
-        self.admit_vocabulary(text)?;
         let (mut edits, mut relations, mut types) = (Edits::to(text), Vec::new(), BTreeSet::new());
         for (location, name) in &survey.literals {
             let (Kind::Constant(value), Ok(start)) = (&name.kind, usize::try_from(*location))

@@ -40,15 +40,6 @@ impl Editor<'_, '_> {
                 _ => objects.push(self.find_securable(grant.objtype(), name)?),
             }
         }
-        let awaited = |&object: &Oid| {
-            let first = self.catalog.extension_function(object)?.0.first_format();
-            (self.names().format < first).then_some(first)
-        };
-        // Until then every role may call them, so only a revocation would be lost.
-        if let Some(format) = objects.iter().find_map(awaited).filter(|_| !grant.is_grant) {
-            self.names().require_format(format, "revoking a function of an extension")?;
-        }
-        objects.retain(|it| awaited(it).is_none());
         let grantees = self.grantees(grant)?;
         // All may use the system's schemas.
         for object in objects.into_iter().filter(|&it| !crate::system::is_system_schema(it)) {

@@ -26,13 +26,8 @@ const PARTS_MAX: usize = 32;
 
 impl Editor<'_, '_> {
     pub fn method_named(&self, name: &str) -> Result<Method> {
-        let Some((method, ..)) = Method::ALL.into_iter().find(|method| method.2 == name) else {
-            return Err(Error::unsupported(format!("index method \"{name}\"")));
-        };
-        if method == Method::Gist {
-            self.names().require_format(rookery_runtime::format::Format::SEVEN, "a GiST index")?;
-        }
-        Ok(method)
+        let known = Method::ALL.into_iter().find(|method| method.2 == name);
+        known.map(|it| it.0).ok_or_else(|| Error::unsupported(format!("index method \"{name}\"")))
     }
 
     pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
@@ -69,7 +64,7 @@ impl Editor<'_, '_> {
         }
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
-        index.adopt(self.context.session.format());
+        index.adopt();
         index.is_valid = !create.concurrent || !index.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
@@ -174,7 +169,7 @@ impl Editor<'_, '_> {
         self.admit_relation_name(table.schema, &index.name)?;
         (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
         index.is_stale = false;
-        index.adopt(self.context.session.format());
+        index.adopt();
         if let Some(constraint) = &mut index.constraint {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
@@ -251,7 +246,7 @@ impl Editor<'_, '_> {
             index.entries =
                 if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
             index.is_stale = false;
-            index.adopt(self.context.session.format());
+            index.adopt();
         }
         self.change_table(oid, |old| *old = table);
         Ok(())
@@ -316,10 +311,10 @@ impl Editor<'_, '_> {
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
         }
-        let (entries, format) = (self.catalog.new_index_id()?, self.context.session.format());
+        let entries = self.catalog.new_index_id()?;
         self.change_table(table, |table| {
             let index = table.index_mut(index);
-            index.adopt(format);
+            index.adopt();
             index.entries = entries;
             index.set_valid();
         });
@@ -328,8 +323,7 @@ impl Editor<'_, '_> {
     }
 
     async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
-        let format = self.context.session.format();
-        let stale = self.catalog.stale_tables(tables, format);
+        let stale = self.catalog.stale_tables(tables);
         for oid in stale.into_iter().filter(|it| tables.contains(it)) {
             self.permitted.insert(oid);
             let table = self.table(oid);
@@ -338,7 +332,7 @@ impl Editor<'_, '_> {
                 continue;
             }
             for index in &table.indexes {
-                if self.catalog.must_build(&table, index, format) {
+                if self.catalog.must_build(&table, index) {
                     self.rebuild(oid, index.oid)?;
                 }
             }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, AlterTableType as Kind, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 
@@ -75,16 +74,11 @@ impl Editor<'_, '_> {
     }
 
     pub(super) fn set_sequence_unlogged(&mut self, sequence: Oid, is_unlogged: Option<bool>) {
-        if self.context.session.format() >= Format::TEN {
-            self.change_sequence(sequence, |it| it.is_unlogged = is_unlogged);
-        }
+        self.change_sequence(sequence, |it| it.is_unlogged = is_unlogged);
     }
 
-    /// Before format 9 there is no place for them, and they are forgotten.
     pub(super) fn change_clauses(&mut self, table: Oid, change: impl FnOnce(&mut InertClauses)) {
-        if self.context.session.format() >= Format::NINE {
-            self.change_table(table, |table| change(&mut table.clauses));
-        }
+        self.change_table(table, |table| change(&mut table.clauses));
     }
 
     pub(super) fn admit_inert_clauses(&self, changed: &BTreeSet<Oid>) -> Result<()> {

@@ -53,7 +53,7 @@ pub struct Fill {
 
 impl Job {
     pub async fn run(self, context: &mut Context<'_>) -> Result<()> {
-        let writer = &*context.generation().writer(self.table, context.session.format())?;
+        let writer = &*context.generation().writer(self.table)?;
         let table = &writer.table;
         match self.task {
             Task::Rewrite { from, fill } => {

@@ -19,7 +19,6 @@ mod constraint;
 mod dependency;
 mod domain;
 mod drop;
-mod earlier_release;
 mod editor;
 mod enumeration;
 mod extension;

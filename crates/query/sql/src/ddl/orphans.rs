@@ -3,7 +3,6 @@
 //! The cascades of earlier builds could leave orphans. A key that has one becomes NOT VALID.
 
 use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Pair, Scan, Sees};
-use rookery_runtime::format::Format;
 use rookery_value::{Result, Value};
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +31,8 @@ enum OrphanStep {
 }
 
 impl OrphanSearch {
-    pub(super) fn due_for(table: &Table, in_force: Format) -> Option<OrphanSearch> {
-        let is_due = in_force >= Format::TEN
-            && !table.has_checked_keys
-            && table.foreign_keys.iter().any(|key| key.validated);
+    pub(super) fn due_for(table: &Table) -> Option<OrphanSearch> {
+        let is_due = !table.has_checked_keys && table.foreign_keys.iter().any(|key| key.validated);
         let (rest, step) = (KeyRange::ALL, OrphanStep::Batch);
         is_due.then_some(OrphanSearch { table: table.oid, rows: table.rows, rest, step })
     }
@@ -60,8 +57,7 @@ impl OrphanSearch {
 
     fn is_due(&self, context: &Context<'_>) -> bool {
         let Some(Entry::Table(table)) = context.catalog().entry(self.table) else { return false };
-        OrphanSearch::due_for(table, context.session.format())
-            .is_some_and(|it| it.rows == self.rows)
+        OrphanSearch::due_for(table).is_some_and(|it| it.rows == self.rows)
     }
 
     async fn check_batch(self, context: &mut Context<'_>, failures: u32) -> Result<Option<Self>> {
@@ -73,7 +69,7 @@ impl OrphanSearch {
         if !self.is_due(context) {
             return Ok(None);
         }
-        let writer = context.generation().writer(self.table, context.session.format())?;
+        let writer = context.generation().writer(self.table)?;
         let links = Vec::from_iter(
             writer.parents.iter().filter(|it| it.key.validated && !it.depends_on_time_zone()),
         );

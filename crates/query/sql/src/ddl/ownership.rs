@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_runtime::format::Format;
 use rookery_syntax::ast;
 use rookery_value::{Error, Result};
 
@@ -104,7 +103,6 @@ impl Editor<'_, '_> {
         }
     }
 
-    /// Before format 7 there is only the owner, to whom it would make no difference, and it is forgotten.
     pub fn change_security<T>(
         &mut self,
         object: Oid,
@@ -112,9 +110,7 @@ impl Editor<'_, '_> {
     ) -> T {
         let mut security = self.catalog.security(object).into_owned();
         let outcome = change(&mut security);
-        if self.context.session.format() >= Format::SEVEN
-            && security != *self.catalog.security(object)
-        {
+        if security != *self.catalog.security(object) {
             self.catalog.put(Entry::Security(Arc::new(security)));
         }
         outcome
@@ -245,7 +241,6 @@ impl Editor<'_, '_> {
             {
                 return Err(Error::unsupported(format!("a view with the option {name}")));
             }
-            self.names().require_format(Format::SEVEN, "a view with options")?;
             let value = tree::option_text(option).unwrap_or("true".into());
             if rookery_value::text::parse_bool(&value).is_none() {
                 let message = format!("invalid value for boolean option \"{name}\": {value}");

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, AlterTableType, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 
@@ -15,7 +14,6 @@ const POLICIES_MAX: usize = 1000;
 
 impl Editor<'_, '_> {
     pub fn create_policy(&mut self, create: &ast::CreatePolicyStmt) -> Result<()> {
-        self.names().require_format(Format::SEVEN, self.command)?;
         let table = self.find_table(tree::given(create.table.as_ref())?)?;
         let policy = RowPolicy {
             oid: self.catalog.new_oid()?,
@@ -124,11 +122,8 @@ impl Editor<'_, '_> {
             _ if !matches!(self.relation(oid), Relation::Table(it) if it.materialized.is_none()) => {
                 return Ok(false);
             }
-            AtEnableRowSecurity => self.names().require_upgrade("row security")?,
-            AtForceRowSecurity => {
-                self.names().require_format(Format::SEVEN, "forced row security")?
-            }
-            AtDisableRowSecurity | AtNoForceRowSecurity => {}
+            AtEnableRowSecurity | AtForceRowSecurity | AtDisableRowSecurity
+            | AtNoForceRowSecurity => {}
             _ => return Ok(false),
         }
         self.change_table(oid, |table| match kind {

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use rookery_auth::scram;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, NodeEnum, RoleSpecType};
 use rookery_value::{Error, Result, SqlState, Type, Value, text};
 
@@ -60,7 +59,6 @@ impl Editor<'_, '_> {
     }
 
     pub fn change_roles(&mut self, change: impl FnOnce(&mut Roles)) -> Result<()> {
-        self.names().require_format(Format::SEVEN, self.command)?;
         let mut roles = self.catalog.roles().clone();
         change(&mut roles);
         self.catalog.put(Entry::Roles(Arc::new(roles)));

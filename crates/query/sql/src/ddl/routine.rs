@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rookery_function::Volatility;
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, FunctionParameterMode, Node, NodeEnum, ObjectType};
 use rookery_syntax::{Class, Setting};
 use rookery_value::cast::{self, CastContext};
@@ -64,7 +63,6 @@ fn language(option: &ast::DefElem) -> Result<Language> {
 }
 
 pub async fn run_block(context: &mut Context<'_>, block: &ast::DoStmt) -> Result<()> {
-    context.names().require_upgrade("DO")?;
     let mut routine = blank(Oid::HEAD, "inline_code_block");
     for option in tree::distinct_options(&block.args)? {
         match &*option.defname {
@@ -90,7 +88,6 @@ pub async fn run_block(context: &mut Context<'_>, block: &ast::DoStmt) -> Result
 impl Editor<'_, '_> {
     /// `text` is that of the statement.
     pub fn create_routine(&mut self, create: &ast::CreateFunctionStmt, text: &str) -> Result<()> {
-        self.names().require_upgrade(self.command)?;
         let name = tree::range_var(&tree::names(&create.funcname))?;
         let mut new = Routine {
             is_procedure: create.is_procedure,
@@ -117,7 +114,7 @@ impl Editor<'_, '_> {
         if create.sql_body.is_some() && new.language != Language::Sql {
             return invalid("inline SQL function body only valid for language SQL");
         }
-        if create.sql_body.is_some() && self.names().format >= Format::EIGHT {
+        if create.sql_body.is_some() {
             new.bound_body = Some(self.bind_body(
                 &new,
                 matches!(tree::inner(&create.sql_body), Some(NodeEnum::ReturnStmt(_))),

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, SequenceId};
-use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -91,7 +90,7 @@ impl Editor<'_, '_> {
         let oid = self.catalog.new_oid()?;
         let table = Table {
             on_commit,
-            has_checked_keys: self.context.session.format() >= Format::TEN,
+            has_checked_keys: true,
             ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
@@ -275,7 +274,7 @@ impl Editor<'_, '_> {
         self.sources.extend(&bound.relations);
         self.save().await?;
         let context = &mut *self.context;
-        let writer = context.generation().writer(oid, context.session.format())?;
+        let writer = context.generation().writer(oid)?;
         let former = former.map(|table| FormerTable::show(context, table));
         let (mut cursor, mut frame) =
             (query.plan.open(), Frame::new(&bound.shape, parameters).counted_in(context));

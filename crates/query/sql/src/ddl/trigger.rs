@@ -27,7 +27,6 @@ fn invalid<T>(message: impl Into<String>) -> Result<T> {
 
 impl Editor<'_, '_> {
     pub fn create_trigger(&mut self, create: &ast::CreateTrigStmt) -> Result<()> {
-        self.names().require_upgrade(self.command)?;
         let name = tree::given(create.relation.as_ref())?;
         if let Relation::View(_) = self.find(name)? {
             return Err(Error::unsupported("a trigger on a view"));

@@ -4,7 +4,6 @@
 //! so each batch that agrees goes on agreeing. An index that differs anywhere becomes stale (`crate::catalog::stale`).
 
 use rookery_kv::{Access, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees};
-use rookery_runtime::format::Format;
 use rookery_value::{Result, Value};
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +36,9 @@ enum VerificationStep {
 }
 
 /// The first of those that a table from an earlier format still awaits.
-pub(crate) fn next_check(table: &Table, in_force: Format) -> Option<DdlContinuation> {
-    let Some(index) = table.next_to_verify(in_force) else {
-        return OrphanSearch::due_for(table, in_force).map(DdlContinuation::FindOrphans);
+pub(crate) fn next_check(table: &Table) -> Option<DdlContinuation> {
+    let Some(index) = table.next_to_verify() else {
+        return OrphanSearch::due_for(table).map(DdlContinuation::FindOrphans);
     };
     let step = VerificationStep::Entries(KeyRange::ALL);
     Some(DdlContinuation::Verify(Verification { index: index.oid, entries: index.entries, step }))
@@ -60,9 +59,7 @@ impl Verification {
         if !self.is_due(context) {
             return Ok(());
         }
-        let writer = context
-            .generation()
-            .writer(table_of(context, self.index)?, context.session.format())?;
+        let writer = context.generation().writer(table_of(context, self.index)?)?;
         let own = crate::tree::given(writer.indexes().find(|it| it.index.oid == self.index))?;
         let (table, reads_rows) = (&*writer.table, matches!(self.step, Rows(_)));
         let (index, access) = match reads_rows {
@@ -96,9 +93,8 @@ impl Verification {
     }
 
     fn is_due(&self, context: &Context<'_>) -> bool {
-        find(context, self.index).is_some_and(|index| {
-            index.entries == self.entries && index.awaits_verification(context.session.format())
-        })
+        find(context, self.index)
+            .is_some_and(|index| index.entries == self.entries && index.awaits_verification())
     }
 
     async fn finish(self, context: &mut Context<'_>) -> Result<()> {
@@ -106,25 +102,18 @@ impl Verification {
         if !self.is_due(editor.context) {
             return Ok(());
         }
-        let (table, format) =
-            (table_of(editor.context, self.index)?, editor.context.session.format());
-        let catalog = editor.context.catalog();
-        // A plan from before the upgrade may have written with an overload or a zone's former history, behind the batches.
-        let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true })
-            && find(editor.context, self.index).is_some_and(|index| {
-                index.overloads(catalog, catalog.table(table)).is_empty()
-                    && !index.keeps_former_zones()
-            });
+        let table = table_of(editor.context, self.index)?;
+        let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true });
         let next = editor.change_table(table, |table| {
             // If two rows have one key, no entry says which of them it means.
             let spoils_all = !is_sound && self.entries == table.rows;
             for index in table.indexes.iter_mut().filter(|it| it.is_complete() && it.has_entries())
             {
                 if spoils_all || index.oid == self.index {
-                    (index.is_verified, index.is_stale) = (format >= index.settled_in(), !is_sound);
+                    (index.is_verified, index.is_stale) = (true, !is_sound);
                 }
             }
-            next_check(table, format)
+            next_check(table)
         });
         editor.save().await?;
         next.into_iter().for_each(|next| context.session.leave(next));

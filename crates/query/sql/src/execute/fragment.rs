@@ -13,12 +13,13 @@ use rookery_kv::{
     cells,
 };
 use rookery_runtime::format;
+use rookery_runtime::format::Retired;
 use rookery_value::key::Order;
 use rookery_value::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use super::parallel::read_start;
-use super::pipeline::{FoldCall, Morsel, Pipeline, Reduction, Until};
+use super::pipeline::{Morsel, Pipeline, Reduction, Until};
 use super::sort::Ranked;
 use crate::expr::{Expr, NoSession, Portable};
 use crate::plan::Covered;
@@ -44,19 +45,18 @@ pub(super) enum Task {
     /// Sends these cells of the rows that pass.
     Sift(ColumnSet),
     /// The same, but of no more rows than can be among the first `count` in an order.
-    Best { shown: ColumnSet, order: Vec<(Portable, Order)>, count: usize },
-    /// Sends `Result<Vec<Partial>>`s, each as one row. It reports every error, and is asked for only before format 7.
-    Fold { keys: Vec<Portable>, calls: Vec<FoldCall> },
-    /// Sends `Result<Morsel>`s, each as one row. From format 7 on.
-    Morsels { covered: Covered, reduction: Option<Reduction>, groups: bool },
-}
-
-/// One group, as far as one call saw it.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Partial<S = Value> {
-    /// The columns of its first row.
-    pub row: Vec<Value>,
-    pub states: Vec<S>,
+    Best {
+        shown: ColumnSet,
+        order: Vec<(Portable, Order)>,
+        count: usize,
+    },
+    Fold(Retired),
+    /// Sends `Result<Morsel>`s, each as one row.
+    Morsels {
+        covered: Covered,
+        reduction: Option<Reduction>,
+        groups: bool,
+    },
 }
 
 impl Fragment {
@@ -64,22 +64,11 @@ impl Fragment {
     pub fn pack(&self) -> Option<Vec<u8>> {
         Some(format::encode(self)).filter(|bytes| bytes.len() <= FRAGMENT_BYTES_MAX)
     }
+}
 
-    pub fn read_answer(&self, answer: &[u8]) -> Result<Morsel> {
-        if let Task::Morsels { .. } = self.task {
-            let morsel: Result<Morsel> =
-                format::decode(answer).map_err(|error| Error::internal(error.to_string()))?;
-            return morsel;
-        }
-        let partials: Result<Vec<Partial>> =
-            format::decode(answer).map_err(|error| Error::internal(error.to_string()))?;
-        let mut morsel = Morsel { passed: self.filter.len(), ..Morsel::default() };
-        for Partial { row, states } in partials? {
-            (morsel.rows, morsel.state_count) = (morsel.rows + 1, states.len());
-            morsel.values.extend(row.into_iter().chain(states));
-        }
-        Ok(morsel)
-    }
+/// One of those to [`Task::Morsels`].
+pub(super) fn read_answer(answer: &[u8]) -> Result<Morsel> {
+    format::decode(answer).map_err(|error| Error::internal(error.to_string()))?
 }
 
 /// Runs a fragment: it is the [`kv::Evaluator`].
@@ -102,15 +91,10 @@ pub fn evaluate_fragment<'a>(
                 sift(pipeline(Covered::default(), None), shown, Some((order, count)), kv, scan)
                     .await
             }
-            Task::Fold { keys, calls } => {
-                let pipeline = pipeline(Covered::default(), Some(Reduction::Group { keys, calls }));
-                let run = |entries: &_| pipeline.attempt(entries, true, Until::TurnEnds);
-                morsels(run, |morsel| format::encode(&morsel.map(partials)), kv, scan).await
-            }
             Task::Morsels { covered, reduction, groups } => {
                 let pipeline = pipeline(covered, reduction);
                 let run = |entries: &_| pipeline.run(entries, groups, Until::TurnEnds);
-                morsels(run, |morsel| format::encode(&morsel), kv, scan).await
+                morsels(run, kv, scan).await
             }
         }
     };
@@ -121,15 +105,8 @@ pub fn evaluate_fragment<'a>(
     })
 }
 
-fn partials(Morsel { rows, values, state_count, .. }: Morsel) -> Vec<Partial> {
-    let (width, mut values) = (values.len() / rows.max(1) - state_count, values.into_iter());
-    let mut take = |count| Vec::from_iter(values.by_ref().take(count));
-    (0..rows).map(|_| Partial { row: take(width), states: take(state_count) }).collect()
-}
-
 async fn morsels(
     run: impl Fn(&PackedRows) -> Result<Morsel>,
-    encode: impl Fn(Result<Morsel>) -> Vec<u8>,
     kv: &mut dyn Transaction,
     scan: &mut Scan,
 ) -> kv::Result<Vec<Pair>> {
@@ -144,7 +121,7 @@ async fn morsels(
         let entries = read_packed(kv, scan).await?;
         let morsel = run(&entries);
         let rows_read = morsel.as_ref().map_or(0, |it| it.rows_read);
-        let answer = encode(morsel);
+        let answer = format::encode(&morsel);
         rows += rows_read;
         bytes += (entries.size().bytes as usize).max(CALL_TURNS_MAX * answer.len());
         answers.push((Vec::new(), answer));

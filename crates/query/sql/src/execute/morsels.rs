@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, KeyRange, Stretch};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_value::{Result, Value};
 
 use super::Frame;
-use super::fragment::{Fragment, Task};
+use super::fragment::{Fragment, Task, read_answer};
 use super::parallel::Parallel;
 use super::pipeline::{Morsel, Pipeline, Reduction};
 use super::pushdown::Packer;
@@ -50,7 +50,7 @@ impl Morsels {
         context: &mut Context<'_>,
         frame: &Frame,
     ) -> Option<Box<Morsels>> {
-        let (stretch, format) = (Stretch::Range(range.clone()), context.session.format());
+        let stretch = Stretch::Range(range.clone());
         let is_split = context.kv.spread().is_some();
         // A cursor may have to read the rest through before-images.
         let needs_order = plan.consumer == Consumer::Ordered
@@ -70,12 +70,7 @@ impl Morsels {
             return None;
         }
         let source = if is_split {
-            let is_exact = plan.consumer == Consumer::Aggregate && covered.is_empty();
-            let task = match reduction {
-                _ if format >= Format::SEVEN => Task::Morsels { covered, reduction, groups: true },
-                Some(Reduction::Group { keys, calls }) if is_exact => Task::Fold { keys, calls },
-                _ => return None,
-            };
+            let task = Task::Morsels { covered, reduction, groups: true };
             let fragment =
                 Some(Fragment { columns, filter, task }).filter(|it| it.pack().is_some())?;
             Source::Partitions(Partitions { fragment, rests: Vec::new(), answers: VecDeque::new() })
@@ -144,6 +139,6 @@ impl Partitions {
             scan.range = KeyRange::EMPTY;
             return Ok(None);
         };
-        self.fragment.read_answer(&answer).map(Some)
+        read_answer(&answer).map(Some)
     }
 }

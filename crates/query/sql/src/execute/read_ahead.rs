@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use rookery_kv::{self as kv, Access, Sees, Stretch};
-use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, Value};
 
 use super::scan::Scanning;
@@ -140,8 +139,7 @@ impl Scan {
                     .sql()?,
             );
         }
-        let may_scan = !scans.is_empty() && context.session.format() >= Format::SIX;
-        if let Some(spread) = context.kv.spread().filter(|_| may_scan) {
+        if let Some(spread) = context.kv.spread().filter(|_| !scans.is_empty()) {
             entries.extend(spread.prefetch_scans(scans, rows).await.sql()?);
         }
         let Some((index, access)) = rows else { return Ok(()) };

@@ -247,7 +247,7 @@ async fn status(id: &Value, context: &mut Context<'_>) -> Result<Option<&'static
 }
 
 async fn export_snapshot(context: &mut Context<'_>) -> Result<String> {
-    let what = "exporting a snapshot after a write, or from a split database before `rookery fleet upgrade`,";
+    let what = "exporting a snapshot after a write";
     let id = context.kv.export_snapshot().await.sql()?.ok_or_else(|| Error::unsupported(what))?;
     Ok(format!("{id:X}"))
 }

@@ -106,7 +106,7 @@ pub mod by_name {
     /// Whether `call` may be sent, and would be found again.
     pub fn finds(call: &Call) -> bool {
         // A node of an earlier format may be at the other end.
-        call.first_format() < 9
+        call.first_format() <= rookery_runtime::format::Format::BASE.0
             && call.volatility() == Volatility::Immutable
             && resolve(call.name(), &call.arguments).is_ok_and(|found| found == *call)
     }

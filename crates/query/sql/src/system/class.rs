@@ -271,10 +271,6 @@ impl<'a, 'p> Names<'a, 'p> {
     }
 
     /// Refuses what a node of an earlier release could not read, for as long as there may be one.
-    pub fn require_upgrade(self, feature: &str) -> Result<()> {
-        self.require_format(Format::SIX, feature)
-    }
-
     pub fn require_format(self, format: Format, feature: &str) -> Result<()> {
         if self.format < format {
             return Err(Error::unsupported(format!(

@@ -2,7 +2,6 @@
 //! same, which are kept under the oid that `pg_proc` gives it.
 
 use rookery_function::{Signature, extension};
-use rookery_runtime::format::Format;
 use rookery_value::Type;
 
 use super::builtin::{PROCEDURES, Procedure, declared, procedure};
@@ -60,15 +59,6 @@ impl Procedure {
         OPERATOR_FUNCTIONS
             .iter()
             .find(|it| it.name == self.name && it.parameters == self.parameters)
-    }
-
-    /// The first in which it can have privileges, if it is an extension's.
-    pub(crate) fn first_format(&self) -> Format {
-        if rookery_function::signatures_named(&self.name).next().is_some() {
-            Format::NINE
-        } else {
-            Format::TEN
-        }
     }
 
     fn extension(&self) -> Option<&'static str> {

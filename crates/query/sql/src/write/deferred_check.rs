@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, Value};
 use serde::{Deserialize, Serialize};
 
@@ -131,7 +130,7 @@ impl Context<'_> {
     async fn announce_due(&mut self) -> Result<()> {
         let next = self.state.duties.due.checks.peek::<DeferredCheck>(batch::ROWS_MAX)?;
         self.state.duties.due.announced = next.len();
-        if next.len() < batch::ROWS_MIN || self.session.format() < Format::SIX {
+        if next.len() < batch::ROWS_MIN {
             return Ok(());
         }
         let mut by_constraint = BTreeMap::<_, Vec<_>>::new();
@@ -146,7 +145,7 @@ impl Context<'_> {
             if self.catalog().entry(table).is_none() {
                 continue;
             }
-            let writer = self.generation().writer(table, self.session.format())?;
+            let writer = self.generation().writer(table)?;
             for link in writer.parents.iter().filter(|link| link.key.oid == constraint) {
                 gone.retain(|it| !self.state.duties.defers(constraint, link.timing_for(it.1)));
                 let gone = Vec::from_iter(gone.iter().map(|it| (&it.0[..], it.1.is_some())));
@@ -193,7 +192,7 @@ impl Context<'_> {
     }
 
     async fn discharge(&mut self, table: Oid, deferred_check: DeferredCheck) -> Result<()> {
-        let writer = self.generation().writer(table, self.session.format())?;
+        let writer = self.generation().writer(table)?;
         let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
         match &deferred_check {
             DeferredCheck::Orphan { constraint, row_key, key, .. } => match link(*constraint) {

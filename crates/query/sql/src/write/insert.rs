@@ -60,7 +60,7 @@ impl Insert {
         binder.with(insert.with_clause.as_ref(), insert)?;
         let name = tree::given(insert.relation.as_ref())?;
         let written = binder.target(name)?;
-        let writer = TableWriter::new(binder.catalog(), &written.table, binder.format())?;
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let listed = Listed::new(&written, &insert.cols, insert.r#override())?;
         let (query, rows) = match insert.select_stmt {
             None => (None, vec![Vec::new()]),

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use rookery_function::Volatility;
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
-use rookery_runtime::format::Format;
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -80,9 +79,7 @@ impl Link {
             })
         };
         let whole = child.valid_indexes().filter(|index| {
-            index.predicate.is_none()
-                && index.method.is_ordered()
-                && index.is_readable(Format::NEWEST)
+            index.predicate.is_none() && index.method.is_ordered() && index.is_readable()
         });
         let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
         routes.push(Route { entries: child.rows, parts: Vec::new() });

@@ -55,7 +55,7 @@ impl Merge {
         {
             return Err(Error::unsupported("MERGE into a view, with RETURNING or with BY SOURCE"));
         }
-        let writer = TableWriter::new(binder.catalog(), &written.table, binder.format())?;
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let sources =
             binder.from(std::slice::from_ref(tree::given(merge.source_relation.as_deref())?))?;
         // These do not see the table, so they come before it does.

@@ -72,7 +72,7 @@ impl Modify {
         }
         let name = tree::given(clauses.table)?;
         let written = binder.target(name)?;
-        let writer = TableWriter::new(binder.catalog(), &written.table, binder.format())?;
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let target = binder.add_target(&written);
         // It is the row's key, which a view may leave out.
         if !written.is_view() {

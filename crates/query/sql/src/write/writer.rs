@@ -11,7 +11,6 @@
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
-use rookery_runtime::format::Format;
 use rookery_value::{FieldNames, Result, Value};
 
 use super::deferred_check::DeferredCheck;
@@ -92,7 +91,7 @@ pub struct Buffers {
 }
 
 impl TableWriter {
-    pub fn new(catalog: &Catalog, table: &Arc<Table>, in_force: Format) -> Result<TableWriter> {
+    pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
         let binder = &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
@@ -115,10 +114,7 @@ impl TableWriter {
             let inputs = formula.columns.iter().copied().collect();
             generated.push((position, Derived { expr, inputs }));
         }
-        let mut bind_index = |index| {
-            binder.resolve_for(table, index, in_force);
-            IndexWriter::new(binder, row, index)
-        };
+        let mut bind_index = |index| IndexWriter::new(binder, row, index);
         let link = |(child, key)| Link::new(catalog, child, key);
         let mut children = Vec::from_iter(catalog.references_to(table.oid).map(link));
         children.sort_by_key(|link| link.key.oid);

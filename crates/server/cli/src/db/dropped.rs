@@ -1,17 +1,13 @@
 //! `rookery db drop`, `undrop` and `list --dropped`.
 
-use std::time::Duration;
-
 use anyhow::{Result, bail, ensure};
 use jiff::Timestamp;
-use rookery_control::api::{DROPS_NOT_KEPT, Database, DroppedDatabase};
+use rookery_control::api::{Database, DroppedDatabase};
 use serde_json::json;
 use ureq::http::{Method, StatusCode};
 
 use crate::client::{self, Client};
 use crate::output::{Output, or_dash, size, table};
-
-const LIST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub fn list(client: &Client) -> Result<Output> {
     let dropped: Vec<DroppedDatabase> = client.get(&["dropped"])?;
@@ -32,14 +28,6 @@ pub fn list(client: &Client) -> Result<Output> {
 
 /// A drop is never sent twice: someone may have brought the database back in between.
 pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
-    // In a rolling upgrade the drop may reach a node that would erase at once. Then no node has this list.
-    if let Err(error) = client.probe::<Vec<DroppedDatabase>>(&["dropped"], LIST_PATIENCE) {
-        let is_missing = |status| error.has_status(status);
-        ensure!(
-            ![StatusCode::NOT_FOUND, StatusCode::CONFLICT].into_iter().any(is_missing),
-            DROPS_NOT_KEPT
-        );
-    }
     match client.call_once::<Database>(Method::DELETE, &["databases", name]) {
         Ok(_) => {}
         Err(lost @ client::Error::Lost(_)) => {

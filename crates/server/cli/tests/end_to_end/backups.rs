@@ -543,7 +543,7 @@ fn the_databases_of_a_cell_that_was_given_up_do_not_come_back_with_the_fleet() {
 }
 
 #[test]
-fn until_the_upgrade_a_rewind_is_refused_if_it_could_bring_a_password_back() {
+fn a_rewind_in_a_fleet_from_an_older_format_brings_no_password_back() {
     let (cluster, place) = (start_on_sample(Format::EIGHT), Place::new());
     cluster.run(&format!("fleet backups --to {} --every 1d", place.address));
     let url = cluster.create("shop");
@@ -555,10 +555,7 @@ fn until_the_upgrade_a_rewind_is_refused_if_it_could_bring_a_password_back() {
     let moment = jiff::Timestamp::now();
     thread::sleep(std::time::Duration::from_secs(2));
     run("ALTER ROLE ann PASSWORD 'new'");
-    let rewind = format!("db rewind shop --to {moment}");
-    cluster.refuses(&rewind, "former passwords");
-    cluster.run("fleet upgrade");
-    cluster.run(&rewind);
+    cluster.run(&format!("db rewind shop --to {moment}"));
     let login = |password| {
         let url = format!("postgres://ann:{password}@{}", url.split_once('@').unwrap().1);
         try_sql(&url, "SELECT 1").ok()

@@ -129,7 +129,8 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
         for url in urls.chain([copy]) {
             assert_eq!(sql(&url, &script("questions.sql")), answers.trim_end(), "{ADVICE}");
         }
-        let required = format.max(Format::BASE).0;
+        let in_force = format.max(Format::BASE).0;
+        let required = if format < Format::BASE { Format::NEWEST.0 } else { in_force };
         for node in 0..3 {
             assert_eq!(
                 read_format(&cluster.data_dir(node)),
@@ -140,7 +141,7 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
         let place = cluster.dir.path().join("later");
         cluster.run(&format!("fleet backups --to {}", place.display()));
         let manifest = fs::read(Path::new(&cluster.run("db backup whole")).join("manifest"));
-        assert_eq!(manifest.unwrap()[b"rookery backup\n".len()], required, "they could restore it");
+        assert_eq!(manifest.unwrap()[b"rookery backup\n".len()], in_force, "they could restore it");
         assert!(
             (0..3).all(|node| !cluster.data_dir(node).join("set-aside-1").exists()),
             "{ADVICE}"

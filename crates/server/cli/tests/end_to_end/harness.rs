@@ -49,7 +49,13 @@ impl Cluster {
     /// latest, it waits until an operator has accepted a majority of them.
     pub fn start_on_copies(dir: TempDir, ports: Ports) -> Cluster {
         let mut cluster = Cluster { dir, ports, api: String::new(), token: String::new() };
-        (0..3).for_each(|node| cluster.restart(node));
+        for node in 0..3 {
+            success(
+                cluster
+                    .command(&format!("local start --node {node}"))
+                    .env("ROOKERY_ALL_STOPPED", "1"),
+            );
+        }
         let status = cluster.json("local status");
         (cluster.api, cluster.token) = (text(&status["api"]), text(&status["token"]));
         eventually("every node up", || {

@@ -194,14 +194,33 @@ fn no_type_that_is_stored_or_sent_has_changed_its_shape() {
     assert!(changed.is_empty(), "{ADVICE}\n{changed}");
 }
 
-/// Those of `before` that are not among `now`, nor the beginning of an enum there.
+/// Those of an enum, and what stands before them.
+fn variants(shape: &str) -> Option<(&str, Vec<&str>)> {
+    let (head, body) = shape.strip_suffix(" }")?.split_once(" { ")?;
+    let mut depth = 0;
+    let is_between = move |c| {
+        depth += i32::from("({<".contains(c)) - i32::from(")}>".contains(c));
+        c == ',' && depth == 0
+    };
+    words(head)
+        .any(|it| it == "enum")
+        .then(|| (head, body.split(is_between).map(str::trim).collect()))
+}
+
+/// Those of `before` that are not among `now`, nor the beginning of an enum there, whose variants may have been retired.
 fn outgrown<'a>(before: &'a Shapes, now: &Shapes) -> Vec<&'a str> {
     // What is borrowed has the bytes of what is owned.
     let owned = |shape: &str| shape.replace("&'a ", "").replace("#[serde(borrow)] ", "");
     let now = Shapes::from_iter(now.iter().map(|it| owned(it)));
     let is_extended = |old: &str| {
-        let start = old.strip_suffix(" }").filter(|_| words(old).any(|it| it == "enum"));
-        start.is_some_and(|start| now.iter().any(|it| it.starts_with(&format!("{start}, "))))
+        let Some((head, before)) = variants(old) else { return false };
+        let is_kept = |(old, new): (&&str, &&str)| {
+            old == new
+                || new.strip_suffix("(Retired)").is_some_and(|it| words(old).next() == Some(it))
+        };
+        now.iter().filter_map(|it| variants(it)).any(|(name, now)| {
+            name == head && now.len() >= before.len() && before.iter().zip(&now).all(is_kept)
+        })
     };
     let is_kept = |old: &str| now.contains(old) || is_extended(old);
     before.iter().map(String::as_str).filter(|it| !is_kept(&owned(it))).collect()

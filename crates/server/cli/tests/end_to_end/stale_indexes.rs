@@ -197,22 +197,6 @@ fn a_unique_index_on_a_corrected_zone_refuses_twins_before_the_upgrade_and_after
 }
 
 #[test]
-fn a_unique_index_whose_predicate_has_a_zone_is_built_again_by_the_first_write_after_the_upgrade() {
-    let cluster = crate::formats::start_on_sample(Format::EIGHT);
-    let url = restore(&cluster, "historic", "historic");
-    // It is midnight in Oslo, and was an hour earlier by the former history.
-    let insert = "INSERT INTO late VALUES (1, '1960-07-01 22:00+00')";
-    sql(&url, "CREATE TABLE late (k int, at timestamptz)");
-    sql(
-        &url,
-        "CREATE UNIQUE INDEX ON late (k) WHERE at AT TIME ZONE 'Europe/Oslo' >= '1960-07-02'",
-    );
-    sql(&url, insert);
-    cluster.run("fleet upgrade");
-    assert_eq!(try_sql(&url, insert).unwrap_err().code().unwrap().code(), "23505");
-}
-
-#[test]
 fn a_foreign_key_whose_rows_were_written_in_another_zone_stays_valid() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "visits", "local-key");

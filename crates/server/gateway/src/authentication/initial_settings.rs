@@ -59,16 +59,7 @@ impl Requested {
             if name == settings::IDEMPOTENCY_KEY {
                 settings::check_idempotency_key(Some(value), false)?;
             }
-            all = all.with(
-                name,
-                all.admit(
-                    name,
-                    Some(value),
-                    &tenant.user,
-                    rookery_runtime::format::Format::NEWEST,
-                )?
-                .as_deref(),
-            )?;
+            all = all.with(name, all.admit(name, Some(value))?.as_deref())?;
         }
         let applies = |name: &str| {
             name != SERVER_DATE_STYLE
@@ -77,10 +68,7 @@ impl Requested {
         };
         stored.iter().filter(|it| applies(&it.0)).try_fold(all, |all, (name, value)| {
             // Earlier releases stored values that this one would refuse.
-            let shown = server
-                .admit(name, Some(value), &tenant.user, rookery_runtime::format::Format::NEWEST)
-                .ok()
-                .flatten();
+            let shown = server.admit(name, Some(value)).ok().flatten();
             all.with(name, Some(shown.as_ref().unwrap_or(value)))
         })
     }

@@ -262,11 +262,7 @@ async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
 }
 
 async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Option<RoleLogin>> {
-    if user == tenant.user
-        || logins::is_owners_name(user)
-        || tenant.is_suspended
-        || gateway.cluster.format() < rookery_runtime::format::Format::SEVEN
-    {
+    if user == tenant.user || logins::is_owners_name(user) || tenant.is_suspended {
         return Ok(None);
     }
     find_login(gateway, tenant, user).await.ok_or_else(|| {

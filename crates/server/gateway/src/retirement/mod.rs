@@ -26,7 +26,6 @@ use rookery_backend::resend::{is_among, words};
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
 use rookery_budget::prefetch::Lines;
 use rookery_control::api::RetirePolicy;
-use rookery_runtime::format::Format;
 use rookery_runtime::{Env, Moment, NodeId};
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, SqlState};
@@ -212,9 +211,7 @@ impl Session {
         }
         let now = self.gateway.env.now();
         retirement.idle_since = Some(now);
-        if let Some(node) = self.remote.take_node_of_rows()
-            && self.gateway.cluster.format() >= Format::SIX
-        {
+        if let Some(node) = self.remote.take_node_of_rows() {
             retirement.note_rows_at(node, self.gateway.cluster.network().me());
         }
         self.count_transaction(now);

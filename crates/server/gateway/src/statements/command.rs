@@ -355,7 +355,7 @@ impl Session {
                 Ok(()) => self.commit_part().await,
                 Err(error) => {
                     // The client is told why the statement failed, even if this fails too.
-                    if let Some(last) = sequel.after_failure(&error, self.gateway.cluster.format())
+                    if let Some(last) = sequel.after_failure(&error)
                         && self.take_sequel(Box::new(last)).await.is_ok()
                     {
                         _ = self.commit_part().await;

@@ -79,8 +79,7 @@ impl Session {
             self.close_portal("");
         }
         let is_early = !runs_next(&name, self.client.ahead());
-        let settings =
-            (is_early && self.may_send_readings()).then(|| self.settings.current().for_binding());
+        let settings = is_early.then(|| self.settings.current().for_binding());
         let rows =
             Rows::Bound(Binding { values: bind.parameters, formats: argument_formats, settings });
         let depth = Some(self.block.depth());

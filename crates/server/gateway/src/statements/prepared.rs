@@ -14,7 +14,6 @@ use rookery_backend::settings::Settings;
 use rookery_backend::wire::Column;
 use rookery_budget::prefetch::Lines;
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::Format;
 use rookery_syntax::{Class, Excerpt, Statement};
 use rookery_value::{Error, Result, SqlState, Type};
 
@@ -196,11 +195,6 @@ impl Session {
         }
     }
 
-    /// Whether every leader takes a statement's former settings.
-    pub fn may_send_readings(&self) -> bool {
-        self.gateway.cluster.format() >= Format::FIVE
-    }
-
     /// Before a statement runs whose Parse left its work to the first run. No leader has said whether it
     /// needs a reading, so it gets one if it runs again under other settings or in a later transaction.
     pub fn note_undescribed_run(&self, prepared: &Prepared) {
@@ -213,7 +207,7 @@ impl Session {
             }
             return;
         };
-        if (former, *transaction_start) != (settings, start) && self.may_send_readings() {
+        if (former, *transaction_start) != (settings, start) {
             let reading = Reading {
                 settings: former.for_input(),
                 transaction_start: *transaction_start,

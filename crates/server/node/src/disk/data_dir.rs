@@ -27,6 +27,8 @@
 //!     any number of restarts, until the node has caught up on them.
 //! I5. Earlier builds are shut out before anything is written that they would misread, but not from a
 //!     disk with a move that only they can finish.
+//! I6. A disk from before `Format::BASE` is not touched until the operator says that all nodes are stopped.
+//!     Otherwise an upgrade node by node would take each from its fleet, with no way back.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -51,6 +53,8 @@ use serde::{Deserialize, Serialize};
 use crate::machine::stored_bytes;
 use crate::network::Addresses;
 
+/// The one whose newest format is [`Format::BASE`].
+const LAST_RELEASE: &str = "0.2.0";
 pub const CLUSTER: &str = "cluster";
 const FORMAT: &str = "format";
 const IDENTITY: &str = "identity";
@@ -142,8 +146,21 @@ impl DataDir {
 
     /// One that has lost the file learns the fleet's anew.
     fn stated_format(&self) -> io::Result<Format> {
+        Ok(self.written_format()?.unwrap_or(Format::FIRST))
+    }
+
+    fn written_format(&self) -> io::Result<Option<Format>> {
         let stated = String::from_utf8(self.read(FORMAT)?.unwrap_or_default()).unwrap_or_default();
-        Ok(stated.trim().parse().map_or(Format::FIRST, Format))
+        Ok(stated.trim().parse().ok().map(Format))
+    }
+
+    /// I6. Only format 1 had no file that states it, so on a later disk that has been lost, and proves nothing.
+    fn is_outdated(&self) -> io::Result<bool> {
+        let is_older = match self.written_format()? {
+            Some(format) => format < Format::BASE,
+            None => self.born_in().is_ok_and(|format| format == Format::FIRST),
+        };
+        Ok(is_older && self.may_hold_rows())
     }
 
     fn check_format(&self) -> Result<()> {
@@ -165,17 +182,30 @@ impl DataDir {
     pub fn open(
         &self,
         secrets: &[Fingerprint],
+        are_all_stopped: bool,
         options: impl Fn([u8; 16]) -> StorageOptions,
     ) -> Result<Result<Opened, Halted>> {
         let open_or_create = || {
             let identity = self.identity(secrets)?;
-            let stated = self.stated_format()?;
+            let (stated, is_outdated) = (self.stated_format()?, self.is_outdated()?);
+            if is_outdated && !are_all_stopped {
+                bail!(
+                    "it is in {stated}, and nodes are upgraded one by one only from {}. Nothing was \
+                     changed. Either put this node back, upgrade all to release {LAST_RELEASE}, and run \
+                     `rookery fleet upgrade` there. Or stop all nodes, and start each on this build \
+                     with --all-stopped (ROOKERY_ALL_STOPPED=1), from which there is no way back",
+                    Format::BASE
+                ); // I6
+            }
             if stated == Format::FIRST
                 && let Some(Ok(storage)) = identity.as_ref().map(|it| self.reopen(options(it.salt)))
             {
                 self.prepare_upgrade(&storage)?;
             }
-            if stated < Format::BASE {
+            if is_outdated {
+                // I5. The last release too would go on in the fleet's older format.
+                self.require_format(Format::NEWEST)?;
+            } else if stated < Format::BASE {
                 self.require_format(Format::BASE)?; // I5
             }
             self.remember_secrets(secrets)?;
@@ -428,6 +458,10 @@ mod tests {
     }
 
     fn open(path: &Path, cluster: u8) -> Result<(NodeId, DiskOrigin)> {
+        open_if(path, cluster, false)
+    }
+
+    fn open_if(path: &Path, cluster: u8, are_all_stopped: bool) -> Result<(NodeId, DiskOrigin)> {
         let options = |salt| StorageOptions {
             merge: rookery_kv::cells::merge,
             salt,
@@ -435,7 +469,7 @@ mod tests {
             memory_bytes: 64 << 20,
             cores: 1,
         };
-        let opened = DataDir::lock(path)?.open(&[[cluster; 32]], options)?;
+        let opened = DataDir::lock(path)?.open(&[[cluster; 32]], are_all_stopped, options)?;
         let opened = opened.map_err(|halted| anyhow::anyhow!("halted: {}", halted.damage))?;
         Ok((opened.node, opened.origin))
     }
@@ -483,8 +517,34 @@ mod tests {
             open(path, 1).unwrap();
             fs::remove_file(path.join(INODES)).unwrap();
             fs::write(path.join(FORMAT), format).unwrap();
-            assert_eq!(open(path, 1).unwrap().1, expected);
+            assert_eq!(open_if(path, 1, true).unwrap().1, expected);
         }
+    }
+
+    #[test]
+    fn an_older_disk_is_left_alone_until_all_nodes_are_stopped() {
+        let _no_children = CHILDREN.read();
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let marked = || DataDir::lock(path).unwrap().stated_format().unwrap();
+        let (node, _) = open(path, 1).unwrap();
+        fs::write(path.join(CLUSTER), "joined").unwrap();
+        for format in (Format::FIRST.0..Format::BASE.0).map(Format) {
+            fs::write(path.join(FORMAT), format.0.to_string()).unwrap();
+            let refusal = format!("{:#}", open(path, 1).unwrap_err());
+            assert!(
+                refusal.contains("fleet upgrade") && refusal.contains("--all-stopped"),
+                "{refusal}"
+            );
+            assert_eq!(marked(), format);
+            assert_eq!(open_if(path, 1, true).unwrap().0, node);
+            assert_eq!(marked(), Format::NEWEST);
+            assert_eq!(open(path, 1).unwrap().0, node, "it is said once");
+        }
+        // The last release can be put back, even if the option is given needlessly.
+        fs::write(path.join(FORMAT), Format::BASE.0.to_string()).unwrap();
+        open_if(path, 1, true).unwrap();
+        assert_eq!(marked(), Format::BASE);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rookery_runtime::ClusterId;
+use rookery_runtime::format::Format;
 use rookery_runtime::format::{self, FormatError, Formats};
 
 use super::TcpNetwork;
@@ -44,6 +45,11 @@ pub fn check_formats(ours: Formats, theirs: Formats) -> io::Result<()> {
         Err(io::Error::other(FormatError::Newer(theirs.required)))
     } else if ours.required > theirs.newest {
         Err(io::Error::other(format!("its build cannot read {}; upgrade it", ours.required)))
+    } else if theirs.required < Format::BASE {
+        let base = Format::BASE;
+        Err(io::Error::other(format!(
+            "it is not yet in {base}, so it can be upgraded only with all nodes stopped"
+        ))) // F4
     } else {
         Ok(())
     }

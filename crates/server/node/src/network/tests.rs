@@ -413,8 +413,6 @@ fn a_tunnel_carries_a_link_on_those_of_a_third_node_and_ends_with_it() {
         let peer = one.network.peer(one.network.greet(tunnel, false, None).await.ok()?)?;
         peer.call(Backend, request.clone()).ok()?.await.ok()?.ok()
     };
-    assert!(one.runtime.block_on(echo()).is_none(), "an earlier build may be among its peers");
-    one.network.formats.lock().required = rookery_runtime::format::Format::NINE;
     eventually(|| one.runtime.block_on(echo()).inspect(|it| assert!(*it == request)).is_some());
 
     one.network.peer(NodeId(3)).inspect(|peer| peer.link.sever());
@@ -571,6 +569,15 @@ fn builds_link_across_formats_until_one_requires_what_the_other_cannot_read() {
 }
 
 #[test]
+fn a_node_whose_fleet_is_in_an_older_format_is_refused_though_it_reads_this_one() {
+    let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
+    *old.network.formats.lock() = Formats { required: Format::TEN, newest: Format::BASE };
+    let refusal = new.runtime.block_on(new.network.dial(&old.address())).unwrap_err();
+    assert!(refusal.to_string().ends_with("only with all nodes stopped"), "{refusal}");
+    new.await_links(&[2]);
+}
+
+#[test]
 fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
     let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
     let first = Formats { required: Format::FIRST, newest: Format::FIRST };
@@ -583,7 +590,9 @@ fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
     let heard = heard.unwrap();
     let (theirs, _): (Formats, NodeInfo) = format::decode(&heard).unwrap();
     assert!(Format::of(&heard) == Ok(Format::FIRST) && theirs.required > first.newest);
-    eventually(|| new.network.refusals() == ["node 1: its build cannot read format 4; upgrade it"]);
+    eventually(|| {
+        new.network.refusals() == ["node 1: its build cannot read format 11; upgrade it"]
+    });
     new.await_links(&[2]);
 }
 

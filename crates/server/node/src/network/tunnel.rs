@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::{Caller, Service, ServiceId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, WriteHalf};
@@ -75,9 +75,6 @@ async fn ask(peer: &Peer, request: TunnelRequest) -> Option<()> {
 impl TcpNetwork {
     /// A secure stream that leads to `address`, through any one peer.
     pub(super) async fn open_tunnel(&self, address: &str) -> Option<Secured> {
-        if self.formats.lock().required < Format::NINE {
-            return None;
-        }
         let _turn = self.detours_opening.try_acquire().ok()?;
         let peers = Vec::from_iter(self.peers.read().values().cloned());
         let helpers = peers.into_iter().filter(|it| it.info().address != address);

@@ -425,21 +425,16 @@ impl Scheduling {
         let Surroundings { coordinator, leader, env } = self.surroundings.clone();
         let (predictor, prepared, began) = (self.predictor.clone(), statement.prepared, env.now());
         let mut lock = coordinator.serial_lock(&leader, self.owner);
-        let (has_scopes, mut is_guess) =
-            (lock.has_scopes(), !self.expects_conflict(&prediction, prepared));
+        let mut is_guess = !self.expects_conflict(&prediction, prepared);
         let wait = 'asking: loop {
             is_guess &= !(prediction.is_familiar && self.expects_conflict(&prediction, prepared));
             let waited = self.waited_unrelated + (env.now() - began);
             let request = SoftLockRequest { is_guess, ..self.guess(waited, lock_timeout) };
             let asked = self.scope(&prediction, prepared);
-            self.tables_so_far =
-                (has_scopes && !self.knows_its_tables(&prediction)).then_some(asked.tables);
+            self.tables_so_far = (!self.knows_its_tables(&prediction)).then_some(asked.tables);
             {
                 let mut taking = pin!(lock.take(request, asked, prepared.indexes().collect()));
-                while !has_scopes
-                    || asked.key.is_some()
-                    || self.scope(&prediction, prepared) == asked
-                {
+                while asked.key.is_some() || self.scope(&prediction, prepared) == asked {
                     let news = pin!(predictor.new_verdict.notified());
                     if let Either::Right((wait, _)) = select(news, taking.as_mut()).await {
                         break 'asking Some(wait);

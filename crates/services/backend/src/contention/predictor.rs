@@ -14,7 +14,6 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rookery_coordinator::Coordinator;
 use rookery_layout::Scheme;
-use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, SharedEnv, format};
 use rookery_transaction::{Leader, ServiceKind, ServiceState};
 use tokio::sync::{Notify, OnceCell};
@@ -83,7 +82,7 @@ impl Default for Predictor {
 
 impl ServiceState for Predictor {
     fn export(&self) -> Option<Vec<u8>> {
-        Some(self.encode(Format::SEVEN))
+        Some(self.encode())
     }
 }
 
@@ -128,12 +127,9 @@ impl Predictor {
         }
     }
 
-    fn encode(&self, format: Format) -> Vec<u8> {
+    fn encode(&self) -> Vec<u8> {
         let model = self.model.read();
-        match format >= Format::FIVE {
-            true => format::encode(&(&model.knowledge, &model.collisions)),
-            false => format::encode(&model.knowledge),
-        }
+        format::encode(&(&model.knowledge, &model.collisions))
     }
 
     pub(super) fn wants_sample(&self, now: Moment) -> bool {
@@ -179,7 +175,7 @@ impl Predictor {
         for _ in 0..STORE_ATTEMPTS_MAX {
             let Ok(former) = coordinator.predictions(leader).await else { return };
             former.iter().for_each(|bytes| self.absorb(bytes));
-            let bytes = self.encode(coordinator.format());
+            let bytes = self.encode();
             if coordinator.store_predictions(leader, former, bytes).await != Ok(false) {
                 return;
             }

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_budget::prefetch::Lines;
-use rookery_runtime::format::Format;
 use rookery_value::{Error, IntervalStyle, Result, Severity, SqlState, TimeZone, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -228,50 +227,21 @@ impl<T: AsRef<str>> Settings<T> {
         self.summary().is_read_only
     }
 
-    /// [`check`], for a change of these settings while `format` is in force.
-    pub fn admit(
-        &self,
-        name: &str,
-        value: Option<&str>,
-        user: &str,
-        format: Format,
-    ) -> Result<Option<String>> {
+    /// [`check`], for a change of these settings.
+    pub fn admit(&self, name: &str, value: Option<&str>) -> Result<Option<String>> {
         let checked = check(name, value)?;
-        match (name, value) {
-            ("session_authorization", Some(_))
-                if self.explicit(LOGIN).is_some() && value != self.explicit(name) =>
-            {
-                return Err(Error::new(
-                    SqlState::INSUFFICIENT_PRIVILEGE,
-                    "permission denied to set session authorization",
-                ));
-            }
-            ("role" | "session_authorization", Some(role))
-                if format < Format::SEVEN && role != user && (name, role) != ("role", "none") =>
-            {
-                return Err(Error::unsupported("another role before `rookery fleet upgrade`"));
-            }
-            _ => {}
+        if name == "session_authorization"
+            && value.is_some()
+            && self.explicit(LOGIN).is_some()
+            && value != self.explicit(name)
+        {
+            return Err(Error::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                "permission denied to set session authorization",
+            ));
         }
-        let checked = value
-            .filter(|_| name == "datestyle")
-            .and_then(|it| kind::date_style(it, self.get(name)?))
-            .or(checked);
-        let needed = match (name, checked.as_deref()) {
-            ("datestyle", Some("ISO, MDY")) | ("client_encoding", Some("UTF8" | "SQL_ASCII")) => {
-                format
-            }
-            ("datestyle", Some("ISO, DMY")) => Format::SIX,
-            ("datestyle" | "client_encoding", Some(_)) => Format::SEVEN,
-            _ => format,
-        };
-        if format < needed {
-            return Err(Error::unsupported(format!(
-                "this {} before `rookery fleet upgrade`",
-                spelling(name)
-            )));
-        }
-        Ok(checked)
+        let date_style = value.filter(|_| name == "datestyle");
+        Ok(date_style.and_then(|it| kind::date_style(it, self.get(name)?)).or(checked))
     }
 
     /// The settings that decide how values are read and written.

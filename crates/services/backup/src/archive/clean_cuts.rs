@@ -143,9 +143,7 @@ impl Backups {
     }
 
     pub(super) fn needs_surveys(&self, leader: &Leader) -> bool {
-        self.cluster.format() >= Format::TEN
-            && leader.layout().may_have_rows_in(leader.partition())
-            && !leader.layout().is_whole()
+        leader.layout().may_have_rows_in(leader.partition()) && !leader.layout().is_whole()
     }
 
     pub(super) fn surveys<T>(&self, of: &Leader, look: impl FnOnce(&mut Surveys) -> T) -> T {
@@ -214,10 +212,8 @@ impl Backups {
             slowest: readings.iter().map(then).min().expect("a tenant has a partition"),
             home_index: home.state().applied.index,
         };
-        if self.cluster.format() >= Format::ELEVEN {
-            // If the home is handing over, the cut is still as good, and the nodes' memory has it.
-            _ = Remark::CleanCut(cut).log_at(home).await;
-        }
+        // If the home is handing over, the cut is still as good, and the nodes' memory has it.
+        _ = Remark::CleanCut(cut).log_at(home).await;
         // The cut has advanced them itself, which must not call for another.
         let clocks = clocks.map(|(partition, clock)| (partition, clock.max(timestamp))).collect();
         Ok(ClockSurvey { clocks, cut: Some(cut) })

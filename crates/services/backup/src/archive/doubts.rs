@@ -5,9 +5,8 @@
 
 use std::convert::Infallible;
 
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_runtime::format::Format;
 use rookery_transaction::{Leader, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -48,9 +47,6 @@ impl Backups {
         tenant: TenantId,
         covered: Timestamp,
     ) -> Infallible {
-        if self.cluster.format() < Format::ELEVEN {
-            return pending().await;
-        }
         let (env, partition) = (self.cluster.env(), leader.partition());
         let (mut after, mut revision) =
             (covered.max((env.wall_clock() - UNSURVEYED_MAX).into()), None);

@@ -5,7 +5,6 @@ use std::ops::Range;
 use futures::future::OptionFuture;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::Format;
 use rookery_transaction::Timestamp;
 
 use super::file::Section;
@@ -71,10 +70,6 @@ impl Backups {
         if !self.has_commit(&later, &stretches, end.timestamp..moment).await? {
             return Ok(Some(last));
         }
-        // Earlier builds replay only one archive.
-        if self.cluster.format() < Format::TEN {
-            return Ok(None);
-        }
         let mut replay = replay_to(&later, base, Moment::At(time), None).ok().flatten();
         // It may have been idle from its last cut until the backup.
         if replay.is_none()
@@ -87,12 +82,12 @@ impl Backups {
         Ok(replay.map(|it| (last.0, Some(Replay { archive: next.archive.clone(), ..it }))))
     }
 
-    /// Those of this cluster's branches that ended before they had a backup. Earlier builds do not replay them.
+    /// Those of this cluster's branches that ended before they had a backup.
     pub(super) fn archives_between(&self, first: &Address, last: &Address) -> Vec<Address> {
         let all = self.archiver.policy.branch_folders();
         let [first, last] = [first, last].map(|one| all.iter().position(|it| it == one));
         let between = first.zip(last).and_then(|(first, last)| all.get(first + 1..last));
-        between.filter(|_| self.cluster.format() >= Format::ELEVEN).unwrap_or_default().to_vec()
+        between.unwrap_or_default().to_vec()
     }
 
     /// Whether the `later` branches show that a tenant's home went on without some commits of an `earlier` one.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{Layout, PartitionId};
-use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, UnixMicros};
 use rookery_transaction::Timestamp;
 
@@ -160,10 +159,9 @@ impl Index {
 }
 
 impl Backups {
-    /// The last entry of each partition on the nodes that answer, and which those are. It wakes nobody. Before format 8 none can be asked.
+    /// The last entry of each partition on the nodes that answer, and which those are. It wakes nobody.
     pub async fn log_ends(&self) -> BTreeMap<PartitionId, (u64, Vec<NodeId>)> {
-        let (env, mut nodes) = (self.cluster.env(), self.cluster.network().linked());
-        nodes.retain(|_| self.cluster.format() >= Format::EIGHT);
+        let (env, nodes) = (self.cluster.env(), self.cluster.network().linked());
         let ask = |node| {
             env.timeout(
                 LOG_ENDS_PATIENCE,

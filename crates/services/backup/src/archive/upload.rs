@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rookery_cluster::{HeldLog, Position};
 use rookery_layout::{PartitionId, TenantId};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::{Moment, NodeId, ServiceId, UnixMicros};
 use rookery_storage::{Entry, Log};
 use rookery_transaction::{LogRecord, Timestamp};
@@ -101,7 +101,6 @@ struct Due {
     log: HeldLog,
     tenant: TenantId,
     after: u64,
-    format: Format,
 }
 
 impl Archiver {
@@ -201,9 +200,7 @@ impl Due {
                     Remark::Doubt(doubt) => draft.head.doubts.push(doubt),
                 }
             }
-            if self.format >= Format::NINE {
-                records.extend(LogRecord::outcome_of(entry)?);
-            }
+            records.extend(LogRecord::outcome_of(entry)?);
         }
         let body = pack(&records);
         let section = Section {
@@ -263,7 +260,7 @@ impl Backups {
     }
 
     pub(crate) fn is_archiving(&self) -> bool {
-        self.archiver.policy.is_on() && self.cluster.format() >= Format::SIX
+        self.archiver.policy.is_on()
     }
 
     /// Runs for as long as the node does.
@@ -421,8 +418,7 @@ impl Backups {
 
     /// The smallest comes last, and is uploaded first.
     fn choose_due(&self, logs: Vec<HeldLog>) -> Vec<Due> {
-        let (now, policy, format) =
-            (self.cluster.env().now(), &self.archiver.policy, self.cluster.format());
+        let (now, policy) = (self.cluster.env().now(), &self.archiver.policy);
         let (mut tracks, mut due, mut released) = (self.archiver.tracks.lock(), vec![], vec![]);
         for (partition, track) in tracks.iter_mut() {
             track.backlog_since.take_if(|_| logs.iter().all(|it| it.partition != *partition));
@@ -433,7 +429,7 @@ impl Backups {
             let is_due = track.is_due(&log, now);
             released.push((log.partition, track.archived.end));
             if is_due {
-                due.push(Due { log, tenant: TenantId(home.0), after: track.archived.end, format });
+                due.push(Due { log, tenant: TenantId(home.0), after: track.archived.end });
             }
         }
         self.cluster.note_archived(released);

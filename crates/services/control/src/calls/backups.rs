@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use jiff::Timestamp;
 use rookery_backup::{Address, Backups, Entry, Hold, Manifest, Replay, Series, Source};
 use rookery_layout::TenantId;
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 
 use super::CHANGE_PATIENCE;
 use super::databases::{SIZE_BYTES_MIN, check_name, summary};
@@ -105,12 +105,9 @@ impl Control {
         // It needs every cell, and a call that fails for want of one must not have changed anything.
         let mut failing = self.list_databases(&Scope::Operator).await?;
         failing.retain(|database| database.failure.is_some());
-        if self.cluster.format() >= Format::SIX {
-            let request = Request::Archive(ArchiveRequest::Unpruned);
-            let ask =
-                |cell| self.agent.ask_directory::<Vec<Database>>(cell, &request, CHANGE_PATIENCE);
-            failing.extend(try_join_all(self.agent.cells().into_iter().map(ask)).await?.concat());
-        }
+        let request = Request::Archive(ArchiveRequest::Unpruned);
+        let ask = |cell| self.agent.ask_directory::<Vec<Database>>(cell, &request, CHANGE_PATIENCE);
+        failing.extend(try_join_all(self.agent.cells().into_iter().map(ask)).await?.concat());
         let mut policy = self.archive().await?.map(|it| it.policy);
         let branches = self.mirror.read().branches.clone();
         let adopted = branches.last().map(|_| order.adopted.unwrap_or(branches.are_adopted));

@@ -7,11 +7,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use rookery_layout::TenantId;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, UnixMicros};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
-use crate::api::{DROPS_NOT_KEPT, Database, DroppedDatabase, RetirePolicy};
+use crate::api::{Database, DroppedDatabase, RetirePolicy};
 use crate::cells::CellRequest;
 use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
 use crate::node::agent::{self, Agent};
@@ -26,13 +25,6 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 const ROOM_POLL: Duration = Duration::from_millis(200);
 
 impl Control {
-    async fn check_drops_are_kept(&self) -> Result<()> {
-        match self.format_in_force().await? >= Format::FIVE {
-            true => Ok(()),
-            false => Err(Error::Refused(DROPS_NOT_KEPT.into())),
-        }
-    }
-
     /// DROP-3. Refuses a customer whose dropped databases, but for one that is `returning`, come to more than
     /// its quota. Drops can take that to two quotas, and must not keep any of them from being brought back.
     pub(super) async fn check_dropped(
@@ -60,7 +52,6 @@ impl Control {
     /// Ends its sessions and frees its name. Its rows are kept for a day, unless it is being restored.
     pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
-        self.check_drops_are_kept().await?;
         let held_bytes = self.report(&record).await.and_then(|report| {
             report.partitions.into_iter().map(|(_, seen)| Some(seen?.1.counted_bytes)).sum()
         });
@@ -89,7 +80,7 @@ impl Control {
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         self.agent.ask_directory::<()>(cell, &request, CHANGE_PATIENCE).await?;
         self.tidy_after_purge(&record).await;
-        if record.is_dropped() && self.cluster.format() >= Format::NINE {
+        if record.is_dropped() {
             _ = self.cluster.env().timeout(ROOM_PATIENCE, self.await_room(&record)).await;
         }
         Ok(summary(&record))
@@ -166,7 +157,6 @@ impl Control {
         scope: &Scope,
         name: Option<&str>,
     ) -> Result<Vec<DroppedDatabase>> {
-        self.check_drops_are_kept().await?;
         let seconds = |time: UnixMicros| time.0.div_euclid(1_000_000);
         let describe = |(_, it): (CellId, DroppedTenant)| DroppedDatabase {
             database: summary(&it.record),
@@ -194,9 +184,7 @@ impl Control {
         scope: &Scope,
         name: Option<&str>,
     ) -> Result<Vec<(CellId, DroppedTenant)>> {
-        if self.format_in_force().await? < Format::FIVE {
-            return Ok(Vec::new());
-        }
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
         let list = Request::Drops(DropRequest::List(scope.clone(), name.map(str::to_owned)));
         let ask =
             |cell| self.agent.ask_directory::<Vec<DroppedTenant>>(cell, &list, CHANGE_PATIENCE);

@@ -8,7 +8,6 @@ use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::Format;
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
@@ -54,9 +53,7 @@ impl Control {
     }
 
     async fn restore_fleet_to(&self, order: RestoreFleet, moment: Moment) -> Result<FleetRestore> {
-        if self.format_in_force().await? < Format::EIGHT {
-            return Err(Error::Refused("this cluster needs `rookery fleet upgrade` first".into()));
-        }
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
         let (archive, lists) = self
             .find_archive(&Address::parse(&order.from).map_err(Error::Invalid)?, moment)
             .await?;
@@ -107,10 +104,8 @@ impl Control {
                  restore from there, or if that was only a drill, remove {sign}"
             )));
         }
-        if self.format_in_force().await? >= Format::TEN {
-            let request = Request::Archive(ArchiveRequest::NoteForebear(forebear.clone()));
-            self.agent.ask_directory::<()>(self.agent.root(), &request, CHANGE_PATIENCE).await?;
-        }
+        let request = Request::Archive(ArchiveRequest::NoteForebear(forebear.clone()));
+        self.agent.ask_directory::<()>(self.agent.root(), &request, CHANGE_PATIENCE).await?;
         if let Some(own) = own {
             // The place may be one that can only be read.
             _ = self.backups.note_succession(&forebear, own.cluster, &own.root).await;

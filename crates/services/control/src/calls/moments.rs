@@ -4,7 +4,6 @@ use jiff::Timestamp;
 use rookery_backup::{Address, Entry, Moment, Need, Order, Plan, Reachable, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::Format;
 
 use super::{CHANGE_PATIENCE, summary};
 use crate::api::{Database, RetirePolicy, RewindDatabase};
@@ -45,11 +44,7 @@ impl Control {
         moment: Moment,
         must_answer: bool,
     ) -> Result<Plan> {
-        if self.format_in_force().await? < Format::SIX {
-            return Err(Error::Refused(
-                "logs are archived only from `rookery fleet upgrade` on".into(),
-            ));
-        }
+        self.mirror.catch_up(super::CHANGE_PATIENCE).await?;
         let now = self.agent.cell_time().await.max(self.cluster.env().wall_clock());
         if matches!(moment, Moment::At(time) if time > now) {
             let now = Timestamp::from_second(now.0 / 1_000_000).unwrap_or(Timestamp::MAX);

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::Members;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -65,11 +64,8 @@ impl Control {
         FleetStatus { alerts, ..fleet }
     }
 
-    /// Those of the nodes that answer. No node of format 4 can be asked for its own.
+    /// Those of the nodes that answer.
     async fn alerts(&self) -> Vec<String> {
-        if self.cluster.format() < Format::FIVE {
-            return self.agent.alerts().await;
-        }
         let cells = self.agent.cells();
         let answers = self.agent.ask_cells::<Vec<_>>(cells, &CellRequest::Alerts, CELL_PATIENCE);
         // Each replica of a partition raises its alerts.
@@ -79,7 +75,6 @@ impl Control {
 
     pub(crate) async fn alerts_here(&self) -> Vec<String> {
         let of_purges = async {
-            (self.cluster.format() >= Format::TEN).then_some(())?;
             let request = directory::Request::Drops(directory::DropRequest::ExplainCondemned);
             directory::ask::<Option<String>>(&self.cluster, &request, STATUS_PATIENCE).await.ok()?
         };

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
@@ -79,9 +78,6 @@ impl Control {
     }
 
     async fn outgrown(&self, customer: &str) -> Result<Vec<(String, Totals)>> {
-        if self.cluster.format() < Format::FIVE {
-            return Ok(Vec::new());
-        }
         let question = Request::Watch(Question::Outgrown(customer.to_owned()));
         let ask = |cell| self.agent.ask_directory::<Vec<_>>(cell, &question, CHANGE_PATIENCE);
         Ok(try_join_all(self.agent.cells().into_iter().map(ask)).await?.concat())

@@ -5,7 +5,6 @@ use rookery_backup::SetAsidePart;
 use rookery_cluster::SetAsideFile;
 use rookery_layout::{Quota, TenantId};
 use rookery_runtime::NodeInfo;
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
@@ -147,9 +146,7 @@ impl Control {
     }
 
     async fn set_aside_everywhere(&self) -> Result<SetAsideFiles> {
-        if self.format_in_force().await? < Format::FIVE {
-            return Err(Error::Refused("this needs format 5; see `rookery fleet upgrade`".into()));
-        }
+        self.mirror.catch_up(super::CHANGE_PATIENCE).await?;
         let (cells, mut all) = (self.agent.cells(), SetAsideFiles::default());
         for (cell, theirs) in
             self.agent.ask_cells(cells, &CellRequest::SetAside, 2 * REPORT_PATIENCE).await

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId};
 use rookery_transaction::Difference;
 
 use super::REPORT_PATIENCE;
 use crate::api::{Verification, Verify};
 use crate::node::agent::Agent;
-use crate::{Control, Error, Result, directory_of};
+use crate::{Control, Result, directory_of};
 
 /// From the end of one routine check of a partition to the beginning of the next.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -35,11 +34,6 @@ impl Control {
         partitions: Vec<(PartitionId, Vec<NodeId>)>,
         order: Verify,
     ) -> Result<Verification> {
-        if self.cluster.format() < Format::FIVE && self.format_in_force().await? < Format::FIVE {
-            return Err(Error::Refused(
-                "replicas can be compared only after `rookery fleet upgrade`".into(),
-            ));
-        }
         let turn = async |(partition, hints): &(PartitionId, Vec<NodeId>)| {
             let begins = !order.begun.contains(&partition.0);
             (

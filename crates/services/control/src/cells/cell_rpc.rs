@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::Format;
+use rookery_runtime::format::Retired;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use super::CellAssignment;
 use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
-use crate::names::{Label, Resolution};
+use crate::names::Label;
 use crate::node::agent::Agent;
 use crate::orders::Call;
 use crate::recovery::strays::Lists;
@@ -36,7 +37,10 @@ pub enum CellRequest {
     /// `()`
     Settle(CellAssignment),
     /// `Option<Sighting>`. Without the id that is expected, the mirror first tries to catch up.
-    Find { name: String, id: Option<TenantId> },
+    Find {
+        name: String,
+        id: Option<TenantId>,
+    },
     /// `Whereabouts`
     Locate(Vec<NodeId>),
     /// `bool`: whether a machine of this name is on the roster.
@@ -61,8 +65,7 @@ pub enum CellRequest {
     Trace(Lists),
     /// `Vec<Vec<Claim>>`: what each node has of those partitions, if all answer that are not forgotten.
     Claims(Vec<PartitionId>),
-    /// `Resolution`: where this label leads, as far as the cell knows.
-    Resolve(Label),
+    Resolve(Retired),
     /// `Candidacy`: this very node's address, and whether it leads that partition.
     Candidacy(Option<PartitionId>),
     /// `()`. The partition has no leader, and its name now leads to this very node.
@@ -120,11 +123,6 @@ impl Service for Runner {
                 Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
                 Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
                 Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
-                Ok(CellRequest::Resolve(label)) => {
-                    let found =
-                        Box::pin(async { control.names()?.resolve_here(label).await }).await;
-                    reply(found.map(Resolution::from))
-                }
                 Ok(CellRequest::Candidacies(home, ids)) => {
                     reply(control.names().and_then(|it| it.candidacies(home, ids)))
                 }

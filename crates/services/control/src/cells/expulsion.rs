@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::Disposal;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeInfo, format};
 use tokio::sync::watch;
 
@@ -155,11 +154,6 @@ impl Control {
         self.names.iter().for_each(|names| names.withdraw());
         while let Err(error) = self.agent.repeat_revocations(&contacts).await {
             tracing::warn!(%error, "the root has yet to hear which tokens were revoked here");
-            self.cluster.env().sleep(ASKING_PAUSE).await;
-        }
-        while self.cluster.format() < Format::FIVE
-            && self.agent.format_at(&contacts).await < Format::FIVE
-        {
             self.cluster.env().sleep(ASKING_PAUSE).await;
         }
         self.agent.note_what_is_set_aside().await;

@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use rookery_backup::{Incoming, Need, Origin, Reach};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 
 use super::reconciler::Task;
 use super::{Archive, DirectoryLeader};
@@ -182,9 +181,7 @@ impl DirectoryLeader {
         if standings.values().all(|it| !it.lock().is_unproven) {
             backups.note_caught_up(&archive.folder(), self.cell()).await?;
         }
-        if self.cluster().format() >= Format::TEN
-            && attested_at.is_none_or(|it| now - it >= ATTESTATION_PAUSE)
-        {
+        if attested_at.is_none_or(|it| now - it >= ATTESTATION_PAUSE) {
             *attested_at = Some(now);
             self.leader.confirm().await?;
             // A place may forbid overwriting, and the checks go on all the same.

@@ -137,7 +137,7 @@ impl DirectoryLeader {
 
     /// The mirror has all of it. `known` is an earlier answer.
     async fn archived_edition(&self, known: Option<Edition>) -> Result<Option<Edition>> {
-        if self.agent().is_alone() || self.cluster().format() < Format::ELEVEN {
+        if self.agent().is_alone() {
             return Ok(None);
         }
         let edition = Some(self.edition(&mut Rows::snapshot(&self.leader)?).await?);

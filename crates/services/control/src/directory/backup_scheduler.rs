@@ -19,7 +19,6 @@ use rookery_backend::discard_leftovers;
 use rookery_backup::{self as backup, Hold, Need, Order, Outcome, Placed, Series, Site, Writer};
 use rookery_layout::TenantId;
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -250,8 +249,7 @@ impl DirectoryLeader {
         match seen.backup_job.as_deref() {
             Some(&BackupJob::Backup { is_fresh, order }) => {
                 let need = match is_fresh {
-                    true if self.cluster().format() >= Format::NINE => Need::FreshFor(order),
-                    true => Need::Fresh,
+                    true => Need::FreshFor(order),
                     false => Need::Current,
                 };
                 match self.back_up(&seen, need).await {
@@ -311,8 +309,7 @@ impl DirectoryLeader {
             return Ok((outcome, None));
         };
         tracing::warn!(tenant = %record.id, %error, "older backups stay for now");
-        let can_record = self.cluster().format() >= Format::SIX;
-        Ok((outcome, can_record.then(|| BackupJob::FailedPruning(error.to_string()))))
+        Ok((outcome, Some(BackupJob::FailedPruning(error.to_string()))))
     }
 
     /// The tenant's record, locked, unless its chore is no longer the one that was seen.
@@ -346,11 +343,7 @@ impl DirectoryLeader {
         fill: impl FnOnce(Vec<Placed>) -> F,
     ) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
-        let filled = match Box::pin(self.check_passwords(seen)).await {
-            Ok(()) => fill(placed(&record)).await,
-            refusal => refusal,
-        };
-        let failure = match filled {
+        let failure = match fill(placed(&record)).await {
             Ok(()) => self.discard_leftovers(&record).await.map(|()| None)?,
             Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
             Err(error) => return Err(error.into()),

@@ -18,7 +18,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_kv::{Access, IndexId};
 use rookery_layout::{PartitionId, Quota, TenantId};
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, Moment, NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
@@ -327,8 +326,7 @@ impl DirectoryLeader {
     /// Adds to each cell's list what it has dropped, under the names that those have now.
     pub(super) async fn add_dropped_abroad(&self, lists: &mut [(CellId, Result<Vec<Database>>)]) {
         let request = Request::Drops(DropRequest::List(Scope::Operator, None));
-        let is_in_force = self.cluster().format() >= Format::FIVE;
-        for (cell, list) in lists.iter_mut().filter(|it| is_in_force && it.1.is_ok()) {
+        for (cell, list) in lists.iter_mut().filter(|it| it.1.is_ok()) {
             let dropped =
                 self.agent().ask_directory::<Vec<DroppedTenant>>(*cell, &request, PATIENCE);
             let describe = |DroppedTenant { record, .. }| Database {

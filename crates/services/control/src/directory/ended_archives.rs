@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::rows::{Rows, SHARED, SUBJECTS};
@@ -93,7 +92,7 @@ impl DirectoryLeader {
         record: &TenantRecord,
     ) -> Result<()> {
         let has_place = self.agent().mirror.read().fleet_settings.backups.is_some();
-        if !has_place || self.cluster().format() < Format::SEVEN {
+        if !has_place {
             return Ok(());
         }
         let (purged_at, database) = (self.agent().cell_time().await, record.given_name().into());

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::{PartitionId, TenantId, TenantNonce};
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
@@ -121,16 +120,6 @@ impl DirectoryLeader {
         partition: PartitionId,
         fate: Fate,
     ) -> Result<()> {
-        if self.agent().records_fates() {
-            rows.set(ENDED, &partition.0.to_be_bytes(), Some(&fate)).await?;
-        }
-        Ok(())
-    }
-}
-
-impl crate::node::agent::Agent {
-    /// The mirror knows the format a moment before the cluster takes it up.
-    pub fn records_fates(&self) -> bool {
-        self.cluster.format().max(self.mirror.read().fleet_settings.format) >= Format::FIVE
+        rows.set(ENDED, &partition.0.to_be_bytes(), Some(&fate)).await
     }
 }

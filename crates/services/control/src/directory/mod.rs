@@ -51,6 +51,7 @@ use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService, Members};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_runtime::format::Retired;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
@@ -94,61 +95,120 @@ const PASSING_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// [`Page`]
-    Changes { after: Version },
+    Changes {
+        after: Version,
+    },
     /// `bool`: whether there may be changes. Waits up to [`NEWS_WAIT`] for some.
-    AwaitNews { after: Version },
+    AwaitNews {
+        after: Version,
+    },
     /// `TenantRecord`. A tenant that has this very verifier was made by this very request.
     Create(NewTenant),
     /// `TenantRecord`
-    Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
+    Resize {
+        name: String,
+        id: TenantId,
+        resize: ResizeDatabase,
+        check: Option<QuotaCheck>,
+    },
     /// `true`. Only builds of format 4 send it, to ask whether a resize stands.
-    KeepSize { name: String, id: TenantId, size_bytes: u64 },
+    KeepSize {
+        name: String,
+        id: TenantId,
+        size_bytes: u64,
+    },
     /// `()`, once it is purged. It names the id, so that a repeat cannot reach a successor of the same name.
-    Drop { name: String, id: TenantId },
+    Drop {
+        name: String,
+        id: TenantId,
+    },
     /// `TenantRecord`, once the move is recorded.
-    Move { name: String, partition: PartitionId, leader: NodeId, to: String },
-    /// `Vec<PartitionId>`: those of these that belong to no tenant. It is asked only in format 4.
-    Orphans(Vec<PartitionId>),
+    Move {
+        name: String,
+        partition: PartitionId,
+        leader: NodeId,
+        to: String,
+    },
+    Orphans(Retired),
     /// `Vec<PartitionId>`: those of these that came from another cell, and were dropped in this one.
     Dropped(Vec<PartitionId>),
     /// `()`, once the record says that the partition has no other replica.
-    Salvaged { name: String, partition: PartitionId, survivor: NodeId },
+    Salvaged {
+        name: String,
+        partition: PartitionId,
+        survivor: NodeId,
+    },
     /// `()`. The partition was seen with those members, when its tenant had done that many moves.
-    MoveBack { name: String, moves_done: u64, partition: PartitionId, members: Members },
+    MoveBack {
+        name: String,
+        moves_done: u64,
+        partition: PartitionId,
+        members: Members,
+    },
     /// `Members`: the directory's own.
     Members,
     /// `()`
     Register(NodeInfo),
     /// `()`
-    Drain { node: String, draining: bool },
+    Drain {
+        node: String,
+        draining: bool,
+    },
     /// `TenantRecord`, once the split is recorded. The directory chooses the scheme's partitions.
-    Split { name: String, id: TenantId, scheme: Scheme, provenance: Box<Provenance> },
+    Split {
+        name: String,
+        id: TenantId,
+        scheme: Scheme,
+        provenance: Box<Provenance>,
+    },
     /// `TenantRecord`, once it is recorded that the split is called off.
-    CancelSplit { name: String, id: TenantId },
+    CancelSplit {
+        name: String,
+        id: TenantId,
+    },
     /// `SplitState`
     SplitState(TenantId),
     /// `Option<Provenance>`
     Provenance(TenantId),
     /// `Autopilot`, after switching it if `on` is given.
-    Autopilot { on: Option<bool> },
+    Autopilot {
+        on: Option<bool>,
+    },
     /// `DatabaseProfile`
-    Profile { name: String },
+    Profile {
+        name: String,
+    },
     /// `FleetPlan`
     Plan,
     /// As the question says.
     Watch(Question),
     /// `()`
-    AddPassword { name: String, id: TenantId, verifier: Verifier },
+    AddPassword {
+        name: String,
+        id: TenantId,
+        verifier: Verifier,
+    },
     /// `()`
-    RetirePasswords { name: String, id: TenantId, verifiers: Vec<Verifier> },
+    RetirePasswords {
+        name: String,
+        id: TenantId,
+        verifiers: Vec<Verifier>,
+    },
     /// `()`
     IssueToken(TokenRecord),
     /// `()`
     RevokeToken(TokenRecord),
     /// `TenantRecord`, once this directory has given the tenant up.
-    Leave { name: String, id: TenantId, to: Destination },
+    Leave {
+        name: String,
+        id: TenantId,
+        to: Destination,
+    },
     /// `()`, if this cell would take the tenant.
-    Welcome { luggage: Box<migration::TenantRows>, by: Author },
+    Welcome {
+        luggage: Box<migration::TenantRows>,
+        by: Author,
+    },
     /// `()`, once this directory has taken the tenant, now or before.
     Adopt(Box<migration::TenantRows>),
     /// `Progress`
@@ -162,11 +222,17 @@ pub enum Request {
     /// `Holdings`
     Holdings,
     /// Only format 4 sends it, for a cell that was given up. It is refused (LOSS-2).
-    Reclaim { returner: CellId, tenants: BTreeSet<TenantId> },
+    Reclaim {
+        returner: CellId,
+        tenants: BTreeSet<TenantId>,
+    },
     /// Likewise.
     Surrender(Box<TenantRecord>),
     /// Likewise.
-    IsOffered { name: String, offer: NameOwnership },
+    IsOffered {
+        name: String,
+        offer: NameOwnership,
+    },
     /// As the request says.
     Root(RootRequest),
     /// `FleetSettings`, as it is afterwards.
@@ -176,13 +242,22 @@ pub enum Request {
     /// `Totals`: the quota, as it is afterwards.
     SetQuota(SetQuota),
     /// `()`
-    Suspend { tenant: TenantId, is_suspended: bool },
+    Suspend {
+        tenant: TenantId,
+        is_suspended: bool,
+    },
     /// `()`
-    SetRetirePolicy { tenant: TenantId, policy: crate::api::RetirePolicy },
+    SetRetirePolicy {
+        tenant: TenantId,
+        policy: crate::api::RetirePolicy,
+    },
     /// `BTreeMap<NodeId, NodeLoad>`
     Loads,
     /// `()`, if the call could change the tenant now. It changes nothing.
-    Vouch { name: String, id: TenantId },
+    Vouch {
+        name: String,
+        id: TenantId,
+    },
     /// `Suspension`: how the tenant stands at the root.
     Suspension(TenantId),
     /// `()`, once the root goes on without that cell.
@@ -190,7 +265,10 @@ pub enum Request {
     /// `()`, once that cell, which is lost, is no longer the root.
     Succeed(CellId),
     /// Whatever this encoded request is answered with.
-    Order { order: Box<Order>, request: Vec<u8> },
+    Order {
+        order: Box<Order>,
+        request: Vec<u8>,
+    },
     /// As the request says. Since format 5.
     Drops(DropRequest),
     /// [`Verdicts`]. From format 5 on.
@@ -503,7 +581,6 @@ impl Service {
                 reply::<()>(Err(Error::Refused("upgrade the nodes of this cell too".into())))
             }
             Succeed(lost) => reply(controller.as_root().succeed(lost).await),
-            Orphans(partitions) => reply(controller.orphans(partitions).await),
             Salvaged { name, partition, survivor } => {
                 reply(controller.note_survivor(&name, partition, survivor).await)
             }

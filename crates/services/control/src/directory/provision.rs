@@ -325,16 +325,4 @@ impl DirectoryLeader {
         self.nudge_steward();
         Ok(())
     }
-
-    pub(super) async fn orphans(&self, partitions: Vec<PartitionId>) -> Result<Vec<PartitionId>> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let mut orphans = Vec::new();
-        for partition in partitions {
-            // Another cell's directory is not this one's to disown.
-            if !partition.is_directory() && rows.disowns(partition).await? {
-                orphans.push(partition);
-            }
-        }
-        rows.conclude(Ok(orphans)).await
-    }
 }

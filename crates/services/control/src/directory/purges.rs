@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::TenantId;
-use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, NodeInfo};
 
 use super::DirectoryLeader;
@@ -50,10 +49,6 @@ fn must_answer(suspect: &NodeInfo, tenant: &TenantRecord) -> bool {
 }
 
 impl DirectoryLeader {
-    fn condemns(&self) -> bool {
-        self.cluster().format() >= Format::TEN
-    }
-
     /// PURGE-1.
     async fn suspects(&self) -> Result<Vec<NodeInfo>> {
         let bystanders = Rows::snapshot(&self.leader)?.bystanders().await?;
@@ -80,9 +75,6 @@ impl DirectoryLeader {
     /// PURGE-2, for the tenant with this id, which has or had that name. It asks other nodes, so call it
     /// before taking locks.
     pub(super) async fn may_erase(&self, name: &str, id: TenantId) -> Result<bool> {
-        if !self.condemns() {
-            return Ok(true);
-        }
         let mirror = &self.agent().mirror;
         mirror.catch_up(PATIENCE).await?;
         let live = mirror.record(name).filter(|it| it.id == id);
@@ -109,11 +101,9 @@ impl DirectoryLeader {
     pub(super) async fn erase_when_cleared(&self) {
         let controller = self.on_own_authority();
         loop {
-            if self.condemns() {
-                let noted = Box::pin(controller.note_bystanders()).await;
-                if let Err(error) = Box::pin(controller.erase_condemned()).await.and(noted) {
-                    tracing::info!(%error, "purged databases will be looked at again");
-                }
+            let noted = Box::pin(controller.note_bystanders()).await;
+            if let Err(error) = Box::pin(controller.erase_condemned()).await.and(noted) {
+                tracing::info!(%error, "purged databases will be looked at again");
             }
             self.cluster().env().sleep(LOOK_INTERVAL).await;
         }

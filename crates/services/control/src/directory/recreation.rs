@@ -87,7 +87,7 @@ impl DirectoryLeader {
         record: &TenantRecord,
     ) -> Result<()> {
         let is_heir = record.inherited(Inheritance::Login).next().is_some();
-        if is_heir && !record.is_restoring() && self.cluster().format() >= Format::EIGHT {
+        if is_heir && !record.is_restoring() {
             rows.set(
                 PURGED_LOGINS,
                 &format::encode_in(Format::EIGHT, &record.login_key()),

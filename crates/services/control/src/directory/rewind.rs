@@ -10,13 +10,11 @@
 //! REWIND-5. A purge of the database also erases what its rewind has restored.
 //! REWIND-6. Between the fence and that commit, the new state takes over the former's logins of roles and its ids.
 //!           If the former's disks are lost or old, it takes them from the archive, beforehand. Old disks that have
-//!           begun a branch are a rival history, and a password stays only if both have it. Before format 9 nothing
-//!           is taken over, so a moment that has a role's password is refused.
+//!           begun a branch are a rival history, and a password stays only if both have it.
 //! REWIND-7. An order that is repeated, even after that commit, rewinds only once.
 
-use rookery_backup::{self as backup, Heritage};
+use rookery_backup::Heritage;
 use rookery_layout::TenantId;
-use rookery_runtime::format::Format;
 
 use super::rows::Rows;
 use super::{Archive, DirectoryLeader};
@@ -62,22 +60,6 @@ impl DirectoryLeader {
         Withdrawer { agent: self.agent(), coordinator: &self.directory.coordinator }
     }
 
-    /// REWIND-6, before a tenant is filled.
-    pub(super) async fn check_passwords(&self, restored: &TenantRecord) -> backup::Result<()> {
-        if let Some(BackupJob::RestoreAt { source, replay, replaces: Some(_), .. }) =
-            restored.backup_job.as_deref()
-            && self.cluster().format() < Format::NINE
-            && self.directory.backups.has_passwords(source, replay.clone()).await?
-        {
-            return Err(backup::Error::Refused(
-                "that would bring its roles' former passwords back; run `rookery fleet upgrade` first, \
-                 or restore that moment as a new database"
-                    .into(),
-            ));
-        }
-        Ok(())
-    }
-
     /// REWIND-4. It holds no lock, so a rewind that waits here can be called off. It returns any rival (REWIND-6).
     pub(super) async fn prepare_to_replace(
         &self,
@@ -88,9 +70,6 @@ impl DirectoryLeader {
             (restored.name.strip_suffix(SUFFIX).expect("REWIND-1"), &self.agent().mirror);
         let Some(former) = mirror.tenant(name).filter(|it| it.id == id) else { return Ok(None) };
         self.withdrawer().check_fenceable(&former).await?;
-        if self.cluster().format() < Format::NINE {
-            return Ok(None);
-        }
         let Some(BackupJob::RestoreAt { source, .. }) = restored.backup_job.as_deref() else {
             return Ok(None);
         };
@@ -150,9 +129,9 @@ impl DirectoryLeader {
         }
         self.withdrawer().fence(&former, present).await?; // REWIND-4
         self.withdrawer().hand_down(&self.directory.backups, &former, rival, &restored).await?;
-        let order = restored.hold().filter(|_| self.cluster().format() >= Format::TEN);
-        let order =
-            order.map(|it| former.verifier.noting(Inheritance::Rewind, TenantId(it.order())));
+        let order = restored
+            .hold()
+            .map(|it| former.verifier.noting(Inheritance::Rewind, TenantId(it.order())));
         let rewound = TenantRecord {
             name: former.name.clone(),
             quota: former.quota,

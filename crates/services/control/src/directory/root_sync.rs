@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rookery_packer::Demand;
-use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeInfo, format};
 use serde::{Deserialize, Serialize};
 
@@ -66,15 +65,6 @@ impl News {
 }
 
 impl Agent {
-    /// The one that is in force in the cell of these nodes, or the first if none answers.
-    pub async fn format_at(&self, nodes: &[NodeInfo]) -> Format {
-        let formats = self.records_at(nodes).await.into_iter().filter_map(|record| match record {
-            Change::FleetSettings(settings) => Some(settings.format),
-            _ => None,
-        });
-        formats.max().unwrap_or(Format::FIRST)
-    }
-
     /// The fleet-wide records, once for each of those nodes of another cell that answers.
     pub async fn records_at(&self, nodes: &[NodeInfo]) -> Vec<Change> {
         let cell_rpc = CellRequest::Directory(format::encode(&Request::News(Edition::default())));

@@ -354,17 +354,6 @@ impl Rows {
         Ok(self.get::<()>(PARTITIONS, &partition.0.to_be_bytes(), SHARED).await?.is_some())
     }
 
-    /// Whether the partition belongs to no tenant, and never will (P2, P3).
-    pub async fn disowns(&mut self, partition: PartitionId) -> Result<bool> {
-        if self.may_have_lost(partition).await? {
-            return Ok(self
-                .get::<()>(REMOVED, &partition.0.to_be_bytes(), SHARED)
-                .await?
-                .is_some());
-        }
-        Ok(!self.has_partition(partition).await?)
-    }
-
     pub async fn target(&mut self, tenant: TenantId) -> Result<Option<(u64, Scheme)>> {
         self.get(TARGETS, &tenant.0.to_be_bytes(), SHARED).await
     }

@@ -17,7 +17,6 @@ use rookery_cluster::RouteError;
 use rookery_coordinator::Progress;
 use rookery_kv::IndexId;
 use rookery_layout::{PartitionId, Placement, Scheme, Slot, TenantId};
-use rookery_runtime::format::Format;
 use rookery_transaction::MovePriority;
 
 use super::DirectoryLeader;
@@ -30,7 +29,6 @@ use crate::revocations::Withdrawer;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const NEEDS_UPGRADE: &str = "a database can be split or merged only after `rookery fleet upgrade`";
 /// More than a tenant ever has (S4).
 const ORDERS_PER_SALVAGE: u64 = 1 << 32;
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(4);
@@ -45,9 +43,6 @@ impl DirectoryLeader {
         mut scheme: Scheme,
         provenance: &Provenance,
     ) -> Result<TenantRecord> {
-        if self.cluster().format() < Format::SIX {
-            return Err(Error::Refused(NEEDS_UPGRADE.into()));
-        }
         let room = self.room_for_tenant(name).await;
         let (mut rows, mut record) = match provenance.author {
             Author::Operator => self.lock_between_transfers(name, id).await?,

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rookery_runtime::CellId;
-use rookery_runtime::format::Format;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{CELL_PATIENCE, Label};
@@ -41,7 +40,7 @@ impl Screening {
 
     /// The other cell that has a tenant with this label, if any says so.
     pub async fn cell_of(&self, label: Label, agent: &Arc<Agent>) -> Option<CellId> {
-        if agent.is_alone() || agent.cluster.format() < Format::SEVEN {
+        if agent.is_alone() {
             return None;
         }
         let (_place, (sender, found)) = (self.room.try_acquire().ok()?, oneshot::channel());

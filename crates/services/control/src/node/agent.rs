@@ -394,9 +394,7 @@ impl Agent {
     async fn unmet_duty(&self) -> Option<String> {
         let (me, roster) = (self.me(), self.roster());
         if self.is_expelled() {
-            return Some(
-                "a new start, since its cell was given up. That needs format 5 in the fleet".into(),
-            );
+            return Some("a new start, since its cell was given up".into());
         } else if me.cell.is_none() && self.joining.is_queued() {
             return Some("more nodes, in other zones, to form a new cell with".into());
         } else if !self.mirror.has_caught_up() || !roster.contains(&me) {

@@ -544,7 +544,7 @@ impl Mirror {
             Change::Removed { subject: Subject::Token { id, .. }, .. } => state.tokens.get(id),
             _ => None,
         }));
-        if revoked.is_empty() || state.cells.is_empty() || self.cluster.format() < Format::NINE {
+        if revoked.is_empty() || state.cells.is_empty() {
             return;
         }
         let mut latest = self.revoked_tokens.lock();

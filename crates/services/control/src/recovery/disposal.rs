@@ -95,9 +95,6 @@ impl Agent {
     /// Those are left out of which a cell that is silent may know.
     pub async fn fates(&self, strangers: &[Stranger]) -> Result<Vec<(PartitionId, Fate)>> {
         let partitions = Vec::from_iter(strangers.iter().map(|it| it.0));
-        if !self.records_fates() {
-            return self.fates_in_format_4(partitions).await;
-        }
         let (cursor, request) = (self.mirror.cursor(), Request::Fates(strangers.to_vec()));
         let Verdicts { mut fates, as_of } =
             directory::ask(&self.cluster, &request, PATIENCE).await?;
@@ -119,17 +116,6 @@ impl Agent {
         }
         let fates = partitions.into_iter().zip(fates);
         Ok(fates.filter(|&(_, fate)| fate != Fate::Unknown || !is_any_silent).collect())
-    }
-
-    /// Its directories tell neither a purge from a retirement, nor a partition that they list from one that they lost.
-    async fn fates_in_format_4(&self, all: Vec<PartitionId>) -> Result<Vec<(PartitionId, Fate)>> {
-        let mut ended: Vec<PartitionId> =
-            directory::ask(&self.cluster, &Request::Orphans(all.clone()), PATIENCE).await?;
-        if ended.len() < all.len() {
-            ended.extend(self.dropped_abroad(&all).await.unwrap_or_default());
-        }
-        let fate = |it| if ended.contains(&it) { Fate::Retired } else { Fate::Listed };
-        Ok(all.into_iter().map(|it| (it, fate(it))).collect())
     }
 
     /// A directory does not know whether the others went on without a replica, but the nodes that held

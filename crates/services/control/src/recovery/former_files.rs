@@ -10,7 +10,6 @@
 
 use rookery_cluster::Quarantine;
 use rookery_runtime::NodeId;
-use rookery_runtime::format::Format;
 use serde::de::DeserializeOwned;
 
 use crate::directory::{self, DropRequest};
@@ -30,10 +29,7 @@ impl Agent {
     pub async fn dispose_of_former_files(&self) {
         let mut all = self.machine.former_files();
         all.retain(|it| !self.needed_files.lock().contains(&it.name));
-        if all.is_empty()
-            || self.cluster.format() < Format::TEN
-            || !self.has_any_cell_purged().await
-        {
+        if all.is_empty() || !self.has_any_cell_purged().await {
             return;
         }
         for FormerFiles { name, disk } in all {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_cluster::{Lag, Quarantine, Status, UnprovedStarts};
-use rookery_runtime::format::Format;
 use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +149,7 @@ impl Agent {
     async fn keep_unproved_starts(&self) -> Result<()> {
         let mut kept = self.unproved_starts.lock().await;
         let starts = self.cluster.unproved_starts().await;
-        if starts != *kept && self.cluster.format() >= Format::NINE {
+        if starts != *kept {
             self.local_state.keep(Keyspace::UnprovedStarts, &starts).await?;
             *kept = starts;
         }

@@ -27,6 +27,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Destination, Owners, PartitionId, Placement, Scheme, Transition};
+use rookery_runtime::format::Retired;
 use rookery_transaction::{
     Changes, HashPage, IndexKey, LocalTransaction, PIECES_AT_ONCE, Presence, ShadowStep, Shadowing,
     mark, piece_keys, whole_bytes,
@@ -112,16 +113,13 @@ pub(crate) enum Ask {
     /// With whether the first of them may have a large row. Only the first of a batch may, or the
     /// home would be sent one by each source.
     Rows(Vec<IndexKey>, bool),
-    /// Only builds of formats 4 and 5 ask this.
-    Has(Vec<IndexKey>),
+    Has(Retired),
     /// Which of these keys have rows, once the commits that are prepared there have been decided.
     StillHas(Vec<IndexKey>),
     Assign(Vec<IndexKey>, Vec<SharedRow>),
-    /// Only builds of formats 4 and 5 ask this.
-    TakePrefixed(Vec<IndexKey>, Option<IndexKey>),
+    TakePrefixed(Retired),
     Pieces(Vec<IndexKey>),
     AssignPieces(Vec<IndexKey>, Vec<Option<ByteBuf>>),
-    /// From format 6, as are the rest.
     Begin(Shadowing, Arc<Transition>),
     /// With a round, and how many of the first keys it is asked of whether they came or went in that.
     Presences(Vec<IndexKey>, u32, usize),
@@ -144,8 +142,7 @@ pub(crate) enum Reply {
     Counts(Vec<usize>),
     Rows(Vec<Option<ByteBuf>>),
     Has(Vec<bool>),
-    /// Only builds of formats 4 and 5 say this.
-    Taken(Vec<(IndexKey, ByteBuf)>),
+    Taken(Retired),
     Presences(Vec<Presence>, Vec<bool>),
     /// Like `Keys`, with how many notes were looked at.
     Sifted(Vec<IndexKey>, bool, usize),
@@ -648,7 +645,6 @@ impl Ask {
         };
         Ok(match self {
             _ if !is_allowed => return Err(kv::Error::StaleLayout),
-            Ask::Has(_) | Ask::TakePrefixed(..) => return Err(kv::Error::StaleLayout),
             Ask::Begin(shadowing, transition) => {
                 at.set_shadow_step(&ShadowStep::Begin(shadowing));
                 at.set_transition(&transition);

@@ -93,7 +93,7 @@ impl Comparison {
 
 impl Coordinator {
     /// Goes on with a comparison for a few seconds, and says whether it has ended. It adds about how
-    /// many rows it has read to `work`. It needs format 5.
+    /// many rows it has read to `work`.
     pub(crate) async fn compare(
         &self,
         transition: &Arc<Transition>,

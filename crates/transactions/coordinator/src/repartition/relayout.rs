@@ -34,7 +34,7 @@
 //!          any that is filled again. No fence is up for that. A move in which they differ never hands
 //!          over: it is called off, and the home records the difference for an alert (CHECK-2).
 //! MOVE-11. A move begins only when its partitions have folded the last (OVERLAY-4), and is done when they
-//!          have folded this one. It needs format 6, and one that an earlier build began starts again.
+//!          have folded this one. One that a build before format 6 began starts again.
 //!
 //! What leans on a layout, and why a move leaves it standing:
 //!
@@ -61,7 +61,6 @@ use futures::future::{join_all, try_join_all};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Savepoint};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot, Transition};
-use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{
     Difference, IndexKey, Leader, MovePriority, ShadowStep, Shadowing, YOUTH,
@@ -307,7 +306,7 @@ impl Coordinator {
         if layout.half_moved_from.is_some() {
             return Err(kv::Error::Disk(Layout::HALF_MOVED.into()));
         }
-        let (target, may_move) = (target.following(&layout.scheme), self.format() >= Format::SIX);
+        let target = target.following(&layout.scheme);
         let mut pursuit = site.pursuit.lock();
         let latest = pursuit.order.max(layout.order);
         if order < latest || order == layout.order && layout.scheme != target {
@@ -317,9 +316,8 @@ impl Coordinator {
         if let Some((_, obstacle)) = pursuit.obstacle.take().filter(|it| it.0 == order) {
             return Ok(Progress { obstacle: Some(obstacle), ..Progress::default() });
         }
-        let done =
-            !pursuit.running && layout.order == order && (pursuit.folded == order || !may_move);
-        if !done && may_move && !std::mem::replace(&mut pursuit.running, true) {
+        let done = !pursuit.running && layout.order == order && pursuit.folded == order;
+        if !done && !std::mem::replace(&mut pursuit.running, true) {
             let mut mover = Mover::new(self.clone(), site.clone(), order, target);
             self.env.spawn(async move {
                 let home = mover.site.leader.partition();
@@ -379,7 +377,7 @@ impl Coordinator {
         let layout = site.leader.layout();
         let are_at_home = layout.is_whole()
             || *layout.scheme.placement(IndexId::ADVISORY_LOCKS) == Placement::Whole(Slot(0));
-        if are_at_home && self.format() >= Format::SEVEN {
+        if are_at_home {
             return Ok(false);
         }
         let all = layout.partitions();

@@ -9,7 +9,6 @@ use rookery_kv::{
     self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells,
 };
 use rookery_layout::{KeyHash, Layout, Owners, PartitionId};
-use rookery_runtime::format::Format;
 use rookery_transaction::{Leader, SAMPLE_RUNS, Tally};
 use serde_bytes::ByteBuf;
 
@@ -41,12 +40,9 @@ impl Coordinator {
         everywhere: bool,
     ) -> Sample {
         let is_copied = layout.is_copied(index);
-        if is_copied || !everywhere || self.format() < Format::FIVE {
-            if everywhere && !is_copied {
-                site.recount(self).await;
-            }
+        if is_copied || !everywhere {
             let runs = site.leader.sample(index, SAMPLE_RUNS).await.unwrap_or_default();
-            return Sample { runs, is_partial: !everywhere && !is_copied };
+            return Sample { runs, is_partial: !is_copied };
         }
         let owners = layout.owners_of_range(index, &KeyRange::ALL);
         let asked = owners.iter().step_by(owners.len().div_ceil(SAMPLED_PARTITIONS_MAX));

@@ -12,7 +12,6 @@ use rookery_kv::{
     TransactionStatus, Wait,
 };
 use rookery_layout::{Destination, Owners, PartitionId, Placement};
-use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId};
 use serde::de::DeserializeOwned;
@@ -781,10 +780,7 @@ impl Transaction for SplitTransaction {
         rows: &'a kv::PackedRows,
     ) -> BoxFuture<'a, kv::Result<bool>> {
         Box::pin(async move {
-            let is_known = self.coordinator.format() >= rookery_runtime::format::Format::SIX;
-            let Some(shares) =
-                crate::route::load::deal(&self.router.layout, index, rows).filter(|_| is_known)
-            else {
+            let Some(shares) = crate::route::load::deal(&self.router.layout, index, rows) else {
                 return Ok(false);
             };
             self.spares.outdate();
@@ -1060,9 +1056,6 @@ impl Spread for SplitTransaction {
         access: Access,
     ) -> BoxFuture<'a, kv::Result<()>> {
         Box::pin(async move {
-            if self.coordinator.format() < Format::SEVEN {
-                return Ok(());
-            }
             let (mut branches, router) = self.enter().await?;
             router.claim_rows(&mut branches, index, keys, access).await
         })
@@ -1077,7 +1070,7 @@ impl Spread for SplitTransaction {
     }
 
     fn allow_cache(&mut self, id: SequenceId, values: u32) {
-        self.cache = Some((id, values)).filter(|_| self.coordinator.format() >= Format::SIX);
+        self.cache = Some((id, values));
     }
 
     fn outdate_draws(&mut self) {

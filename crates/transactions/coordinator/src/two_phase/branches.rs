@@ -14,7 +14,6 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
 use rookery_layout::{Account, Layout, Owners, PartitionId};
-use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{AnchorGuard, LocalTransaction, OVERTAKE_AFTER, Tally};
 
@@ -85,10 +84,9 @@ impl Branches {
             transaction.enlist(coordinator.nudge_at_anchor(owner, signals.clone()))?;
         }
         let (version, began) = (Some(layout.version), coordinator.env.now());
-        let is_timed = site.leader.has_timestamps();
         let anchor = Branch::new(Place::Here(Box::new(transaction)));
         Ok(Branches {
-            terms: Terms { coordinator, site, owner, account, version, began, is_timed },
+            terms: Terms { coordinator, site, owner, account, version, began },
             layout,
             anchor_guard: Some(anchor_guard),
             members: [(owner.anchor, anchor)].into(),
@@ -156,7 +154,6 @@ impl Branches {
         let coordinator = &self.terms.coordinator;
         if let Some(took) = began.map(|it| coordinator.env.now() - it)
             && took >= UPDATE_LOCK_WAIT_MIN
-            && coordinator.format() >= Format::SIX
         {
             self.update_lock_waits += took;
             let waits = self.update_lock_waits;

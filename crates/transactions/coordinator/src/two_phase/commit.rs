@@ -42,7 +42,7 @@ struct ParallelCommit {
     here: LocalTransaction,
     others: Vec<(PartitionId, NodeId)>,
     anchor_guard: Option<AnchorGuard>,
-    timestamp: Option<Timestamp>,
+    timestamp: Timestamp,
     tally: Tally,
     receipt: Option<CommitRecord>,
     budget: Option<Budget>,
@@ -82,7 +82,7 @@ impl Branches {
             let read =
                 self.members_that(|it, member| it != anchor && member.touched && !member.wrote);
             for (_, member) in self.members.iter_mut().filter(|(it, _)| read.contains(it)) {
-                member.queue.extend(timestamp.map(Op::AdvanceClock));
+                member.queue.push(Op::AdvanceClock(timestamp));
             }
             self.broadcast(&read, Op::Reconfirm).await?;
         } else {
@@ -106,7 +106,7 @@ impl Branches {
         // A leader takes up a new layout only from a prepared commit, even with nobody else to ask.
         if others.is_empty() && self.terms.version.is_some() {
             anchor_guard.into_iter().for_each(|anchor_guard| here.pin_anchor(anchor_guard));
-            return here.commit_counting(receipt, tally, timestamp).await;
+            return here.commit_counting(receipt, tally, Some(timestamp)).await;
         }
         let (coordinator, (told, outcome)) = (self.terms.coordinator.clone(), oneshot::channel());
         let budget = Budget::current();
@@ -124,9 +124,9 @@ impl Branches {
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
     }
 
-    fn take_timestamp(&self) -> Option<Timestamp> {
-        let heard = self.members.values().map(|member| member.clock).max()?;
-        self.terms.is_timed.then(|| self.terms.site.leader.next_timestamp(heard))
+    fn take_timestamp(&self) -> Timestamp {
+        let heard = self.members.values().map(|member| member.clock).max();
+        self.terms.site.leader.next_timestamp(heard.expect("the anchor is a member"))
     }
 
     fn final_tally(&self) -> Tally {
@@ -158,10 +158,7 @@ impl ParallelCommit {
         } = self;
         let (leader, owner) = (here.leader().clone(), here.owner());
         let writers: Vec<_> = others.iter().map(|it| it.0).chain([owner.anchor]).collect();
-        let request = match timestamp {
-            Some(timestamp) => Request::PrepareAt(owner, writers.clone(), timestamp),
-            None => Request::Prepare(owner, writers.clone()),
-        };
+        let request = Request::PrepareAt(owner, writers.clone(), timestamp);
         let remote = join_all(others.iter().map(async |&(partition, node)| {
             match coordinator.ask_at(node, partition, &request).await {
                 Ok(prepared) => prepared,
@@ -169,7 +166,7 @@ impl ParallelCommit {
                 Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
             }
         }));
-        let local = pin!(here.prepare(writers.clone(), timestamp, tally, receipt));
+        let local = pin!(here.prepare(writers.clone(), Some(timestamp), tally, receipt));
         let local = pin!(charge(budget, local));
         let (remote, local) = futures::join!(remote, coordinator.env.contain(local));
         let local = local.unwrap_or(Err(kv::Error::OutcomeUnknown));

@@ -22,7 +22,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 use rookery_transaction::{GlobalTxnId, Leader, Reason, Wait};
 
 use crate::Coordinator;
@@ -94,7 +93,7 @@ impl Coordinator {
 
     async fn tend_carried_edges(&self, site: &CoordinatorState) {
         site.carried_edges.lock().retain(|_, heard_at| self.env.now() - *heard_at < GATHER_MAX);
-        if site.leader.has_moved() && self.format() >= Format::SEVEN {
+        if site.leader.has_moved() {
             let edges = Vec::from_iter(site.bonds.lock().iter().copied());
             if !edges.is_empty() {
                 let (partition, request) = (site.leader.partition(), Request::SessionWaits(edges));
@@ -108,7 +107,7 @@ impl Coordinator {
         let (here, waits) = (site.leader.partition(), site.leader.waits(period));
         let waiters = waits.iter().map(|it| it.waiter);
         let waiters = Vec::from_iter(waiters.filter(|&it| self.reach(here, it) > Reach::Local));
-        if waiters.is_empty() || self.format() < Format::NINE {
+        if waiters.is_empty() {
             return;
         }
         let (coordinator, request) = (self.clone(), Request::WaitedElsewhere(waiters, period));

@@ -14,7 +14,6 @@ use rookery_kv as kv;
 use rookery_layout::{Account, LayoutVersion, PartitionId};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp};
-use serde::de::DeserializeOwned;
 
 use crate::two_phase::op::{Answer, Mark, Op};
 use crate::two_phase::participant::{Join, Request, TimedWorked, Work, Worked};
@@ -33,8 +32,6 @@ pub(crate) struct Terms {
     /// `None` for the transaction that changes the layout.
     pub version: Option<LayoutVersion>,
     pub began: Moment,
-    /// Format 6 was in force when it began, so it hears its members' clocks.
-    pub is_timed: bool,
 }
 
 type Flight = BoxFuture<'static, Result<(NodeId, TimedWorked), RouteError>>;
@@ -208,24 +205,18 @@ impl Terms {
         let (account, version) = (self.account, self.version);
         let join = || Join { account, version, age: coordinator.env.now() - self.began };
         let work = Work { owner, join: joined.is_none().then(join), queued, op, witness };
-        let untimed = |worked| TimedWorked { worked, clock: Timestamp::ZERO };
-        let to = (coordinator, partition, joined);
-        match self.is_timed {
-            true => fly(to, Request::TimedWork(work), move |it| {
-                it.unwrap_or_else(|it| untimed(Err(it)))
-            })
-            .boxed(),
-            false => fly(to, Request::Work(work), untimed).boxed(),
-        }
+        fly((coordinator, partition, joined), Request::TimedWork(work)).boxed()
     }
 }
 
 /// Asks the node at which the transaction has `joined` the partition, or else whoever leads that.
-async fn fly<T: DeserializeOwned>(
+async fn fly(
     (coordinator, partition, joined): (Arc<Coordinator>, PartitionId, Option<NodeId>),
     request: Request,
-    read: impl Fn(kv::Result<T>) -> TimedWorked,
 ) -> Result<(NodeId, TimedWorked), RouteError> {
+    let read = |answer: kv::Result<TimedWorked>| {
+        answer.unwrap_or_else(|error| TimedWorked { worked: Err(error), clock: Timestamp::ZERO })
+    };
     if let Some(node) = joined {
         return Ok((node, read(coordinator.ask_at(node, partition, &request).await?)));
     }

@@ -34,7 +34,7 @@ pub(crate) enum Mark {
     PlainRead(bool),
     /// Only a build of format 4 sends it.
     KeepLocks(Savepoint),
-    /// From format 6: how long the statement has waited for update locks at other partitions.
+    /// How long the statement has waited for update locks at other partitions.
     WaitedForUpdateLocks(Duration),
 }
 
@@ -99,16 +99,13 @@ pub(crate) enum Op {
     Claims(IndexId, KeyRange, Duration),
     TryLockRange(IndexId, KeyRange, Access),
     Unclaim(IndexId, ByteBuf),
-    /// From format 6, as are the next two.
     AdvanceClock(Timestamp),
     Capture(snapshot::Round),
     ShareLocks(GlobalTxnId, IndexId),
-    /// Since format 6.
     StartScans(Vec<Scan>, Follow),
-    /// From format 6: see [`crate::route::claims`].
+    /// See [`crate::route::claims`].
     ClaimRows(claims::RowClaims),
     InsertTogether(IndexId, kv::PackedRows),
-    /// From format 6, as is the next.
     ExportView,
     ImportView(u128),
     /// From format 7 (DISK-7).

@@ -10,6 +10,7 @@ use rookery_budget::Budget;
 use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
 use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_runtime::format::Retired;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
@@ -32,12 +33,12 @@ use crate::{Coordinator, contention};
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Work(Work),
+    Work(Retired),
     Interrupt(GlobalTxnId),
     /// To a transaction's anchor.
     IsOpen(GlobalTxnId),
     IsWriter(GlobalTxnId),
-    Prepare(GlobalTxnId, Vec<PartitionId>),
+    Prepare(Retired),
     Inquire(GlobalTxnId),
     Decide(GlobalTxnId, bool),
     Waits,
@@ -61,8 +62,7 @@ pub(crate) enum Request {
     RaiseCounters(Counters),
     /// `Revocations`: all that the partition has, with these.
     Withdraw(rookery_transaction::Revocations),
-    /// `()`. Only builds of format 4 send it, and it changes nothing.
-    Resized(u64),
+    Resized(Retired),
     Contention(contention::Ask),
     Abandon(u64),
     /// To a source of a move: from the home, and from a target.
@@ -77,32 +77,31 @@ pub(crate) enum Request {
     Neighbours(IndexId, ByteBuf),
     /// From a mover, with the delay for the writers that are anchored here.
     Throttle(Duration),
-    /// From format 5: from the home to the sources and targets of a move.
+    /// From the home to the sources and targets of a move.
     Compare(comparison::Ask),
-    /// To any partition, from format 5 on: at most so many runs of its rows.
+    /// To any partition: at most so many runs of its rows.
     Sample(IndexId, u32),
-    /// From format 6, these two replace `Work` and `Prepare`. The first is answered with [`TimedWorked`].
+    /// Answered with [`TimedWorked`].
     TimedWork(Work),
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
-    /// From format 6: from the home to the partitions of a move.
+    /// From the home to the partitions of a move.
     IsFolding,
-    /// From format 6, as are the next two.
     KeyMap(MapAsk),
     /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
     SequenceDraws(Vec<Draw>, Option<u64>),
     ForgetCachedValues(SequenceId),
-    /// From format 6: from a former leader, for a transaction that it has carried.
+    /// From a former leader, for a transaction that it has carried.
     Forward(Forwarded),
-    /// From format 7: several `IsOpen`s.
+    /// Several `IsOpen`s.
     AreOpen(Vec<GlobalTxnId>),
-    /// From format 7: from a former leader, with its [`crate::AdvisoryWaitEdge`]s.
+    /// From a former leader, with its [`crate::AdvisoryWaitEdge`]s.
     SessionWaits(Vec<(GlobalTxnId, GlobalTxnId)>),
-    /// From format 9: to the home, from a reader whose own leader no longer hears of changes.
+    /// To the home, from a reader whose own leader no longer hears of changes.
     CatalogSince(kv::SchemaVersion),
-    /// From format 9, as is the next: to any node, about an exported snapshot.
+    /// To any node, about an exported snapshot.
     HasExport(u128, Account),
     JoinExport(u128, GlobalTxnId, Account),
-    /// From format 9: these have waited this long for locks at the sender.
+    /// These have waited this long for locks at the sender.
     WaitedElsewhere(Vec<GlobalTxnId>, Duration),
 }
 
@@ -163,7 +162,7 @@ pub(crate) enum Notice {
     Forget(PartitionId, GlobalTxnId),
     /// From its anchor, while its client is silent.
     Idle(PartitionId, GlobalTxnId),
-    /// From format 7: to the registrar of these keys. One that is lost costs a search.
+    /// To the registrar of these keys. One that is lost costs a search.
     KeyPlaces(PartitionId, Vec<KeyPlace>),
 }
 
@@ -185,21 +184,15 @@ impl LeaderService for Services {
             self.0.requests.count(&request);
             let site = match &request {
                 Request::PrepareAt(owner, ..)
-                | Request::Prepare(owner, _)
-                | Request::Work(Work { owner, join: None, .. })
                 | Request::TimedWork(Work { owner, join: None, .. }) => {
                     self.0.host_of(*owner, self.0.site(&leader))
                 }
                 _ => self.0.site(&leader),
             };
             let (guest, error) = match &request {
-                Request::Work(work) | Request::TimedWork(work) => {
-                    (Some(work.owner), kv::Error::Panicked)
-                }
+                Request::TimedWork(work) => (Some(work.owner), kv::Error::Panicked),
                 // Its entry may be in the log already.
-                Request::Prepare(..) | Request::PrepareAt(..) | Request::Forward(_) => {
-                    (None, kv::Error::OutcomeUnknown)
-                }
+                Request::PrepareAt(..) | Request::Forward(_) => (None, kv::Error::OutcomeUnknown),
                 // These change what the partition's transactions share, in several steps.
                 Request::Inquire(_)
                 | Request::Decide(..)
@@ -231,14 +224,12 @@ impl Services {
         let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
         let is_open = |it| coordinator.anchored.lock().contains_key(&it) || leader.has_stand_in(it);
         match request {
-            Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
-            Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers, None).await),
             Request::TimedWork(work) => {
                 let worked = coordinator.work(&site, caller, work).await;
                 reply(Ok(TimedWorked { worked, clock: leader.clock() }))
             }
             Request::PrepareAt(owner, writers, timestamp) => {
-                reply(prepare(&site, owner, writers, Some(timestamp)).await)
+                reply(prepare(&site, owner, writers, timestamp).await)
             }
             Request::Forward(request) => {
                 reply(Box::pin(coordinator.answer_forwarded(&site, &request, &caller)).await)
@@ -291,7 +282,6 @@ impl Services {
             }
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
-            Request::Resized(_) => reply(Ok(())),
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Throttle(delay) => {
                 leader.throttle(delay);
@@ -388,11 +378,12 @@ async fn prepare(
     site: &CoordinatorState,
     owner: GlobalTxnId,
     writers: Vec<PartitionId>,
-    timestamp: Option<Timestamp>,
+    timestamp: Timestamp,
 ) -> kv::Result<()> {
     let budget = site.budget_of(owner);
     let transaction = site.take_guest(owner).ok_or(kv::Error::LeaderLost)?;
-    charge(budget, pin!(transaction.prepare(writers, timestamp, Tally::default(), None))).await
+    charge(budget, pin!(transaction.prepare(writers, Some(timestamp), Tally::default(), None)))
+        .await
 }
 
 pub(crate) async fn charge<F: Future>(budget: Option<Budget>, work: Pin<&mut F>) -> F::Output {

@@ -14,7 +14,7 @@
 //! Most readers end sooner than those rounds would. So a young one first gets a *grace*, as long as the last
 //! snapshot took. As in the ski rental problem, the writer then waits at most twice as long as it had to.
 //!
-//! There are no timestamps before format 6, and a bulk load is too large to lay over a view. If no attempt
+//! A bulk load is too large to lay over a view. If no attempt
 //! succeeds, it closes every gate, waits until they are empty, notes each view, and reopens them. Writers then
 //! pause for about one commit. If the gates were slow to empty, the next attempt may keep them closed
 //! for longer, so that a snapshot is taken however slow commits are.
@@ -26,7 +26,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rookery_kv::{self as kv, SchemaVersion};
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
@@ -193,7 +192,7 @@ impl Coordinator {
                 let Some(cell) = coordinator.anchored_here(owner) else { return };
                 // It is asked again and again, but must not miss the gap between two calls.
                 let mut branches = cell.branches.lock().await;
-                if cell.signals.only_locks() && coordinator.format() >= Format::NINE {
+                if cell.signals.only_locks() {
                     cell.signals.set_only_locks(false);
                     (branches.mode, branches.has_kept_locks) = (Mode::Reading, true);
                     cell.give_way(&coordinator.env, &mut branches).await;
@@ -216,7 +215,7 @@ impl Branches {
             let expected = (self.terms.coordinator.env.now() - began) * ROUNDS;
             *self.terms.site.snapshot_time.lock() = round.map(|_| expected.min(GRACE_MAX))?;
         }
-        if !(self.terms.is_timed && self.capture(Round::Complete).await?.is_some()) {
+        if self.capture(Round::Complete).await?.is_none() {
             self.note_views_behind_gates().await?;
         }
         self.keep_noted_views().await
@@ -225,7 +224,7 @@ impl Branches {
     /// See [`kv::Transaction::export_snapshot`].
     pub async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
         self.give_way().await?;
-        if self.mode != Mode::Snapshot || !self.terms.is_timed {
+        if self.mode != Mode::Snapshot {
             return Ok(None);
         }
         self.ask_everywhere(Op::ExportView).await.map(|_| Some(self.terms.owner.snapshot_id()))

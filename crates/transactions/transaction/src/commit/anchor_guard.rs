@@ -25,7 +25,6 @@ use std::time::Duration;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Account, Layout};
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 
 use crate::commit::prepared::STUCK_AFTER;
 use crate::leader::{Shared, unless_moved};
@@ -217,7 +216,7 @@ impl Leader {
     fn fence_off(&self, shared: &mut Shared, owner: GlobalTxnId, may_yet: bool) {
         let nudge = shared.transactions.open.get(&owner).and_then(|it| it.nudge.clone());
         let only_reads = !shared.locks.claims_rows(owner) && !shared.waiting.contains_key(&owner);
-        let may_give_way = only_reads && may_yet && self.format() >= Format::NINE;
+        let may_give_way = only_reads && may_yet;
         if let Some(nudge) = nudge.as_ref().filter(|_| may_give_way) {
             return nudge();
         }

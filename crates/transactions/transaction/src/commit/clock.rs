@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use rookery_kv as kv;
 use rookery_multiraft::{Command, Commit, Timestamp};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::panic::MutexGuard;
 
 use crate::leader::{OnApply, Shared, unless_moved};
@@ -74,10 +74,6 @@ impl Leader {
         lead.min(unlogged(shared))
     }
 
-    pub fn has_timestamps(&self) -> bool {
-        self.format() >= Format::SIX
-    }
-
     /// TIME-1. `heard` is the greatest of the other partitions' clocks.
     pub fn next_timestamp(&self, heard: Timestamp) -> Timestamp {
         let next = self.clock().max(heard).next().max(self.env.wall_clock().into());
@@ -103,7 +99,7 @@ impl Leader {
 
     /// The command for a commit that needs no other partition. It gets its timestamp as it is proposed.
     pub(crate) fn local_commit<'a>(&self, commit: Commit<'a>) -> Command<'a> {
-        Command::new_commit(self.has_timestamps().then_some(Timestamp::ZERO), commit)
+        Command::CommitAt(Timestamp::ZERO, commit)
     }
 
     /// For an entry that is being proposed.

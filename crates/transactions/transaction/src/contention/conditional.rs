@@ -64,6 +64,6 @@ impl LocalTransaction {
             self.leader.announce(&mut shared);
             return Ok(());
         }
-        self.forward_if_known(ForwardedCall::Downgrade(CarriedLock::new(claim))).await.map(drop)
+        self.forward(ForwardedCall::Downgrade(CarriedLock::new(claim))).await.map(drop)
     }
 }

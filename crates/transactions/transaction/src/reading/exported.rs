@@ -81,8 +81,7 @@ impl LocalTransaction {
         }
         let view = self.peek()?;
         if is_remote(&view) {
-            let exported = self.forward_if_known(ForwardedCall::ExportView).await?;
-            return exported.map(drop).ok_or(kv::Error::LeaderMoved);
+            return self.forward(ForwardedCall::ExportView).await.map(drop);
         }
         if !self.reads_one_view() {
             return Err(kv::Error::LeaderLost);

@@ -19,7 +19,7 @@ use crate::commit::outcome::decode;
 use crate::leader::OnApply;
 use crate::{IndexKey, Leader};
 
-/// From format 5. Its one row is the [`Checks`].
+/// Its one row is the [`Checks`].
 const CHECKS: IndexId = IndexId(12);
 /// What a row costs to read besides its bytes. Replicas must agree on it, so it belongs to the format.
 const ROW_OVERHEAD_BYTES: usize = 64;
@@ -152,7 +152,7 @@ impl Leader {
         self.state().revision.wrapping_add(self.tally().committed)
     }
 
-    /// Has every replica keep its view at one entry, and returns that entry's id. It needs format 5.
+    /// Has every replica keep its view at one entry, and returns that entry's id.
     pub async fn propose_checksum(&self) -> kv::Result<u64> {
         let id = self.unique_id()?;
         let command = format::encode_in(Format::FIVE, &Command::Checksum(id));
@@ -160,7 +160,6 @@ impl Leader {
         applied.await.map(|()| id).map_err(|_| kv::Error::LeaderLost)
     }
 
-    /// It needs format 5.
     pub async fn change_checks(
         self: &Arc<Self>,
         change: impl FnOnce(&mut Checks),

@@ -81,7 +81,6 @@ impl LocalTransaction {
         self.lock_record(Shadowing::CURSORS, COMPARISON).await
     }
 
-    /// It needs format 5.
     pub fn set_move_comparison(&mut self, comparison: &impl Serialize) {
         self.put_record(Shadowing::CURSORS, COMPARISON, comparison);
     }

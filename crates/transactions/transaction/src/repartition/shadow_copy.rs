@@ -20,7 +20,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, PartitionId, Placement, Transition};
 use rookery_multiraft::{Change, Commit, Shadowing, Space, View, Write};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -461,8 +461,7 @@ fn encode_entry(
     let (index, key) = (stream.index.shadow(), stream.cursor_key());
     let cursor = cells::single(&format::encode(&cursor));
     let put = |index, (key, row)| Write { index, key, change: Change::Put(row) };
-    let are_paged =
-        leader.format() >= Format::SEVEN && rows.iter().all(|it| Shadowing::is_mark(it.1));
+    let are_paged = rows.iter().all(|it| Shadowing::is_mark(it.1));
     let (marks, others) = rows.split_at(if are_paged { rows.len() } else { 0 });
     let pages = Shadowing::pages(stream.index, marks);
     let pages = pages.iter().map(|(key, page)| put(Shadowing::PAGES, (&key[..], &page[..])));

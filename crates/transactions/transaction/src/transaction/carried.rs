@@ -6,7 +6,7 @@ use futures::future::OptionFuture;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 
 use crate::commit::outcome::{LANES, TRANSACTIONS};
 use crate::locks::{CarriedLock, LockRequest, Span, Standing};
@@ -41,8 +41,7 @@ impl LocalTransaction {
 
     /// Call it before each statement if its leader is deposed, since that hears of no change of the catalog or of sizes.
     pub async fn catch_up(&mut self) -> kv::Result<()> {
-        let call = if self.leader.format() >= Format::EIGHT { Call::CatchUp } else { Call::Look };
-        self.choose_view(call).await.map(drop)
+        self.choose_view(Call::CatchUp).await.map(drop)
     }
 
     /// FORWARD-4, after a rollback to a savepoint.
@@ -166,19 +165,11 @@ impl LocalTransaction {
         self.own_ranges.clear();
     }
 
-    /// For a call that needs format 8. Until then, `None`.
-    pub(crate) async fn forward_if_known(&mut self, call: Call) -> kv::Result<Option<Answer>> {
-        let is_known = self.leader.format() >= Format::EIGHT;
-        OptionFuture::from(is_known.then(|| self.forward(call))).await.transpose()
-    }
-
-    /// In doubt, it does.
     pub(crate) async fn holds(&mut self, lock: &LockRequest) -> kv::Result<bool> {
         if let Some(shared) = self.leader.lock_unless_moved()? {
             return Ok(shared.locks.holds(self.owner, lock));
         }
-        let answer = self.forward_if_known(Call::Holds(CarriedLock::new(lock))).await?;
-        Ok(answer.is_none_or(|it| it.is_true()))
+        Ok(self.forward(Call::Holds(CarriedLock::new(lock))).await?.is_true())
     }
 
     /// See [`crate::locks::LockTable::list_write`].
@@ -190,16 +181,14 @@ impl LocalTransaction {
             return Ok(writes.all(|write| shared.locks.list_write(self.owner, write)));
         }
         let writes = writes.map(|it| CarriedLock::new(&it)).collect();
-        Ok(Box::pin(self.forward_if_known(Call::ListWrites(writes)))
-            .await?
-            .is_some_and(|it| it.is_true()))
+        Ok(Box::pin(self.forward(Call::ListWrites(writes))).await?.is_true())
     }
 
     pub(super) fn set_standing(&self, index: kv::IndexId, key: &[u8], standing: Standing) {
         let mut shared = self.leader.shared();
         shared.locks.set_standing(self.owner, index, key, standing);
         let has_own_lock = || self.lists_writes || !self.is_in_own_range(index, key);
-        if shared.deposed && self.leader.format() >= Format::EIGHT && has_own_lock() {
+        if shared.deposed && has_own_lock() {
             shared.post(self.owner, Call::SetStanding(index, key.to_vec().into(), standing));
         }
     }

@@ -11,8 +11,7 @@
 //! STAND-IN-3. It is asked for the lock of every read and insert, even one that it holds. Asking also tells key maps
 //!             and ceilings of a key, shows that a table's lock was used (UNDO-2), and chooses a view. An update or
 //!             delete within the range that was just locked for it needs none of that. Nor does anything within a range
-//!             that it has wholly to itself, unless the index floats. Before format 8, a caller may leave out any lock
-//!             within a range that it has asked for.
+//!             that it has wholly to itself, unless the index floats.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +20,7 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Transaction};
 use rookery_multiraft::{Commit, RunId, View};
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Link, Moment};
 use serde_bytes::ByteBuf;
@@ -299,16 +298,11 @@ impl StandIn {
                     at.advise(**advice);
                 }
                 let request = lock.to_request();
-                let index = request.index;
                 let is_granted = match manner {
                     LockManner::Wait => at.take(request).await.map(|_| true)?,
                     LockManner::IfFree => at.lock_if_free(request).await?,
                     LockManner::UnlessTaken => at.lock_unless_taken(request).await?,
                 };
-                // STAND-IN-3.
-                if at.leader.format() < Format::EIGHT {
-                    at.leader.shared().locks.use_table_locks(at.owner, index);
-                }
                 Ok(Answer::Flag(is_granted))
             }
             Call::Holds(lock) => at.holds(&lock.to_request()).await.map(Answer::Flag),

@@ -1,4 +1,4 @@
-//! What a transaction that was carried asks of its stand-in, from format 6 on.
+//! What a transaction that was carried asks of its stand-in.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -75,7 +75,6 @@ pub(crate) enum ForwardedCall {
     AdvanceClock(Timestamp),
     Reconfirm,
     Commit(Box<ForwardedCommit>),
-    /// From format 8, as are the rest.
     Holds(CarriedLock),
     Downgrade(CarriedLock),
     ListWrites(Vec<CarriedLock>),

@@ -2,7 +2,7 @@
 //!
 //! Locks live in the leader's memory, so before it hands over it *drains*: it takes no new
 //! transactions, and waits for those that hold locks. A tenant's get only a moment, since the rest can be
-//! carried to the successor (`succession`). That needs format 6, and this node must go on running.
+//! carried to the successor (`succession`). For that, this node must go on running.
 //!
 //! One that reads a single view needs no leader once it has been confirmed, and goes on at this node for as
 //! long as it likes. So readers that cannot be carried are asked to give way, and the drain does not wait for them.

@@ -1,7 +1,7 @@
 //! What the services at a leader keep in memory, and pass on when it hands over (`succession`).
 //!
 //! CARRY-5. A service's state is exported when the locks are listed, and is logged with them. The successor
-//!          keeps it until that service asks, and otherwise passes it on in turn. That needs format 7.
+//!          keeps it until that service asks, and otherwise passes it on in turn.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,7 +15,6 @@ use crate::Leader;
 pub enum ServiceKind {
     Notifications = 1,
     Predictions = 2,
-    /// From format 8.
     LockHistories = 3,
 }
 

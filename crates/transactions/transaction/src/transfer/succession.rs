@@ -23,7 +23,7 @@ use rookery_kv::{self as kv, TransactionId, cells};
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::{Change, Commit, Position, RunId, Write};
 use rookery_runtime::Moment;
-use rookery_runtime::format::{self, Format};
+use rookery_runtime::format;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::outcome::decode;
@@ -167,7 +167,7 @@ impl Shared {
 
 impl Leader {
     pub fn can_carry(&self) -> bool {
-        self.format() >= Format::SIX && self.present_leaders.get().is_some()
+        self.present_leaders.get().is_some()
     }
 
     /// Whether it has stopped serving in order to hand over.
@@ -227,7 +227,7 @@ impl Leader {
             let mut exported =
                 if merges { shared.locks.export_merged(owner) } else { shared.locks.export(owner) };
             exported.fit_history(&mut history_room);
-            let (held, history) = exported.into_carried(self.format() >= Format::EIGHT);
+            let (held, history) = exported.into_carried(true);
             let carried = shared.carried(owner, &part, self.term(), held);
             locks += carried.as_ref().map_or(0, |it| it.locks.count());
             if locks <= LOCKS_MAX {
@@ -241,10 +241,7 @@ impl Leader {
             shared.services.put(ServiceKind::LockHistories, format::encode(&histories));
         }
         self.flush_forgotten(shared);
-        let services = match self.format() >= Format::SEVEN {
-            true => std::mem::take(&mut shared.services).into_cells(),
-            false => Vec::new(),
-        };
+        let services = std::mem::take(&mut shared.services).into_cells();
         let is_unused = shared.transactions.open.is_empty()
             && shared.prepared.is_empty()
             && self.successors_lead(shared).is_zero();

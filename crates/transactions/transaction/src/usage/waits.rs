@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::{Leader, Tally};
@@ -18,9 +17,9 @@ pub enum WaitKind {
     SerialTables,
     SerialKey,
     SerialSlot,
-    /// From format 6. Commits, for a snapshot across partitions.
+    /// Commits, for a snapshot across partitions.
     Snapshot,
-    /// From format 7. For the fence or the throttle of a split or a merge.
+    /// For the fence or the throttle of a split or a merge.
     Move,
 }
 
@@ -46,15 +45,6 @@ impl WaitKind {
             WaitKind::SerialSlot => "serial_slot",
             WaitKind::Snapshot => "snapshot",
             WaitKind::Move => "move",
-        }
-    }
-
-    /// Whether every node can read it while `format` is in force.
-    pub fn is_in(self, format: Format) -> bool {
-        match self {
-            WaitKind::Move => format >= Format::SEVEN,
-            WaitKind::Snapshot => format >= Format::SIX,
-            _ => true,
         }
     }
 }

@@ -26,12 +26,10 @@ pub fn register(r: &mut Registry) {
         r.function(
             format!("ts_headline(regconfig, text, tsquery{options}) -> text"),
             |_, v, cx| headline(Language::named(take(v.first())?)?, &v[1..], cx),
-        )
-        .since(7);
+        );
         r.function(format!("ts_headline(text, tsquery{options}) -> text"), |_, v, cx| {
             headline(language(&[], cx)?, v, cx)
         })
-        .since(7)
         .stable();
     }
 }

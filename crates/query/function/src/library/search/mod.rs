@@ -110,13 +110,11 @@ fn register_for_queries(r: &mut Registry) {
     r.function(
         "@>(tsquery, tsquery) -> bool",
         pure!(|a: Query, b: Query| lexemes(&a).is_superset(&lexemes(&b))),
-    )
-    .since(7);
+    );
     r.function(
         "<@(tsquery, tsquery) -> bool",
         pure!(|a: Query, b: Query| lexemes(&a).is_subset(&lexemes(&b))),
-    )
-    .since(7);
+    );
 }
 
 fn lexemes(query: &Query) -> std::collections::BTreeSet<&str> {

@@ -98,18 +98,6 @@ fn register_conversions(r: &mut Registry) {
     );
 }
 
-/// For the keys of an earlier build's indexes.
-pub fn register_former_zones(r: &mut Registry) {
-    r.function(
-        "_pg_former_timezone(text, timestamptz) -> timestamp",
-        pure!(|zone: &str, t: Timestamp| TimeZone::formerly_in_expression(zone)?.to_local(t)?),
-    );
-    r.function(
-        "_pg_former_timezone(text, timestamp) -> timestamptz",
-        pure!(|zone: &str, t: Timestamp| TimeZone::formerly_in_expression(zone)?.to_utc(t)?),
-    );
-}
-
 fn micros(seconds: f64) -> Option<i64> {
     let micros = (seconds * 1e6).round_ties_even();
     (micros.abs() < i64::MAX as f64).then_some(micros as i64)

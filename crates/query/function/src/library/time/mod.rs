@@ -16,7 +16,6 @@ use crate::Context;
 use crate::registry::{Function, Registry, ScalarBody};
 
 pub use arithmetic::{add_intervals, divide, interval_between, shift};
-pub use make::register_former_zones;
 pub use read::read_exactly;
 pub use template::{Token, tokens};
 

@@ -11,7 +11,6 @@ use rookery_layout::PartitionId;
 use rookery_packer::{
     self as packer, Condition, Handover, Host, Led, Mobility, Motive, PRESSED_UTILIZATION, Phase,
 };
-use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
@@ -164,10 +163,8 @@ impl Autopilot {
     fn partitions_in_use(&self, now: Moment) -> (Vec<Led>, Vec<Owner>) {
         let (tenants, wall) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
         let (census, monitor) = (self.directory.census.lock(), self.monitor());
-        // An earlier release does not record which leader an operator has chosen.
-        let knows_intent = self.cluster().format() >= Format::FIVE;
         let each = tenants.iter().flat_map(|record| {
-            let is_bunched = knows_intent && is_bunched(&census, record);
+            let is_bunched = is_bunched(&census, record);
             record.serving().map(move |it| (record, it, is_bunched))
         });
         let in_use = each.filter_map(|(record, partition, is_bunched)| {

@@ -114,7 +114,7 @@ impl Stack for KvStack {
         let is_first =
             machine < self.scenario.machines && !self.coordinators.lock().contains_key(&machine);
         cluster.take_up_format(match self.scenario.upgrades && is_first {
-            true => format::Format::FIVE,
+            true => format::Format::BASE,
             false => format::Format::NEWEST,
         });
         let coordinator = Coordinator::start(&cluster);

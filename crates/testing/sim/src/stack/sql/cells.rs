@@ -651,17 +651,8 @@ mod tests {
             fleet.insist("split", || stack.pursue_split(&fleet, 0)).await;
             stack.partitions(0)
         };
-        // In an older format only an earlier build could merge. These nodes stand in for it until they restart.
-        let clusters = Vec::from_iter(fleet.machines().map(|it| fleet.node(it).unwrap().cluster));
-        let is_older = clusters[0].format() < Format::NEWEST;
-        clusters.into_iter().for_each(|cluster| cluster.take_up_format(Format::NEWEST));
         let retired = split(vec![0, 1]).await[1];
         split(vec![0]).await;
-        if is_older {
-            fleet.machines().for_each(|machine| fleet.crash(machine));
-            fleet.machines().for_each(|machine| fleet.start(machine));
-            await_all_up(&fleet, &stack).await;
-        }
         let absent = strand(&fleet, &stack).await;
         fleet.outside.sleep(Duration::from_secs(150)).await;
         assert_eq!(holders(&fleet, retired).await, 3, "it is kept until the move has ended");
@@ -865,8 +856,6 @@ mod tests {
     #[test]
     fn a_retired_partition_is_erased_only_once_its_tenant_has_changed_cells() {
         play(outstay_a_retirement);
-        // There, a node does not ask whether the cell that the tenant is leaving still lists it.
-        play_on(0, 6, SqlStack::new(1, 3).in_format(Format::BASE, 6), outstay_a_retirement);
     }
 
     #[test]

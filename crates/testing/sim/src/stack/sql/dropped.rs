@@ -13,7 +13,6 @@ use rookery_control::api::{
 use rookery_control::{Control, Error, Scope, directory_of, http};
 use rookery_layout::PartitionId;
 use rookery_runtime::CellId;
-use rookery_runtime::format::Format;
 use rookery_storage::{Room, Store};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
@@ -524,29 +523,4 @@ fn the_purge_of_a_dropped_database_returns_once_a_small_disk_has_its_room_back()
         };
         futures::join!(shred, purge);
     });
-}
-
-#[test]
-fn a_drop_erases_nothing_until_the_fleet_is_upgraded() {
-    let (world, stack) = (World::new(0), SqlStack::new(1, 3).in_format(Format::BASE, 3));
-    let outside = Process::new(&world, String::new());
-    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
-    let scene = Scene { fleet: fleet.clone(), stack };
-    world.block_on(&outside, async move {
-        run::start(&scene.fleet).await;
-        scene.fleet.stack.found(&scene.fleet).await;
-        let drop = async |it: Arc<Control>| it.drop_database(&Scope::Operator, &name(0)).await;
-        let refusal = scene.call(drop).await.unwrap_err().to_string();
-        assert!(refusal.contains("fleet upgrade") && refusal.contains("--purge"), "{refusal}");
-        assert_eq!(scene.listed().await.len(), 1);
-        let list = async |it: Arc<Control>| it.list_dropped(&Scope::Operator, None).await;
-        assert_eq!(
-            scene.call(list).await.err().unwrap().to_string(),
-            refusal,
-            "the command asks this first"
-        );
-        scene.stack.drop_tenant(&scene.fleet, 0).await.unwrap();
-        scene.await_erasure(&scene.fleet.stack.partitions(0)).await;
-    });
-    run::end(&fleet);
 }

@@ -4,21 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_control::api::{Cut, SplitDatabase};
+use rookery_kv::{Access, IndexId, Sees, Transaction};
 use rookery_runtime::ServiceId;
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::FATAL_PANIC;
+use rookery_sql::catalog::{Catalog, Entry, Table};
 
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
+use crate::stack::Stack;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 3;
 /// The second index fails on a row, which nobody noticed while it had no entries.
 const TABLES: &str = "
-    CREATE TABLE t (id int PRIMARY KEY, tags int[]); CREATE INDEX ON t USING gin (tags);
-    INSERT INTO t SELECT n, ARRAY[n % 100, n + 100] FROM generate_series(1, 2000) n;
-    CREATE TABLE u (n int); CREATE INDEX ON u USING gin ((ARRAY[1 / n])); INSERT INTO u VALUES (0)";
+    CREATE TABLE t (id int PRIMARY KEY, tags int[]); CREATE INDEX one ON t USING gin (tags);
+    CREATE TABLE u (n int); CREATE INDEX two ON u USING gin ((ARRAY[1 / n]))";
+const ROWS: &str = "
+    DROP INDEX one, two; INSERT INTO u VALUES (0);
+    INSERT INTO t SELECT n, ARRAY[n % 100, n + 100] FROM generate_series(1, 2000) n";
 const SEARCH: &str = "SELECT id FROM t WHERE tags @> '{7}' ORDER BY id + 0";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,32 +31,49 @@ enum Hindrance {
     Crash,
 }
 
-async fn upgrade(fleet: &Arc<Fleet>, stack: &SqlStack, hindrance: Option<Hindrance>) {
+/// Leaves the tables as a build before format 6 did: with rows, and with indexes that have no entries.
+async fn furnish(fleet: &Arc<Fleet>, stack: &SqlStack, session: &mut SqlSession) {
+    let (machine, leader) = fleet.leader_of(stack.partitions(0)[0]).unwrap();
+    session.run_script(TABLES).await.unwrap();
+    let mut reader = leader.begin(None).unwrap();
+    let read = fleet.on(machine, async move |_| reader.read_catalog().await.unwrap().1);
+    let mut catalog = Catalog::decode(&read.await.unwrap()).unwrap();
+    session.run_script(ROWS).await.unwrap();
+    let write = async move |_| {
+        let mut writer = leader.begin(None).unwrap();
+        for mut table in Vec::from_iter(catalog.tables().map(|it| Table::clone(it))) {
+            table.indexes.iter_mut().for_each(|it| it.has_terms = false);
+            let (oid, key) = (table.oid, table.oid.key());
+            catalog.put(Entry::Table(Arc::new(table)));
+            let old = writer.get(IndexId::CATALOG, &key, Access::EXCLUSIVE, Sees::Everything).await;
+            let (old, new) = (old.unwrap().unwrap(), catalog.encode(oid).unwrap());
+            writer.update(IndexId::CATALOG, &key, &old, new).await.unwrap();
+        }
+        writer.commit(None).await.unwrap();
+    };
+    fleet.on(machine, write).await.unwrap();
+}
+
+fn crash_each(fleet: &Arc<Fleet>) {
     for machine in fleet.machines() {
-        fleet.crash(machine);
-        stack.listing.machines.lock()[&machine].formats.lock().newest = Format::NEWEST;
-        fleet.start(machine);
-        fleet.outside.sleep(Duration::from_secs(10)).await;
-    }
-    for machine in fleet.machines().filter(|_| hindrance == Some(Hindrance::Crash)) {
         let network = fleet.node((machine + 1) % MACHINES).unwrap().cluster.network().clone();
         network.send(fleet.id(machine), ServiceId::Gateway, FATAL_PANIC.clone());
     }
-    let upgrade = async || stack.control(fleet, |it| async move { it.upgrade().await }).await;
-    fleet.insist("reach a node", &upgrade).await.unwrap();
 }
 
 async fn fill(fleet: Arc<Fleet>, stack: SqlStack, partitions: usize, hindrance: Option<Hindrance>) {
     run::start(&fleet).await;
     fleet.stack.found(&fleet).await;
     let mut session = SqlSession::new(&fleet, &stack.listing, 0);
-    session.run_script(TABLES).await.unwrap();
+    furnish(&fleet, &stack, &mut session).await;
     let uses_index = async |session: &mut SqlSession| {
         format!("{:?}", session.query(&format!("EXPLAIN {SEARCH}"), false).await.unwrap())
             .contains("(terms)")
     };
-    assert!(!uses_index(&mut session).await);
-    upgrade(&fleet, &stack, hindrance).await;
+    if hindrance == Some(Hindrance::Crash) {
+        crash_each(&fleet);
+        fleet.outside.sleep(Duration::from_secs(3)).await;
+    }
     if partitions > 1 {
         let order = SplitDatabase { partitions, by: Cut::Hash };
         let split =
@@ -122,8 +143,7 @@ fn an_old_gin_index_is_not_filled_until_a_node_that_crashed_has_had_time_to_retu
 
 fn play(hindrance: Option<Hindrance>) {
     for partitions in [1, 3] {
-        let (world, stack) =
-            (World::new(0), SqlStack::new(1, MACHINES).in_format(Format::FIVE, MACHINES));
+        let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
         world.block_on(&outside, fill(fleet.clone(), stack, partitions, hindrance));

@@ -18,8 +18,6 @@ mod drains;
 #[cfg(test)]
 mod dropped;
 #[cfg(test)]
-mod earlier_release;
-#[cfg(test)]
 mod inversion;
 #[cfg(test)]
 mod isolation;

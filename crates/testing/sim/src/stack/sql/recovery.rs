@@ -134,13 +134,8 @@ impl Scene {
             | &files.iter().filter_map(|it| it.partition).map(PartitionId).collect()
     }
 
-    /// Format 4 cannot tell that no cell knows a partition, so there it is not even set aside.
     async fn check_kept(&self, partitions: &BTreeSet<PartitionId>) {
-        let node = self.fleet.machines().find_map(|it| self.fleet.node(it)).unwrap();
-        let kept = match node.cluster.format() < Format::FIVE {
-            true => self.hosted().await,
-            false => self.kept().await,
-        };
+        let kept = self.kept().await;
         assert!(kept.is_superset(partitions), "only {kept:?} are left of {partitions:?}");
     }
 

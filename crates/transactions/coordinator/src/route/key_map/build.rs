@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction};
 use rookery_layout::{PartitionId, Slot};
-use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -78,7 +77,7 @@ impl Branches {
     /// Counts `requests` that a map would have saved.
     pub(super) fn pay_rent(&self, index: IndexId, requests: usize, wants_proof: bool) {
         let Terms { coordinator, site, account, .. } = &self.terms;
-        if account.is_none() || coordinator.format() < Format::SIX {
+        if account.is_none() {
             return;
         }
         let scheme = &self.layout.scheme;

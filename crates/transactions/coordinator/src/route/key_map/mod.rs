@@ -31,7 +31,6 @@ use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Slot};
 use rookery_runtime::Moment;
-use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -239,7 +238,7 @@ impl Coordinator {
         }
         drop(state);
         for (registrar, places) in shares {
-            match self.cluster.likely_leader(registrar).filter(|_| self.format() >= Format::SEVEN) {
+            match self.cluster.likely_leader(registrar) {
                 Some(node) => self.notify(node, &Notice::KeyPlaces(registrar, places)),
                 None => self.tell_map(registrar, MapAsk::Note(places)),
             }

@@ -2,7 +2,6 @@
 
 use futures::FutureExt;
 use futures::future::join_all;
-use rookery_runtime::format::Format;
 
 use super::*;
 
@@ -35,11 +34,10 @@ fn gates_stay_closed_for_as_long_as_a_snapshot_takes() {
     });
 }
 
-/// Before format 6 a leader that hands over fails its confirmations as one that is lost does.
 /// With so many readers, a leader is always being confirmed for one of them.
 #[test]
 fn a_question_that_a_handover_cuts_short_is_put_to_the_heir() {
-    play_on(SqlStack::new(1, MACHINES).in_format(Format::FIVE, MACHINES), async |it| {
+    play_on(SqlStack::new(1, MACHINES), async |it| {
         let (owner, holders) = (it.log_in(0).await, it.holders(it.home()).await);
         let id = text(&owner, "SELECT pg_current_xact_id()").await;
         let readers = join_all((0..12).map(|number| it.log_in(number % MACHINES))).await;

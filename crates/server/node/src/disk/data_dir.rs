@@ -156,11 +156,9 @@ impl DataDir {
 
     /// I6. Only format 1 had no file that states it, so on a later disk that has been lost, and proves nothing.
     fn is_outdated(&self) -> io::Result<bool> {
-        let is_older = match self.written_format()? {
-            Some(format) => format < Format::BASE,
-            None => self.born_in().is_ok_and(|format| format == Format::FIRST),
-        };
-        Ok(is_older && self.may_hold_rows())
+        let is_of_the_first = self.born_in().is_ok_and(|format| format == Format::FIRST);
+        let is_older = self.written_format()?.map_or(is_of_the_first, |it| it < Format::BASE);
+        Ok(is_older && (is_of_the_first || self.may_hold_rows()))
     }
 
     fn check_format(&self) -> Result<()> {

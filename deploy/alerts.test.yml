@@ -87,3 +87,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="RookeryDatabasesSlow"}', value: 1 }]
+
+  - name: a fleet without backups has a ticket until it schedules some
+    interval: 1m
+    input_series:
+      - { series: 'rookery_fleet_backups_off{job="rookery"}', values: "1x15 0x5" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{ labels: '{alertname="RookeryNoBackups"}', value: 1 }]
+      - { expr: "ALERTS", eval_time: 18m, exp_samples: [] }

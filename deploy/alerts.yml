@@ -78,6 +78,14 @@ groups:
           summary: "{{ $labels.instance }} has not archived its commits for five minutes."
           action: Its log says why. See that it can write to the place that `rookery fleet backups` shows.
 
+      - alert: RookeryNoBackups
+        expr: max by (job) (rookery_fleet_backups_off) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: No backups are scheduled, so a dropped table or the loss of most disks cannot be undone.
+          action: Run `rookery fleet backups --to PLACE --every 1d`.
+
       - alert: RookeryBackupsNotPruned
         expr: max by (job) (rookery_fleet_backups_unpruned) > 0
         for: 1h

@@ -14,6 +14,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Stopping and starting by degrees](restarts-by-degrees.md)
 - [What erases a replica, and why forgetting a node is not final](what-erases-a-replica.md)
 - [Going on without a disk](disks-given-up.md)
+- [Safe defaults, and consent to a loss](safe-defaults.md)
 - [A cell that is given up stays out](a-cell-that-is-given-up-stays-out.md)
 - [Which cluster a disk belongs to](cluster-identity.md)
 - [No change of members makes a partition less safe](zones.md)

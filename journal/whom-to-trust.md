@@ -21,8 +21,8 @@ The command then has no reason ever to speak plainly, so it ignores the scheme, 
 So it gets 403, and a line in the audit log. Without a token it is redirected, and health checks are answered.
 
 **SQL is the compromise.** No URL makes every driver use a self-signed certificate: libpq takes `sslmode=require` to mean
-"encrypt", node-postgres takes it to mean "verify", and libpq rejects what node-postgres would need. A bare URL must work. So until
-the operator gives a certificate, private addresses may do without TLS. Channel binding lets a password authenticate the server
+"encrypt", node-postgres takes it to mean "verify", and libpq rejects what node-postgres would need. At first a bare URL had to work, so until
+the operator gave a certificate, private addresses could do without TLS. [That was given up](safe-defaults.md). Channel binding lets a password authenticate the server
 as a token does, for the drivers that have it.
 
 **Replacing the secret** takes a second file, not a second line: secrets made by `openssl rand -base64 64` or from

@@ -9,6 +9,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`fleet restore` lacked databases that old disks never had, and revived one that had changed cells](lists-took-absence-for-an-end.md)
 - [Machines that all restarted on snapshots were not held against the archive](new-branch-had-no-witness.md)
 - [Old disks passed where the archive had no later commit of their own tenant](old-disks-passed-for-want-of-a-witness.md)
+- [`fleet forget` gave commits up, and said so afterwards](forget-lost-commits-unasked.md)
+- [A drop that a proxy held back reached the next database of its name](drop-named-no-database.md)
 - [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
 - [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)
 - [After a split, an insert took a key that was in use](fresh-keys-at-a-handover.md)
@@ -119,6 +121,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A damaged node deleted its newest files before it halted](cut-of-a-manifest-deleted-files.md)
 
 ## Another's rows, and credentials that had ended
+- [A secret that could be guessed was taken](guessable-secret-was-taken.md)
+- [A client on a private address got its rows in the clear](private-client-went-without-tls.md)
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)
 - [A wrong clock or a renamed folder decided which backup was the latest](latest-backup-by-clock-or-name.md)
 - [One session could read and change another's temporary tables](temporary-tables-of-other-sessions.md)
@@ -453,6 +457,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [An idle database kept taking clean cuts](clean-cuts-never-ended.md)
 
 ## Needless or untrue errors, and other promises
+- [Nothing said that a fleet had no backups](nothing-said-that-backups-were-off.md)
+- [A purge reported success while its rows stayed in a set-aside directory](purge-hid-what-it-left.md)
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)
 - [Names of other cells' tenants led to decoys](names-of-other-cells.md)
 - [Moving a leader of a split database aborted short readers](drain-aborted-readers.md)

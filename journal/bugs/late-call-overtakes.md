@@ -33,3 +33,5 @@ It broke the fix with [a wrong clock and a change of leader](wrong-clock-lets-a-
 - A waiting time after a creation does that too, and a proxy can hold a call for longer.
 
 Such a call destroys nothing at once. With `?purge=true` it gets 428, and without it `db undrop` brings the database back for a day (`a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id`).
+
+**In the end** `If-Match` [became required](../safe-defaults.md) for a drop and a rewind.

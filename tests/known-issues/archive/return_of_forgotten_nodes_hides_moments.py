@@ -9,7 +9,7 @@ with Cluster(*SMALL) as c:
     place, url = directory_place(c), c.create("shop", tps=20, size="100MB")
     sql(url, TABLE), time.sleep(6), c.kill(1, 2), time.sleep(5)
     for node in 1, 2:
-        until(lambda: not refused(c("fleet", "forget", node, "--api", c.node(0)["api"], check=False)))
+        until(lambda: not refused(c("fleet", "forget", node, "--accept-loss", "--api", c.node(0)["api"], check=False)))
     sql(url, COUNT), time.sleep(15)
     disk = c.node(0)["data_dir"]
     c.kill(0), shutil.rmtree(disk), c.start(1, 2), time.sleep(3), c.start(0), c.all_up(30)

@@ -24,6 +24,6 @@ with Lab("--nodes", 6, *SMALL) as c:
     must(c.door(url, witness), "update t set v = 1"), time.sleep(2)
     c.kill(*lost), c.start(laggard), time.sleep(3)
     for node in lost:
-        assert until(lambda: c.at(laggard, "fleet", "forget", node), 20)
+        assert until(lambda: c.at(laggard, "fleet", "forget", node, "--accept-loss"), 20)
     seen = must(c.door(url, witness), "select distinct v from t order by v")
     verdict(len(seen) > 1, f"one statement set every row to 1, and the rows hold {seen}")

@@ -18,7 +18,7 @@ with Lab(*SMALL) as c:
     must(url, "create table t(v text); insert into t values ('first')"), time.sleep(6)
     c.pause(1, 2), time.sleep(10)
     for node in 1, 2:
-        until(lambda: c.at(0, "fleet", "forget", node), 20)
+        until(lambda: c.at(0, "fleet", "forget", node, "--accept-loss"), 20)
     must(c.door(url, 0), "insert into t values ('alone')")
     c.pause(0), c.resume(1, 2)
     answer = ask(c.door(url, 1), "insert into t values ('acknowledged')", 30)

@@ -1,6 +1,8 @@
 #!/usr/bin/python3
 """The rows of a purged database stay in the `set-aside-N` directory of a node that was forgotten, and then started over for damage.
 
+The purge fails, and names it. No fix is possible (journal/safe-defaults.md).
+
 Cause: that directory is a damaged log and store with the rows of many databases (node/src/disk/data_dir.rs). It cannot be opened to take one out,
 and to remove it whole could take the last copy of another (journal/bugs/purged-rows-stayed-in-a-damaged-nodes-files.md).
 """
@@ -27,7 +29,8 @@ with Lab(*SMALL) as c:
     assert until(lambda: c.at(0, "fleet", "forget", 2), 20)
     c.start(2)
     assert until((c.disk(2) / "set-aside-1").exists, 30) and c.all_up()
-    c("db", "drop", "a", "--purge")
+    told = c("db", "drop", "a", "--purge", check=False)
+    assert "[exit" in told and "set-aside-1" in told, told
     until(lambda: not any(holders(c.disk(2) / "set-aside-1")), 10)
     left = list(holders(c.disk(2) / "set-aside-1"))
     verdict(left, f"the rows are in {left} of set-aside-1")

@@ -24,7 +24,7 @@ with Lab(*SMALL) as c:
             c.start_elsewhere(i, copy, ports[i], join=",".join(f"127.0.0.1:{it}" for it in ports))
         bed = lambda *words: c(*words, "--api", f"http://127.0.0.1:{ports[0] + 1}", check=False)
         for node in 0, 1:
-            until(lambda: "[exit" not in bed("fleet", "forget", node), 20)
+            until(lambda: "[exit" not in bed("fleet", "forget", node, "--accept-loss"), 20)
         until(lambda: len(re.findall(r"\bup$", bed("fleet", "status"), re.M)) == 3, 20)
         for process in c.extras:
             process.kill(), process.wait()

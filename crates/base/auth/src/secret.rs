@@ -5,6 +5,7 @@
 //! of the secret. While the secret is being replaced a node has two, and a caller names the one it
 //! means as the server's name.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 
@@ -25,6 +26,9 @@ const STRETCHING_ROUNDS: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
 /// large packets the handshake fails, as on one that is cut, and no link is made that would only stall.
 pub const PADDING_BYTES: usize = 10_000;
 const PROTOCOL_NAME_BYTES: usize = 250;
+const SECRET_BYTES_MIN: usize = 16;
+/// Chance makes a few bytes of a random secret predictable.
+const UNPREDICTABLE_BYTES_MIN: usize = 12;
 
 /// Names a secret without giving it away.
 pub type Fingerprint = [u8; 32];
@@ -40,6 +44,14 @@ impl Secret {
         let (mut key, algorithm) = ([0; 32], pbkdf2::PBKDF2_HMAC_SHA256);
         pbkdf2::derive(algorithm, STRETCHING_ROUNDS, DOMAIN.as_bytes(), text, &mut key);
         Secret::from_key(key)
+    }
+
+    /// Whether it is short, or made of repeats and of runs such as `abcd`. Words are not recognized.
+    pub fn is_guessable(text: &[u8]) -> bool {
+        let step = |from: u8, to: u8| i16::from(to) - i16::from(from);
+        let is_run = |&&[a, b, c]: &&[u8; 3]| step(a, b) == step(b, c) && step(a, b).abs() <= 1;
+        let triples = BTreeSet::from_iter(text.array_windows().filter(|it| !is_run(it)));
+        text.len() < SECRET_BYTES_MIN || triples.len() < UNPREDICTABLE_BYTES_MIN
     }
 
     pub fn from_key(key: [u8; 32]) -> Secret {
@@ -145,6 +157,22 @@ mod tests {
     use rustls::time_provider::TimeProvider;
 
     use super::*;
+
+    #[test]
+    fn short_and_patterned_secrets_are_guessable_and_random_ones_are_not() {
+        let patterns = ["a", "ab", "password", "1234567890", "0123456789abcdef"];
+        let patterned = patterns.map(|it| it.repeat(32));
+        let others = ["x7Qp2vLm9Zk4Tb1", "abcdefghijklmnopqrstuvwxyz", "zyxwvutsrqponmlk"];
+        for text in patterned.iter().map(String::as_str).chain(others) {
+            assert!(Secret::is_guessable(text.as_bytes()), "{text}");
+        }
+        for seed in 0..10_000_u32 {
+            let random = sign(&[0; 32], &seed.to_be_bytes());
+            for text in [&random[..16], hex(&random[..16]).as_bytes(), hex(&random).as_bytes()] {
+                assert!(!Secret::is_guessable(text), "{text:?}");
+            }
+        }
+    }
 
     #[test]
     fn neither_end_of_a_link_checks_its_certificate_by_the_machines_clock() {

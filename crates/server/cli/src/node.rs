@@ -87,9 +87,9 @@ pub struct Options {
     #[arg(long, value_name = "IP", requires = "dns_zone")]
     sql_advertise: Option<IpAddr>,
     // Off by default, since only the operator has a certificate that clients trust. With one,
-    // drivers can verify the server, and SQL from other machines must use TLS. The gain is in
-    // safety, and was not measured. Turn it on before clients connect over a network that others
-    // share. See journal/whom-to-trust.md.
+    // drivers can verify the server, and some use TLS with no other. The gain is in safety, and
+    // was not measured. Turn it on before clients connect over a network that others share.
+    // See journal/whom-to-trust.md.
     /// The certificate chain that clients are shown, in PEM. It is read again when it changes [default: a self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_chain: Option<PathBuf>,
@@ -100,9 +100,8 @@ pub struct Options {
     // wire. They admit clients that have no TLS; a gain in speed was not measured for clients.
     // Widen one only on a network that you trust. See journal/whom-to-trust.md.
     /// Who may use SQL without TLS: nobody, machine (this one), private (networks) or anyone
-    /// [default: private, or machine with --tls-chain]
-    #[arg(long, value_name = "WHO")]
-    plain_sql: Option<AddressScope>,
+    #[arg(long, value_name = "WHO", default_value = "machine")]
+    plain_sql: AddressScope,
     /// Who may use the API without TLS, likewise
     #[arg(long, value_name = "WHO", default_value = "machine")]
     plain_api: AddressScope,
@@ -193,11 +192,8 @@ impl Options {
             anyhow::Ok(SocketAddr::new(self.listen.ip(), port))
         };
         let certificate = self.tls_chain.zip(self.tls_key);
-        // Some drivers use TLS only with a certificate that they can verify.
-        let plain_sql =
-            if certificate.is_some() { AddressScope::Machine } else { AddressScope::Private };
         Ok(Config {
-            plaintext: Plaintext { sql: self.plain_sql.unwrap_or(plain_sql), api: self.plain_api },
+            plaintext: Plaintext { sql: self.plain_sql, api: self.plain_api },
             secret_file: self.secret.secret_file,
             sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
             api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use clap::Args;
 use rookery_auth::Secret;
-use rookery_node::read_secret;
+use rookery_node::{read_secret, refuse_guessable};
 use serde_json::json;
 use ureq::http::Method;
 
@@ -22,6 +22,7 @@ pub struct SecretFile {
 impl SecretFile {
     /// The token is derived from the secret, so presenting it proves the secret without sending it.
     pub fn init(&self, endpoint: &Endpoint) -> Result<Output> {
+        refuse_guessable(&read_secret(&self.secret_file)?, &self.secret_file)?;
         let client = endpoint.client_with(&operator_token(&self.secret_file)?)?;
         match client.call_once::<()>(Method::POST, &["init"]) {
             Ok(()) => self.token(),

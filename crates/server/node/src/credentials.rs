@@ -2,7 +2,8 @@
 //! either can be replaced while the node runs. Whatever is wrong with a new one, the old one stays.
 //!
 //! A secret is replaced in two steps, each taken on every node before the next: the new one is put
-//! in `FILE.next`, and a node then honours both; and that is moved over `FILE`.
+//! in `FILE.next`, and a node then honours both; and that is moved over `FILE`. A secret that
+//! can be guessed is honoured only between those steps, since no other opens the node's directory.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -21,8 +22,6 @@ use crate::{CertificateFiles, Config};
 
 const SELF_SIGNED: &str = "certificate.pem";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// A shorter secret is taken, with a warning.
-const SECRET_BYTES_MIN: usize = 16;
 
 pub struct Credentials {
     pub keyring: Keyring,
@@ -119,12 +118,24 @@ impl Sources {
         };
         let current = read_secret(&self.secret_file)?;
         let next = next.filter(|next| *next != current);
+        let (file, next_file) = (self.secret_file.display(), self.next_secret_file());
+        match &next {
+            Some(next) => refuse_guessable(next, &next_file)?,
+            None => ensure!(
+                !Secret::is_guessable(&current),
+                "the secret in {file} is easy to guess. For a new cluster, fill that with `openssl \
+                 rand -hex 32`. If a cluster has it already, leave it, put a new one in {} on every \
+                 node, and when all run, move that over it",
+                next_file.display()
+            ),
+        }
         Ok([current].into_iter().chain(next).collect())
     }
 
     fn stretch(&self, texts: &[Vec<u8>]) -> Vec<Secret> {
-        if texts.iter().any(|text| text.len() < SECRET_BYTES_MIN) {
-            tracing::warn!("the secret is short enough to guess; use `openssl rand -hex 32`");
+        if texts.iter().any(|text| Secret::is_guessable(text)) {
+            let next = self.next_secret_file();
+            tracing::warn!("the secret is easy to guess until {} is moved over it", next.display());
         }
         if fs::metadata(&self.secret_file).is_ok_and(|file| file.mode() & 0o004 != 0) {
             tracing::warn!("every user may read {}; `chmod o=` it", self.secret_file.display());
@@ -157,6 +168,15 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
     let secret = read(path)?.trim_ascii().to_vec();
     ensure!(!secret.is_empty(), "{} is empty; fill it with `openssl rand -hex 32`", path.display());
     Ok(secret)
+}
+
+pub fn refuse_guessable(secret: &[u8], path: &Path) -> Result<()> {
+    ensure!(
+        !Secret::is_guessable(secret),
+        "the secret in {} is easy to guess; fill it with `openssl rand -hex 32`",
+        path.display()
+    );
+    Ok(())
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

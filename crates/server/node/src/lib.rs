@@ -25,7 +25,7 @@ mod sockets;
 mod threads;
 
 pub use config::{CertificateFiles, Config, Dns, Plaintext, SharedPorts};
-pub use credentials::read_secret;
+pub use credentials::{read_secret, refuse_guessable};
 pub use cutter::serve_cut;
 pub use latency::ROUND_TRIP_MAX;
 pub use memory::heap::{ALLOCATOR, Allocator};

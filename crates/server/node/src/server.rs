@@ -1,7 +1,7 @@
 //! A node's process, from its start to its end.
 
 use std::convert::Infallible;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
@@ -305,11 +305,12 @@ fn settings(
         Some(shared) => shared.sql.to_string(),
         None => port::complete(port::split(&config.advertise).0, sql_port),
     };
+    let public_address = config.public_address.clone().unwrap_or_else(own_address);
     Settings {
         keyring,
-        public_address: config.public_address.clone().unwrap_or_else(own_address),
+        urls_require_tls: urls_require_tls(config, &public_address, names.as_ref()),
+        public_address,
         names,
-        urls_require_tls: config.plaintext.sql < AddressScope::Private,
         absent_seeds: Box::new(move || network.absent_seeds()),
         machine,
         backup_store: Arc::new(ObjectVault::default()),
@@ -328,6 +329,21 @@ fn site(directory: &DataDir, files: DiskOrigin, address: &str) -> Result<Site> {
     let site =
         Site::described_by(&format!("{boot} {address} {}", directory.whereabouts()?), is_new);
     Ok(Site { predates_records: directory.born_in()? < FIRST_FORMAT_WITH_SITES, ..site })
+}
+
+/// A URL that leads to loopback has no clients but those of this machine.
+fn urls_require_tls(config: &Config, public_address: &str, names: Option<&NameSettings>) -> bool {
+    let is_loopback = match (names, port::split(public_address).0) {
+        (Some(names), _) => names.sql.ip().is_loopback(),
+        (None, host) => {
+            host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+        }
+    };
+    match config.plaintext.sql {
+        AddressScope::Nobody => true,
+        AddressScope::Machine => config.certificate.is_some() || !is_loopback,
+        AddressScope::Private | AddressScope::Anyone => false,
+    }
 }
 
 fn name_settings(config: &Config, sql: SocketAddr) -> Result<Option<NameSettings>> {

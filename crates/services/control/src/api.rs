@@ -298,6 +298,28 @@ pub struct DropQuery {
     pub purge: bool,
 }
 
+/// The answer to a drop or a purge.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Dropped {
+    #[serde(flatten)]
+    pub database: Database,
+    /// After a purge, a sentence for each directory that may still have its rows, and that an operator must see to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remains: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+pub struct Consent {
+    /// Go on though commits, or parts of them, may be lost. Without it such a call gets 409, which says why.
+    #[serde(default)]
+    pub accept_loss: bool,
+}
+
+impl Consent {
+    pub const GIVEN: Consent = Consent { accept_loss: true };
+    pub const WITHHELD: Consent = Consent { accept_loss: false };
+}
+
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 pub struct RestoreFleetQuery {
     /// Restore each database to its last whole moment, even if the archive shows that it had later commits.

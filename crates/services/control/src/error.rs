@@ -67,6 +67,12 @@ impl Error {
         ))
     }
 
+    pub(crate) fn unconsented(refusal: &str) -> Error {
+        Error::Refused(format!(
+            "{refusal}. Nothing was changed. To go on all the same, give --accept-loss"
+        ))
+    }
+
     pub(crate) fn not_for_customers() -> Error {
         Error::Forbidden("a customer's token does not allow this; it takes an operator's".into())
     }

@@ -569,17 +569,32 @@ impl Host {
     }
 
     /// The partitions here that may lose commits, if an operator gives up the disks of these nodes.
+    /// A voter that is away may come back on an old disk, or never.
     pub fn at_risk_without(&self, nodes: &[NodeId]) -> Vec<PartitionId> {
-        let is_lost = |voter| nodes.contains(&voter) || self.is_barred(voter);
+        let is_lost =
+            |voter| nodes.contains(&voter) || self.is_barred(voter) || !self.is_alive(voter);
         let latest =
             |(partition, known)| (partition, self.last_members(partition).unwrap_or(known));
         let lists = self.known_members(self.known_partitions()).into_iter().map(latest).filter(
             |(partition, members)| {
                 members.voters.iter().any(|voter| nodes.contains(voter))
-                    && (self.rejoin.is_unsure_of(*partition) || members.may_have_sufficed(is_lost))
+                    && (self.rejoin.is_unsure_of(*partition)
+                        || self.owes_only(*partition, is_lost)
+                        || members.may_have_sufficed(is_lost))
             },
         );
         lists.map(|(partition, _)| partition).collect()
+    }
+
+    /// Whether a disk that may be old has yet to get a log which only lost disks have. It may have committed that with them.
+    fn owes_only(&self, partition: PartitionId, is_lost: impl Fn(NodeId) -> bool) -> bool {
+        let Some(slot) = self.slots.get(&partition) else { return false };
+        let longest = |among_lost| {
+            let logs = self.debt_as_voter(slot).into_iter().flat_map(|it| &it.logs);
+            let logs = logs.filter(|(holder, _)| is_lost(*holder) == among_lost);
+            logs.map(|&(_, log)| log).fold(slot.record().last(), Ord::max)
+        };
+        self.rejoin.trust(self.out.me) != Trust::Current && longest(true) > longest(false)
     }
 
     fn missed(&self) -> BTreeSet<NodeId> {

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use jiff::Timestamp;
-use rookery_control::api::{Database, DroppedDatabase};
+use rookery_control::api::{Database, Dropped, DroppedDatabase};
 use serde_json::json;
 use ureq::http::{Method, StatusCode};
 
@@ -39,14 +39,20 @@ pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
     Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
 }
 
-pub fn purge(client: &Client, name: &str, id: Option<String>) -> Result<Output> {
+/// Fails, with the database gone, if its rows may remain somewhere.
+pub fn purge_wholly(client: &Client, name: &str, id: Option<String>) -> Result<Output> {
+    let Dropped { database, remains } = purge(client, name, id)?;
+    let where_left = remains.join(". ");
+    ensure!(remains.is_empty(), "{name} is purged, but its rows may remain on disk. {where_left}");
+    Ok(Output::new(&database, format!("purged {name}")))
+}
+
+pub fn purge(client: &Client, name: &str, id: Option<String>) -> Result<Dropped> {
     let id = match id {
         Some(id) => id,
         None => id_to_purge(client, name)?,
     };
-    let purged: Database =
-        client.call_for(&id, Method::DELETE, &["databases", name], "?purge=true")?;
-    Ok(Output::new(&purged, format!("purged {name}")))
+    Ok(client.call_for(&id, Method::DELETE, &["databases", name], "?purge=true")?)
 }
 
 fn id_to_purge(client: &Client, name: &str) -> Result<String> {

@@ -207,7 +207,7 @@ impl Command {
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
             Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),
             Command::Drop { name, purge: false, .. } => dropped::drop_database(client, &name),
-            Command::Drop { name, purge: true, id } => dropped::purge(client, &name, id),
+            Command::Drop { name, purge: true, id } => dropped::purge_wholly(client, &name, id),
             Command::Undrop { name, id } => dropped::undrop(client, &name, id),
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),

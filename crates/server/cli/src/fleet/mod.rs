@@ -38,7 +38,16 @@ pub enum Command {
     /// all its peers. This ends the wait. If a disk was indeed old, commits that only the forgotten
     /// node still had are lost. A partition that is left with one replica goes on from that alone.
     /// Where partitions wait because the node runs on an old disk, they go on with that one.
-    Forget { node: String },
+    ///
+    /// If commits may be lost, it names the databases and changes nothing, unless you accept that.
+    Forget {
+        node: String,
+        // Off by default, since what is lost may be on no other disk. It ends the wait of partitions
+        // that have lost their majority. Give it once the disks cannot be had back. See journal/safe-defaults.md.
+        /// Go on though commits may be lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// List, restore or remove the replicas that nodes keep in files, since they may be last copies
     #[command(subcommand)]
     SetAside(set_aside::Command),
@@ -115,9 +124,10 @@ impl Command {
             Command::Profile { name } => {
                 Ok(packing::describe_profile(&client.get(&["databases", &name, "profile"])?))
             }
-            Command::Forget { node } => {
+            Command::Forget { node, accept_loss } => {
+                let consent = format!("accept_loss={accept_loss}");
                 let done: Forgotten =
-                    client.call(Method::POST, &["fleet", &node, "forget"], &())?;
+                    client.post_where(&consent, &["fleet", &node, "forget"], &())?;
                 let mut text = format!("forgot node {node}. The risk: {}.", done.risk);
                 if !done.at_risk.is_empty() {
                     text += &format!("\nThese may have lost commits: {}", done.at_risk.join(", "));

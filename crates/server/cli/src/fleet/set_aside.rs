@@ -35,6 +35,11 @@ pub enum Command {
         /// Print its URL at once; `rookery db show` says when it is served
         #[arg(long)]
         no_wait: bool,
+        // Off by default, since a whole state can often be had from a backup. It gives back a split
+        // database's last commits. Give it to copy rows out by hand. See journal/safe-defaults.md.
+        /// Go on though it is made from several files, and so may show part of a transaction
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Delete one, for good
     Remove {
@@ -47,10 +52,19 @@ impl Command {
     pub fn run(self, client: &Client) -> Result<Output> {
         match self {
             Command::List => Ok(describe(&client.get(&["fleet", "set-aside"])?)),
-            Command::Restore { name, from, size: size_bytes, tps, customer, no_wait } => {
+            Command::Restore {
+                name,
+                from,
+                size: size_bytes,
+                tps,
+                customer,
+                no_wait,
+                accept_loss,
+            } => {
                 let order = RestoreSetAside { name, from, size_bytes, tps, customer };
+                let consent = format!("accept_loss={accept_loss}");
                 let RestoredSetAside { created, may_be_torn } =
-                    client.call(Method::POST, &["fleet", "set-aside", "restores"], &order)?;
+                    client.post_where(&consent, &["fleet", "set-aside", "restores"], &order)?;
                 let mut output = await_restore(client, created, no_wait)?;
                 output.warning = may_be_torn.then(|| TORN.into());
                 Ok(output)

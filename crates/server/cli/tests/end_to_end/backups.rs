@@ -242,7 +242,7 @@ fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
         eventually("the node to be up", || {
             let status = run("fleet status --json");
             if status.contains("the latest disks") {
-                run("fleet forget 0");
+                run("fleet forget 0 --accept-loss");
             }
             let status: serde_json::Value = serde_json::from_str(&status).unwrap();
             (status["nodes"][0]["up"] == true).then_some(())
@@ -273,7 +273,7 @@ fn a_test_bed_neither_removes_its_originals_backups_nor_stands_in_for_them() {
         eventually("the node to be up", || {
             let status = run(index, "fleet status --json");
             if status.contains("the latest disks") {
-                run(index, "fleet forget 0");
+                run(index, "fleet forget 0 --accept-loss");
             }
             let status: serde_json::Value = serde_json::from_str(&status).unwrap();
             (status["nodes"][0]["up"] == true).then_some(())

@@ -218,7 +218,8 @@ fn a_suspension_stops_a_statement_that_came_through_another_cell() {
 
 /// All at once, through `node`.
 pub fn forget_all(cluster: &Cluster, node: usize, lost: &[usize]) {
-    let commands = lost.iter().map(|it| through(cluster, node, &format!("fleet forget {it}")));
+    let commands =
+        lost.iter().map(|it| through(cluster, node, &format!("fleet forget {it} --accept-loss")));
     thread::scope(|scope| {
         for mut command in Vec::from_iter(commands) {
             scope.spawn(move || command.output().unwrap());

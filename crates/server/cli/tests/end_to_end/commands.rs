@@ -114,7 +114,8 @@ fn the_http_api_needs_its_token_and_recognizes_a_repeated_request() {
     assert_eq!(http(&cluster, "PATCH /v1/databases/shop", &[token], r#"{"tps": 9}"#).0, 200);
     assert_eq!(http(&cluster, "GET /v1/databases/shop", &[token], "").1["tps"], 9);
     assert_eq!(http(&cluster, "GET /v1/databases", &[token], "").1[0]["name"], "shop");
-    assert_eq!(http(&cluster, "DELETE /v1/databases/shop", &[token], "").0, 200);
+    let any = [token, ("If-Match", "*")];
+    assert_eq!(http(&cluster, "DELETE /v1/databases/shop", &any, "").0, 200);
     assert_eq!(http(&cluster, "GET /v1/databases/shop", &[token], "").0, 404);
 }
 

@@ -67,6 +67,27 @@ fn dropped_databases_outlive_a_restart_of_all_nodes_and_purged_ones_are_in_no_fi
 }
 
 #[test]
+fn a_drop_or_a_rewind_that_says_not_which_database_it_means_changes_nothing() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let bearer = format!("Bearer {}", cluster.token);
+    let token = [("Authorization", bearer.as_str())];
+    cluster.create("shop");
+    cluster.run(&format!("fleet backups --to {}", cluster.dir.path().join("backups").display()));
+    cluster.run("db backup shop");
+    let before = cluster.json("db list");
+    let described = http(&cluster, "GET /openapi.json", &[], "").1;
+    for (method, path) in [("DELETE", ""), ("POST", "/rewind")] {
+        let body = if path.is_empty() { "" } else { r#"{"to": "latest"}"# };
+        let call = format!("{method} /v1/databases/shop{path}");
+        assert_eq!(http(&cluster, &call, &token, body).0, 428, "{call}");
+        let call = &described["paths"][format!("/v1/databases/{{name}}{path}")];
+        let mut parameters = call[method.to_lowercase()]["parameters"].as_array().unwrap().iter();
+        assert!(parameters.any(|it| it["name"] == "If-Match" && it["required"] == true), "{call}");
+    }
+    assert_eq!(cluster.json("db list"), before);
+}
+
+#[test]
 fn a_delete_that_a_proxy_held_back_can_be_undone_and_a_purge_needs_the_id() {
     let cluster = Cluster::start_with("--nodes 1");
     let bearer = format!("Bearer {}", cluster.token);
@@ -138,12 +159,18 @@ fn a_purge_reaches_the_files_of_a_damaged_node_unless_they_may_have_a_last_copy(
         cluster.await_up(2);
         assert!(holds_secret(&aside));
 
-        cluster.run("db drop shop --purge");
         let is_alerted = || cluster.run("fleet status").contains("set-aside-1");
         if is_forgotten {
-            eventually("the alert", || is_alerted().then_some(()));
-            assert!(holds_secret(&aside));
+            let remains = "Node 2 keeps the files of a former disk in set-aside-1";
+            cluster.refuses("db drop shop --purge", remains);
+            cluster.refuses("db undrop shop", "purged");
+            assert!(is_alerted() && holds_secret(&aside));
             fs::remove_dir_all(aside).unwrap();
+        } else {
+            let purge = cluster.command("db drop shop --purge").output().unwrap();
+            // The purge may come before the disk has left the roster.
+            let is_named = String::from_utf8_lossy(&purge.stderr).contains("set-aside-1");
+            assert!(is_named || purge.status.success() && !holds_secret(&aside), "{purge:?}");
         }
         eventually("the last byte", || (!holds_secret(&disk)).then_some(()));
         assert!(!is_alerted());

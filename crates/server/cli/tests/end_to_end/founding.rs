@@ -108,7 +108,7 @@ fn a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it() {
             // Copies go on only once the latest disks have been given up.
             let status = success(&mut machines.operator(2, "fleet status"));
             if status.contains("fleet forget 1") {
-                machines.operator(2, "fleet forget 1").output().unwrap();
+                machines.operator(2, "fleet forget 1 --accept-loss").output().unwrap();
             }
             status.matches(" up").nth(1).and_then(|_| try_sql(url, "TABLE t").ok())
         });

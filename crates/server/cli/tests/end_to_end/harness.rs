@@ -62,7 +62,8 @@ impl Cluster {
             let nodes = [0, 1, 2].map(|node| cluster.node(node));
             for (index, node) in nodes.iter().enumerate() {
                 if node["waiting_for"].as_str().is_some_and(|it| it.contains("the latest disks")) {
-                    let words = format!("fleet forget {index} --api {}", text(&node["api"]));
+                    let words =
+                        format!("fleet forget {index} --accept-loss --api {}", text(&node["api"]));
                     finish(&mut cluster.command(&words));
                 }
             }

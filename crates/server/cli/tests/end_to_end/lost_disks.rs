@@ -71,6 +71,12 @@ fn assert_both_are_at_risk(told: &str) {
     assert!(has_shop && named.contains("(the directory)"), "{told}");
 }
 
+/// Sees first that it is refused without.
+fn forget_with_consent(cluster: &Cluster, node: usize) -> String {
+    cluster.refuses(&format!("fleet forget {node}"), "these may lose commits: ");
+    cluster.run(&format!("fleet forget {node} --accept-loss"))
+}
+
 fn await_all_up(cluster: &Cluster) {
     (0..3).for_each(|node| cluster.await_up(node));
 }
@@ -142,7 +148,7 @@ fn an_empty_disk_beside_a_copy_waits_for_a_person_who_is_told_what_to_run() {
     let (_, metrics) = cluster.get(1, "/metrics", Some(&cluster.token));
     assert!(metrics.contains("rookery_blocked_by{peer=\"2\"} 1"), "{metrics}");
 
-    cluster.run("fleet forget 2");
+    forget_with_consent(&cluster, 2);
     await_all_up(&cluster);
     assert_eq!(rows(&url), "1");
     assert!(cluster.json("fleet status")["advice"].is_null());
@@ -166,7 +172,7 @@ fn an_empty_disk_after_a_power_cut_waits_until_it_is_forgotten_and_then_has_ever
 
     let reason = "nothing proves that node 0 and node 1 restarted";
     await_advice(&cluster, &url, reason, "`rookery fleet forget 2`");
-    let told = cluster.run("fleet forget 2");
+    let told = forget_with_consent(&cluster, 2);
     assert_both_are_at_risk(&told);
     await_all_up(&cluster);
     assert_eq!(rows(&url), "1 2");
@@ -193,7 +199,7 @@ fn an_empty_disk_beside_a_snapshot_waits_and_the_disk_that_was_given_up_is_set_a
     (0..3).for_each(|node| cluster.restart(node));
     await_advice(&cluster, &url, "the files of node 0 are copies", "`rookery fleet forget 1`");
 
-    cluster.run("fleet forget 1");
+    forget_with_consent(&cluster, 1);
     await_all_up(&cluster);
     sql(&url, "INSERT INTO t VALUES (3)");
     cluster.kill(1);
@@ -254,7 +260,7 @@ fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits(
     await_advice(&cluster, &url, "the latest disks of node 0 and node 1", command);
 
     cluster.refuses("fleet forget 2", "node 2 is running");
-    let told = cluster.run("fleet forget 0");
+    let told = forget_with_consent(&cluster, 0);
     assert_both_are_at_risk(&told);
     await_all_up(&cluster);
     assert_eq!(rows(&url), "1");
@@ -308,7 +314,7 @@ fn a_disk_that_returns_in_place_of_an_old_one_proves_nothing_and_then_all_replic
     restart_on(&cluster, 0, &latest);
     await_advice(&cluster, &url, "the latest disks of node 1,", "`rookery fleet forget 1`");
 
-    cluster.run("fleet forget 1");
+    forget_with_consent(&cluster, 1);
     await_all_up(&cluster);
     assert_eq!(rows_at_each_leader(&cluster, &url), ["1 2"; 3]);
 }
@@ -318,7 +324,7 @@ fn a_disk_that_returns_in_place_of_an_old_one_proves_nothing_and_then_all_replic
 fn a_disk_that_returns_after_two_old_ones_were_accepted_takes_up_their_history() {
     let cluster = Cluster::start();
     let (url, latest) = lose_a_term_from_two_disks(&cluster);
-    cluster.run("fleet forget 0");
+    forget_with_consent(&cluster, 0);
     await_all_up(&cluster);
     sql(&url, "INSERT INTO t VALUES (3)");
     sql(&url, "INSERT INTO t VALUES (4)");
@@ -340,9 +346,9 @@ fn two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough() 
     let told = refusal(&cluster, &url, 0);
     assert!(told.ends_with("run `rookery fleet forget 1` and `rookery fleet forget 2`"), "{told}");
 
-    cluster.run("fleet forget 1");
+    forget_with_consent(&cluster, 1);
     assert!(
-        cluster.run("fleet forget 2").ends_with("may have lost commits: (the directory), shop")
+        forget_with_consent(&cluster, 2).ends_with("may have lost commits: (the directory), shop")
     );
     sql(&url, "INSERT INTO t VALUES (2)");
     assert!(cluster.run("fleet audit SALVAGE").contains("2 partitions have lost all their other"));
@@ -406,8 +412,8 @@ fn a_database_that_no_mirror_remembers_is_told_whom_it_waits_for_and_goes_on_wit
         assert!(told.ends_with("`rookery fleet forget 1` and `rookery fleet forget 2`"), "{told}");
     }
 
-    cluster.run("fleet forget 1");
-    cluster.run("fleet forget 2");
+    forget_with_consent(&cluster, 1);
+    forget_with_consent(&cluster, 2);
     assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
 }
 
@@ -431,7 +437,8 @@ fn the_last_replica_goes_on_after_a_move_that_it_missed() {
     cluster.restart(last);
     let at_last = api(last);
     for node in [second, joiner] {
-        let forget = || cluster.command(&format!("fleet forget {node} {at_last}")).output();
+        let forget =
+            || cluster.command(&format!("fleet forget {node} --accept-loss {at_last}")).output();
         eventually("the forget", || forget().unwrap().status.success().then_some(()));
     }
     let url = cluster.url_at(&url, last);

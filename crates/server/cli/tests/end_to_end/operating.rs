@@ -207,7 +207,8 @@ fn replicas_are_compared_on_command() {
     let (one, all) = (cluster.json("fleet verify shop"), cluster.json("fleet verify"));
     assert!(one["bytes"].as_u64().unwrap() > 1_000_000, "{one}");
     assert_eq!(all["databases"], 1);
-    assert_eq!(cluster.json("fleet status")["alerts"], serde_json::json!([]));
+    let alerts = cluster.json("fleet status")["alerts"].take();
+    assert!(text(&alerts[0]).starts_with("No backups") && alerts[1].is_null(), "{alerts}");
     cluster.refuses("fleet verify nothing", "there is no database");
 }
 
@@ -236,4 +237,19 @@ fn a_statement_that_waits_for_long_is_logged_with_what_it_waits_for_and_goes_on(
     holder.batch_execute("COMMIT").unwrap();
     assert_eq!(waiting.join().unwrap().unwrap(), 1);
     assert_eq!(sql(&url, "SELECT n FROM t"), "2");
+}
+
+#[test]
+fn a_fleet_says_so_while_no_backups_are_scheduled() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let place = cluster.dir.path().join("backups");
+    for (options, is_off) in
+        [("", true), (&format!("--to {}", place.display()), false), ("--every never", true)]
+    {
+        cluster.run(&format!("fleet backups {options}"));
+        assert_eq!(cluster.run("fleet status").contains("ALERT: No backups"), is_off, "{options}");
+        let (_, metrics) = cluster.get(0, "/metrics", Some(&cluster.token));
+        let series = format!("\nrookery_fleet_backups_off {}\n", u8::from(is_off));
+        assert!(metrics.contains(&series), "{metrics}");
+    }
 }

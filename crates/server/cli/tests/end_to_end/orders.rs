@@ -19,7 +19,7 @@ fn a_drop_that_waited_in_a_paused_nodes_socket_spares_the_next_database_of_that_
     cluster.signal(3, Signal::STOP);
     let mut socket = TcpStream::connect(text(&paused["api"]).replace("http://", "")).unwrap();
     let head = format!("Host: db\r\nConnection: close\r\nAuthorization: Bearer {}", cluster.token);
-    write!(socket, "DELETE /v1/databases/shop HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    write!(socket, "DELETE /v1/databases/shop HTTP/1.1\r\n{head}\r\nIf-Match: *\r\n\r\n").unwrap();
     eventually("the pause to be noticed", || {
         (cluster.json("fleet status")["nodes"][3]["answers"] == false).then_some(())
     });
@@ -93,6 +93,7 @@ fn hold_up(cluster: &Cluster, call: &str, body: &str) -> impl FnOnce() -> String
     let mut socket =
         TcpStream::connect(text(&cluster.node(2)["api"]).replace("http://", "")).unwrap();
     let head = format!("Host: db\r\nConnection: close\r\nAuthorization: Bearer {}", cluster.token);
+    let head = head + "\r\nIf-Match: *";
     write!(socket, "{call} HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len() + 1)
         .unwrap();
     // So that the head has been read before anything else is ordered.

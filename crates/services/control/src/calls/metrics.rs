@@ -52,6 +52,11 @@ impl Control {
             measure_packing(&overview.nodes, &mut page);
             self.measure_roster(&mut page);
             self.measure_zones(&mut page);
+            page.flag(
+                "fleet_backups_off",
+                "Whether no backups are scheduled",
+                self.lacks_backups(),
+            );
             let help = "Databases whose older backups cannot be removed";
             page.count("fleet_backups_unpruned", help, unpruned(&self.mirror).len());
         }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
-    Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
+    Autopilot, Consent, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName,
+    NodeStatus,
 };
 use crate::cells::CellRequest;
 use crate::node::agent::{Report, Request};
@@ -20,6 +21,8 @@ use crate::{Control, Error, Result, directory};
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const CELL_PATIENCE: Duration = Duration::from_secs(3);
 
+const NO_BACKUPS: &str = "No backups are scheduled, so a dropped table or the loss of most disks \
+                          cannot be undone. Run `rookery fleet backups --to PLACE --every 1d`";
 const RISK: &str = "if a node that remains came back with an old disk, commits that only the \
                     forgotten node still had are lost. A partition that is left with one \
                     replica goes on from that, and loses the commits that it lacks";
@@ -60,17 +63,26 @@ impl Control {
     }
 
     pub async fn fleet_status(&self) -> FleetStatus {
-        let (fleet, alerts) = tokio::join!(biased; self.status_of_nodes(), self.alerts());
+        let (fleet, mut alerts) = tokio::join!(biased; self.status_of_nodes(), self.alerts());
+        alerts.extend(self.lacks_backups().then(|| NO_BACKUPS.into()));
         FleetStatus { alerts, ..fleet }
     }
 
     /// Those of the nodes that answer.
-    async fn alerts(&self) -> Vec<String> {
+    pub(crate) async fn alerts(&self) -> Vec<String> {
         let cells = self.agent.cells();
         let answers = self.agent.ask_cells::<Vec<_>>(cells, &CellRequest::Alerts, CELL_PATIENCE);
         // Each replica of a partition raises its alerts.
         let alerts = answers.await.into_iter().flat_map(|(_, alerts)| alerts).flatten();
         Vec::from_iter(BTreeSet::from_iter(alerts))
+    }
+
+    /// A mirror that has not caught up, or has yet to hear from the root, may only lack the schedule.
+    pub(crate) fn lacks_backups(&self) -> bool {
+        let is_known = self.mirror.has_caught_up()
+            && (self.agent.is_alone() || !self.mirror.read().cells.is_empty());
+        let mirror = self.mirror.read();
+        is_known && mirror.fleet_settings.backups.as_ref().is_none_or(|it| it.period.is_none())
     }
 
     pub(crate) async fn alerts_here(&self) -> Vec<String> {
@@ -199,19 +211,9 @@ impl Control {
     }
 
     /// Tells every node that answers to stop waiting for the disks of `node` that do not.
-    pub async fn forget(&self, node: &str) -> Result<Forgotten> {
-        let Disks { known: mut roster, mut running, mut doubted } = self.disks_here().await;
-        let mut silent = BTreeMap::new();
-        for (cell, theirs) in
-            self.agent.ask_cells(self.agent.other_cells(), &CellRequest::Disks, CELL_PATIENCE).await
-        {
-            silent.extend(theirs.is_err().then(|| (cell, self.agent.contacts(cell))));
-            let theirs =
-                theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
-            roster.extend(theirs.known);
-            running.extend(theirs.running);
-            doubted.extend(theirs.doubted);
-        }
+    pub async fn forget(&self, node: &str, consent: Consent) -> Result<Forgotten> {
+        let (Disks { known: mut roster, running, doubted }, mut silent) =
+            self.disks_everywhere().await;
         let is_meant = |info: &&NodeInfo| info.name == node;
         let disks: BTreeSet<NodeId> = roster.iter().filter(is_meant).map(|info| info.id).collect();
         let gone: Vec<NodeId> = disks.difference(&running).copied().collect();
@@ -224,8 +226,16 @@ impl Control {
             )));
         }
         let (call, _open) = self.agent.current_call();
+        let given_up = GivenUp { gone, doubted, call: call.clone() };
+        let silent_cells = BTreeSet::from_iter(silent.keys().copied());
+        if let Some(risk) = self.unaccepted_risk(&given_up, consent, silent_cells).await {
+            return Err(Error::unconsented(&format!("node {node} is not forgotten, since {risk}")));
+        }
         self.agent.confirm(&call, || None).await?;
-        let cell_rpc = CellRequest::Forget(GivenUp { gone, doubted, call: call.clone() });
+        let cell_rpc = match consent.accept_loss {
+            true => CellRequest::Forget(given_up),
+            false => CellRequest::ForgetIfSafe(given_up),
+        };
         let tell = async |cell| {
             let patience =
                 if silent.contains_key(&cell) { CELL_PATIENCE } else { CHANGE_PATIENCE * 2 };
@@ -233,14 +243,8 @@ impl Control {
             (cell, told.await)
         };
         let mut answers = join_all(self.agent.cells().into_iter().map(&tell)).await;
-        for (cell, _) in
-            answers.iter().filter(|(cell, told)| told.is_err() && Some(*cell) != self.cell())
-        {
-            let is_its_node = self.agent.contacts(*cell).iter().any(|it| it.name == node);
-            if is_its_node && self.agent.is_forgotten(*cell).await {
-                self.give_up_cell(*cell).await?;
-            }
-        }
+        let untold = answers.iter().filter(|(_, told)| told.is_err()).map(|&(cell, _)| cell);
+        self.give_up_cells_of(node, untold.collect()).await?;
         // Nothing is left to tell a cell that has been given up.
         let listed = self.agent.cells();
         answers.retain(|(cell, _)| listed.contains(cell));
@@ -260,6 +264,12 @@ impl Control {
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         let at_risk = Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten()));
+        // FORGET-3. Other nodes may have been told.
+        if !consent.accept_loss && !at_risk.is_empty() {
+            return Err(Error::Unavailable(format!(
+                "not every node has forgotten node {node}, since by now commits may be lost; run this again"
+            )));
+        }
         Ok(Forgotten {
             node: node.into(),
             not_told: (others.difference(&told).cloned())
@@ -275,6 +285,17 @@ impl Control {
     /// What is no database is in brackets. Another cell's is not in the mirror.
     fn may_be_split(&self, name: &str) -> bool {
         !name.starts_with('(') && self.mirror.record(name).is_none_or(|it| it.partitions.len() > 1)
+    }
+
+    /// Those of the `silent` cells of which `node` was the last to be forgotten.
+    async fn give_up_cells_of(&self, node: &str, silent: Vec<CellId>) -> Result<()> {
+        for cell in silent.into_iter().filter(|&cell| Some(cell) != self.cell()) {
+            let is_its_node = self.agent.contacts(cell).iter().any(|it| it.name == node);
+            if is_its_node && self.agent.is_forgotten(cell).await {
+                self.give_up_cell(cell).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn give_up_cell(&self, cell: CellId) -> Result<()> {
@@ -305,6 +326,23 @@ impl Control {
         Ok(())
     }
 
+    /// With the contacts of each cell that does not answer.
+    async fn disks_everywhere(&self) -> (Disks, BTreeMap<CellId, Vec<NodeInfo>>) {
+        let Disks { mut known, mut running, mut doubted } = self.disks_here().await;
+        let mut silent = BTreeMap::new();
+        for (cell, theirs) in
+            self.agent.ask_cells(self.agent.other_cells(), &CellRequest::Disks, CELL_PATIENCE).await
+        {
+            silent.extend(theirs.is_err().then(|| (cell, self.agent.contacts(cell))));
+            let theirs =
+                theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
+            known.extend(theirs.known);
+            running.extend(theirs.running);
+            doubted.extend(theirs.doubted);
+        }
+        (Disks { known, running, doubted }, silent)
+    }
+
     pub(crate) async fn disks_here(&self) -> Disks {
         let mut known = BTreeMap::new();
         let mut note = |node: NodeInfo| known.insert((node.id, node.name.clone()), node);
@@ -321,8 +359,8 @@ impl Control {
     }
 
     /// Returns the names of the nodes that were told, each with the databases that it knows to be at risk.
-    pub(crate) async fn forget_here(&self, disks: GivenUp) -> Vec<(String, Vec<String>)> {
-        let answers = self.agent.ask_all(&Request::Forget(disks), CHANGE_PATIENCE).await;
+    pub(crate) async fn forget_here(&self, order: Request) -> Vec<(String, Vec<String>)> {
+        let answers = self.agent.ask_all(&order, CHANGE_PATIENCE).await;
         answers.into_iter().filter_map(|(node, at_risk)| Some((node.name, at_risk.ok()?))).collect()
     }
 

@@ -8,7 +8,9 @@ use rookery_runtime::NodeInfo;
 use serde::{Deserialize, Serialize};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
-use crate::api::{CreateDatabase, RestoreSetAside, RestoredSetAside, SetAside, SetAsideReplica};
+use crate::api::{
+    Consent, CreateDatabase, RestoreSetAside, RestoredSetAside, SetAside, SetAsideReplica,
+};
 use crate::cells::CellRequest;
 use crate::directory::Restore;
 use crate::node::agent;
@@ -124,11 +126,20 @@ impl Control {
     pub async fn restore_set_aside(
         &self,
         order: RestoreSetAside,
+        consent: Consent,
         request_key: Option<&[u8]>,
     ) -> Result<RestoredSetAside> {
         let RestoreSetAside { name, from, size_bytes, tps, customer } = order;
         let all = self.set_aside_everywhere().await?;
         let parts = all.parts(all.find(&from)?)?;
+        let may_be_torn = parts.len() > 1;
+        if may_be_torn && !consent.accept_loss {
+            return Err(Error::unconsented(&format!(
+                "{name} is not restored, since the files {} may be from different moments, and it \
+                 may then show part of a transaction",
+                Vec::from_iter(parts.iter().map(|it| it.id())).join(", ")
+            )));
+        }
         let stored_bytes: u64 = parts.iter().map(|it| it.file.bytes).sum();
         if size_bytes.is_some_and(|size_bytes| size_bytes < stored_bytes) {
             let stored = ByteSize(stored_bytes).display().si();
@@ -142,7 +153,7 @@ impl Control {
         let restore =
             Restore { backup_job, granted_tps: quota.tps, stored_bytes, partitions: parts.len() };
         let created = self.create(&Scope::Operator, order, request_key, Some(restore)).await?;
-        Ok(RestoredSetAside { created, may_be_torn: parts.len() > 1 })
+        Ok(RestoredSetAside { created, may_be_torn })
     }
 
     async fn set_aside_everywhere(&self) -> Result<SetAsideFiles> {

@@ -17,8 +17,9 @@ use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
 use crate::names::Label;
-use crate::node::agent::Agent;
+use crate::node::agent::{Agent, Request};
 use crate::orders::Call;
+use crate::recovery::lost_disks::GivenUp;
 use crate::recovery::strays::Lists;
 use crate::{Control, Error, Result, Scope};
 
@@ -88,6 +89,10 @@ pub enum CellRequest {
     Steer(Label, NodeId),
     /// `Vec<bool>`, from format 7: whether the cell has a tenant with each of these labels.
     Screen(Vec<Label>),
+    /// `Risks`. From format 12 on, like the next.
+    Risks(GivenUp),
+    /// As `Forget`, but a node that knows of any has given nothing up.
+    ForgetIfSafe(GivenUp),
 }
 
 pub struct Runner(Arc<Control>);
@@ -120,7 +125,13 @@ impl Service for Runner {
                 Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),
                 Ok(CellRequest::SetAside) => reply(Ok(control.set_aside_here().await)),
                 Ok(CellRequest::Disks) => reply(Ok(control.disks_here().await)),
-                Ok(CellRequest::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
+                Ok(CellRequest::Risks(disks)) => reply(Ok(agent.risks_here(disks).await)),
+                Ok(CellRequest::Forget(disks)) => {
+                    reply(Ok(control.forget_here(Request::Forget(disks)).await))
+                }
+                Ok(CellRequest::ForgetIfSafe(disks)) => {
+                    reply(Ok(control.forget_here(Request::ForgetIfSafe(disks)).await))
+                }
                 Ok(CellRequest::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
                 Ok(CellRequest::Claims(partitions)) => reply(agent.claims_here(partitions).await),
                 Ok(CellRequest::Candidacies(home, ids)) => {

@@ -17,7 +17,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
-use crate::api::{AuditEntry, DropQuery, Failure, RestoreFleetQuery};
+use crate::api::{AuditEntry, Consent, DropQuery, Failure, RestoreFleetQuery};
 use crate::calls::{CHANGE_PATIENCE, CHECK_PATIENCE};
 use crate::{Bearer, Control, Error, Result, Scope};
 
@@ -171,7 +171,9 @@ fn unauthorized() -> Response {
 fn details(uri: &Uri, body: &[u8]) -> String {
     let purge = Query::<DropQuery>::try_from_uri(uri).is_ok_and(|it| it.purge);
     let partial = Query::<RestoreFleetQuery>::try_from_uri(uri).is_ok_and(|it| it.partial);
-    let flags = [purge.then(|| "purge=true".into()), partial.then(|| "partial=true".into())];
+    let accept_loss = Query::<Consent>::try_from_uri(uri).is_ok_and(|it| it.accept_loss);
+    let flags = [("purge", purge), ("partial", partial), ("accept_loss", accept_loss)];
+    let flags = flags.map(|(name, is_set)| is_set.then(|| format!("{name}=true")));
     let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
     let detail = |&name: &&str| {
         let value = serde_json::from_str::<Option<Value>>(fields.get(name)?.get()).ok()??;

@@ -6,6 +6,7 @@
 mod access;
 mod body;
 mod openapi;
+mod precondition;
 mod relay;
 mod routes;
 
@@ -30,7 +31,7 @@ type Shared = State<Arc<Control>>;
 pub fn router(control: Arc<Control>) -> Router {
     Router::from(routes::guarded())
         .fallback(async || Error::NotFound("there is no such call".into()))
-        .layer(from_fn(relay::heed_precondition))
+        .layer(from_fn(precondition::heed))
         .layer(from_fn_with_state(control.clone(), relay::relay))
         .layer(from_fn_with_state(control.clone(), access::guard))
         .layer(from_fn_with_state(control.clone(), relay::keep_open))

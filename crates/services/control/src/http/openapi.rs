@@ -15,7 +15,7 @@ const TOKEN: &str = "token";
 const OPTIONS: &str = "With `?cell=N`, a call that names no database is answered in that cell. With \
                        `If-Match: \"ID\"`, one that changes a database is refused with 412 unless that \
                        has this `id`. So it cannot reach a later one of the same name, however long \
-                       a proxy holds it back. A purge is refused with 428 without it, and to a purge or an \
+                       a proxy holds it back. A drop or a rewind is refused with 428 without it. To a purge or an \
                        undrop it also says which of the dropped databases of that name is meant.";
 const FAILURES: &str = "A status from 400 to 499 means that nothing changed. After 503 the call may \
                         or may not have been carried out, and is safe to repeat.";

@@ -19,7 +19,7 @@ use tower::ServiceExt;
 use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::calls::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::cells::CellRequest;
-use crate::orders::{BACKLOG_TIME, Call, MEANT};
+use crate::orders::{BACKLOG_TIME, Call};
 use crate::{Control, Error, Result};
 
 const RESPONSE_BYTES_MAX: usize = 128 << 20;
@@ -55,19 +55,6 @@ pub async fn keep_open(State(control): Shared, request: Request, next: Next) -> 
         response.headers_mut().insert(header::RETRY_AFTER, BACKLOG_TIME.as_secs().into());
     }
     response
-}
-
-/// ORDER-6. As in HTTP, the id may be in quotes, and `*` is any. A restore names its source.
-pub async fn heed_precondition(request: Request, next: Next) -> Response {
-    let meant = request.headers().get(header::IF_MATCH).filter(|it| *it != "*");
-    match meant.filter(|_| database_in(request.uri()).is_some() || request.uri() == "/v1/restores")
-    {
-        Some(meant) => {
-            let id = String::from_utf8_lossy(meant.as_bytes()).trim_matches('"').to_owned();
-            MEANT.scope(id, next.run(request)).await
-        }
-        None => next.run(request).await,
-    }
 }
 
 pub async fn relay(State(control): Shared, request: Request, next: Next) -> Result<Response> {
@@ -129,7 +116,7 @@ pub async fn relay(State(control): Shared, request: Request, next: Next) -> Resu
 }
 
 /// The dot in the name of a rewind is all that a name can have escaped.
-fn database_in(uri: &Uri) -> Option<String> {
+pub fn database_in(uri: &Uri) -> Option<String> {
     uri.path()
         .strip_prefix("/v1/databases/")?
         .split('/')

@@ -11,6 +11,7 @@ use axum::{Extension, Json};
 
 use super::body::Body;
 use super::openapi::does;
+use super::precondition::IfMatch;
 use super::{LAYOUT_BYTES_MAX, Shared};
 use crate::api::*;
 use crate::orders::MEANT;
@@ -158,15 +159,19 @@ async fn drop_database(
     Extension(scope): Within,
     Path(name): Name,
     Query(query): Query<DropQuery>,
-) -> Answer<Database> {
-    let dropped = match query.purge {
-        false => control.drop_database(&scope, &name).await,
-        true if MEANT.try_with(|_| ()).is_err() => Err(Error::Unidentified(
+    _: IfMatch,
+) -> Answer<Dropped> {
+    if !query.purge {
+        let database = control.drop_database(&scope, &name).await?;
+        return Ok(Json(Dropped { database, remains: Vec::new() }));
+    }
+    if MEANT.try_with(|_| ()).is_err() {
+        return Err(Error::Unidentified(
             "a purge cannot be undone, so it needs the database's `id` in If-Match".into(),
-        )),
-        true => control.purge_database(&scope, &name).await,
-    };
-    dropped.map(Json)
+        ));
+    }
+    let database = control.purge_database(&scope, &name).await?;
+    Ok(Json(Dropped { database, remains: control.remains_of_purges().await }))
 }
 
 async fn undrop(
@@ -304,6 +309,7 @@ async fn rewind(
     State(control): Shared,
     Extension(scope): Within,
     Path(name): Name,
+    _: IfMatch,
     headers: HeaderMap,
     Body(order): Body<RewindDatabase>,
 ) -> Answer<Database> {
@@ -391,8 +397,12 @@ async fn undrain(State(control): Shared, Path(node): Name) -> Answer<()> {
     control.set_draining(&node, false).await.map(Json)
 }
 
-async fn forget(State(control): Shared, Path(node): Name) -> Answer<Forgotten> {
-    control.forget(&node).await.map(Json)
+async fn forget(
+    State(control): Shared,
+    Path(node): Name,
+    Query(consent): Query<Consent>,
+) -> Answer<Forgotten> {
+    control.forget(&node, consent).await.map(Json)
 }
 
 async fn list_set_aside(State(control): Shared) -> Answer<SetAside> {
@@ -401,11 +411,12 @@ async fn list_set_aside(State(control): Shared) -> Answer<SetAside> {
 
 async fn restore_set_aside(
     State(control): Shared,
+    Query(consent): Query<Consent>,
     headers: HeaderMap,
     Body(order): Body<RestoreSetAside>,
 ) -> Answer<RestoredSetAside> {
     let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.restore_set_aside(order, request_key).await.map(Json)
+    control.restore_set_aside(order, consent, request_key).await.map(Json)
 }
 
 async fn remove_set_aside(

@@ -17,7 +17,7 @@ use rookery_runtime::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{AuditEntry, AuditQuery};
+use crate::api::{AuditEntry, AuditQuery, Consent};
 use crate::bootstrap::Bootstrapper;
 use crate::cells::Joining;
 use crate::clock::CellClock;
@@ -95,6 +95,10 @@ pub enum Request {
     AwaitsRoom,
     /// `Option<Quarantine>`: why this node has barred that disk, if it has. From format 10 on.
     Bar(NodeId),
+    /// `Vec<String>`: the databases that may lose commits if those are given up. From format 12 on, like the next.
+    Risks(GivenUp),
+    /// As `Forget`, but it gives nothing up if there are any.
+    ForgetIfSafe(GivenUp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -158,6 +162,8 @@ pub struct Agent {
     returners: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` or `returners` is changed and written, so that the disk gets the changes in order.
     forgetting: tokio::sync::Mutex<()>,
+    /// Held from when an order without consent is judged until it is carried out (FORGET-3).
+    judging: tokio::sync::Mutex<()>,
 }
 
 impl Service for Agent {
@@ -175,7 +181,11 @@ impl Service for Agent {
                 }
                 Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
                 Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),
-                Ok(Request::Forget(disks)) => reply(self.forget(disks).await),
+                Ok(Request::Risks(disks)) => reply(Ok(self.databases_at_risk(&disks).await)),
+                Ok(Request::Forget(disks)) => reply(self.forget(disks, Consent::GIVEN).await),
+                Ok(Request::ForgetIfSafe(disks)) => {
+                    reply(self.forget(disks, Consent::WITHHELD).await)
+                }
                 Ok(Request::LastMembers(ids)) => reply(Ok(self.cluster.last_members(ids).await)),
                 Ok(Request::Claims(ids)) => reply(Ok(self.cluster.claims(ids).await)),
                 Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
@@ -267,6 +277,7 @@ impl Agent {
             forgotten,
             returners,
             forgetting,
+            judging: Default::default(),
         }))
     }
 
@@ -447,8 +458,12 @@ impl Agent {
         stopped.len()
     }
 
-    async fn forget(&self, disks: GivenUp) -> Result<Vec<String>> {
+    async fn forget(&self, disks: GivenUp, consent: Consent) -> Result<Vec<String>> {
+        let _alone = if consent.accept_loss { None } else { Some(self.judging.lock().await) };
         let at_risk = self.databases_at_risk(&disks).await;
+        if !consent.accept_loss && !at_risk.is_empty() {
+            return Ok(at_risk);
+        }
         let GivenUp { gone: nodes, doubted, call } = &disks;
         let asked_at = self.cluster.env().now();
         self.confirm(call, || None).await?;

@@ -7,14 +7,27 @@
 //!     that they held has been rebuilt.
 //! FORMER-3. But every partition must have gone on without that disk by proof: some node has barred it as replaced,
 //!     and none as forgotten. If not, they may have the last copy of some commits, and an alert says so.
+//! FORMER-4. While they are there, an alert names them, and so does the answer to each purge.
+
+use std::time::Duration;
 
 use rookery_cluster::Quarantine;
 use rookery_runtime::NodeId;
 use serde::de::DeserializeOwned;
 
+use crate::Control;
 use crate::directory::{self, DropRequest};
 use crate::node::agent::{Agent, Report, Request};
 use crate::node::node_sync::PATIENCE;
+
+/// Only the alerts about such files have these words, in every release.
+const KEEPS: &str = "keeps the files of a former disk in";
+const NEEDED: &str = "They may have rows of purged databases, but also the last copy of some commits. \
+                      Delete them if nothing is missing";
+const UNJUDGED: &str =
+    "They are damaged, and go once they have been rebuilt and any database has been purged";
+const REMOVAL_ATTEMPTS_MAX: usize = 5;
+const REMOVAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// A directory of the node's with the log and the store of an earlier identity.
 #[derive(Clone)]
@@ -22,6 +35,22 @@ pub struct FormerFiles {
     pub name: String,
     /// `None` if the identity cannot be read.
     pub disk: Option<NodeId>,
+}
+
+impl Control {
+    /// FORMER-4, of the nodes that answer. Files that may be about to go are given a moment.
+    pub async fn remains_of_purges(&self) -> Vec<String> {
+        let mut remains = self.alerts().await;
+        for _ in 0..REMOVAL_ATTEMPTS_MAX {
+            if remains.iter().any(|it| it.ends_with(UNJUDGED)) {
+                self.cluster.env().sleep(REMOVAL_PAUSE).await;
+                self.tell_all(Request::Sweep).await;
+                remains = self.alerts().await;
+            }
+        }
+        remains.retain(|it| it.contains(KEEPS));
+        remains
+    }
 }
 
 impl Agent {
@@ -42,13 +71,10 @@ impl Agent {
     }
 
     pub fn former_files_alerts(&self) -> Vec<String> {
-        let (mut all, node) = (self.machine.former_files(), self.me().name);
-        all.retain(|it| self.needed_files.lock().contains(&it.name));
+        let (all, node) = (self.machine.former_files(), self.me().name);
         let alert = |FormerFiles { name, .. }| {
-            format!(
-                "Node {node} keeps the files of a former disk in {name}. They may have rows of purged \
-                 databases, but also the last copy of some commits. Delete them if nothing is missing"
-            )
+            let fate = if self.needed_files.lock().contains(&name) { NEEDED } else { UNJUDGED };
+            format!("Node {node} {KEEPS} {name}. {fate}")
         };
         all.into_iter().map(alert).collect()
     }

@@ -17,8 +17,6 @@ use crate::node::agent::{self, Agent, Report, Request};
 use crate::node::local_state::Keyspace;
 use crate::node::node_sync::PATIENCE;
 use crate::orders::Call;
-use crate::placement::Health;
-use crate::record::PartitionRecord;
 use crate::{Control, Error, Result};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -177,29 +175,6 @@ impl Agent {
         };
         let noted = self.cluster.env().timeout(PEER_PATIENCE, noted).await;
         noted.err().map(|_| "its disk, to note that it has caught up".into())
-    }
-
-    /// The databases of which this node can tell that they may lose commits with those disks.
-    pub async fn databases_at_risk(&self, GivenUp { gone, doubted, .. }: &GivenUp) -> Vec<String> {
-        let disks = [&gone[..], doubted].concat();
-        let here = BTreeSet::from_iter(self.cluster.at_risk_without(disks).await);
-        // No node is left to speak for a partition that has lost every replica.
-        let health = self.health(BTreeSet::new());
-        let is_lost = |node: &NodeId| gone.contains(node) || health(*node) == Health::Forgotten;
-        let is_at_risk = |it: &PartitionRecord| {
-            here.contains(&it.id)
-                || it.replicas.iter().any(|node| gone.contains(node))
-                    && it.replicas.iter().all(is_lost)
-        };
-        let mut tenants = self.mirror.tenants();
-        tenants.retain(|tenant| tenant.partitions.iter().any(is_at_risk));
-        let listed =
-            BTreeSet::from_iter(tenants.iter().flat_map(|it| &it.partitions).map(|it| it.id));
-        let unlisted = here.difference(&listed).map(|id| match id.is_directory() {
-            true => "(the directory)".to_owned(),
-            false => format!("(partition {})", id.0),
-        });
-        tenants.iter().map(|tenant| tenant.name.to_string()).chain(unlisted).collect()
     }
 
     /// The names of the nodes without which, or without whose former disks, some partition here cannot serve.

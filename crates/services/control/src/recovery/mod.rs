@@ -5,5 +5,6 @@ pub mod disposal;
 pub mod former_files;
 pub mod lost_disks;
 pub mod rebuilding;
+pub mod risks;
 pub mod salvage;
 pub mod strays;

@@ -96,7 +96,7 @@ impl Attack<'_> {
         let (token, length) = (&self.status.token, body.len());
         let head = format!(
             "{method} {path} HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\
-            authorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
+            authorization: Bearer {token}\r\nif-match: *\r\ncontent-length: {length}\r\n\r\n"
         );
         [head.into_bytes(), body].concat()
     }

@@ -309,6 +309,7 @@ impl Session {
         let Offender { api_address, token, .. } = &*self.offender;
         let head = format!(
             "{} HTTP/1.1\r\nhost: a\r\nconnection: close\r\nauthorization: Bearer {token}\r\n\
+             if-match: *\r\n\
              content-type: application/json\r\ncontent-length: {}\r\n\r\n",
             String::from_utf8_lossy(&call.concat()),
             body.iter().map(Bytes::len).sum::<usize>()

@@ -222,7 +222,13 @@ fn no_spelling_of_a_change_hides_it_from_the_audit_log() {
     let cluster = Cluster::start_with("--nodes 1");
     let bearer = format!("Bearer {}", cluster.token);
     let call = |call, body: &str| {
-        crate::commands::http(&cluster, call, &[("Authorization", &*bearer)], body).0
+        crate::commands::http(
+            &cluster,
+            call,
+            &[("Authorization", &*bearer), ("If-Match", "*")],
+            body,
+        )
+        .0
     };
     cluster.create("payroll");
     assert_eq!(call("DELETE /v1/databases/p%61yroll", ""), 200);

@@ -78,9 +78,42 @@ fn with_no_options_nothing_on_any_link_can_be_read() {
             assert!(!tap.saw(private), "{private}");
         }
     }
-    // A driver that does not ask for TLS shows its rows, and so that a tap works. Never its password.
+    // On the node's own machine a driver may do without TLS. It shows its rows, and so that a tap works. Never its password.
     assert_eq!(sql(&url, "select a from t"), "a private matter");
     assert!(driver.saw("a private matter") && !driver.saw(password(&url)));
+}
+
+/// A balancer on the node's own machine says who its client is.
+#[test]
+fn sql_from_another_machine_needs_tls_unless_the_operator_allows_otherwise() {
+    const AUTHENTICATION: u8 = b'R';
+    let machines = Machines::new();
+    let answer_to = |client: [u8; 4]| {
+        let addresses = [&client[..], &[127, 0, 0, 1, 0, 1, 0, 1]].concat();
+        let startup = b"\0\0\0\x21\0\x03\0\0user\0shop\0database\0shop\0\0";
+        let mut socket = TcpStream::connect(machines.address(0, 1)).unwrap();
+        let opening = [b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c", &addresses[..], startup].concat();
+        socket.write_all(&opening).unwrap();
+        let mut answer = vec![0];
+        socket.read_exact(&mut answer).unwrap();
+        if answer[0] != AUTHENTICATION {
+            _ = socket.read_to_end(&mut answer);
+        }
+        answer
+    };
+    let options = "--proxies 127.0.0.1 --public-address db.example.com:5432";
+    let (node, url) = machines.start_alone(options);
+    assert!(url.ends_with("/shop?sslmode=require"), "{url}");
+    for client in [[10, 0, 0, 1], [192, 168, 0, 1], [203, 0, 113, 9]] {
+        assert!(holds(&answer_to(client), "no connections without TLS"), "{client:?}");
+    }
+    assert_eq!(answer_to([127, 0, 0, 1]), [AUTHENTICATION]);
+
+    drop(node);
+    let own = "--data-dir disk --advertise 127.0.0.1 --secret-file secret";
+    let _node = machines.start_with(0, &format!("{own} {options} --plain-sql private"));
+    eventually("a login", || (answer_to([10, 0, 0, 1]) == [AUTHENTICATION]).then_some(()));
+    assert!(holds(&answer_to([203, 0, 113, 9]), "no connections without TLS"));
 }
 
 #[test]

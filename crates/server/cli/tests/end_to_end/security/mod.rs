@@ -14,7 +14,9 @@ use std::process::Command;
 fn plain_http(address: &str, call: &str, token: Option<&str>) -> String {
     let bearer = token.map_or(String::new(), |token| format!("authorization: Bearer {token}\r\n"));
     let (mut socket, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
-    let head = format!("{call} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n{bearer}\r\n");
+    let head = format!(
+        "{call} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\nif-match: *\r\n{bearer}\r\n"
+    );
     socket.write_all(head.as_bytes()).unwrap();
     socket.read_to_string(&mut answer).unwrap();
     answer

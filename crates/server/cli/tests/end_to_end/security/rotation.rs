@@ -264,3 +264,28 @@ fn nodes_that_missed_a_revocation_and_reach_no_directory_show_that_token_no_flee
     eventually("the first token", || status().output().unwrap().status.success().then_some(()));
     refusal(status().env("ROOKERY_TOKEN", text(&issued["token"])), "token");
 }
+
+#[test]
+fn a_guessable_secret_is_refused_unless_it_is_being_replaced() {
+    let machines = Machines::new();
+    let options = "--data-dir disk --advertise 127.0.0.1 --secret-file secret";
+    let start =
+        || machines.command(0, &format!("node --listen {} {options}", machines.address(0, 0)));
+    fs::rename(machines.path("secret"), machines.path("good")).unwrap();
+    fs::write(machines.path("secret"), "hunter2").unwrap();
+    refusal(&mut machines.command(0, "init --secret-file secret"), "easy to guess");
+    refusal(&mut start(), "put a new one in secret.next");
+    fs::write(machines.path("secret.next"), "a".repeat(64)).unwrap();
+    refusal(&mut start(), "secret.next is easy to guess");
+
+    // Its directory is made under the guessable secret, as an earlier release's would be.
+    fs::copy(machines.path("good"), machines.path("secret.next")).unwrap();
+    let node = machines.start_with(0, options);
+    success(&mut machines.command(0, "init --secret-file good"));
+    let url = success(&mut machines.operator(0, "db create shop --size 1GB --tps 10"));
+    sql(&url, "CREATE TABLE t AS SELECT 7");
+    drop(node);
+    fs::rename(machines.path("secret.next"), machines.path("secret")).unwrap();
+    let _node = machines.start_with(0, options);
+    assert_eq!(eventually("the row", || try_sql(&url, "TABLE t").ok()), "7");
+}

@@ -156,6 +156,7 @@ impl SqlStack {
 
 #[cfg(test)]
 mod tests {
+    use rookery_control::api::Consent;
     use std::time::Duration;
 
     use rookery_control::directory_of;
@@ -421,7 +422,9 @@ mod tests {
         fleet.outside.sleep(Duration::from_secs(6)).await;
         for &machine in &lost {
             fleet.redundancy.set_forgotten(fleet.id(machine), true);
-            let forget = |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+            let forget = |it: Arc<Control>| async move {
+                it.forget(&machine.to_string(), Consent::GIVEN).await
+            };
             fleet.insist("forget", async || stack.control(&fleet, forget).await?.ok()).await;
         }
         run("SELECT * FROM kept").await;
@@ -455,7 +458,9 @@ mod tests {
         fleet.node(lost).unwrap().process.set_paused(true);
         fleet.node(asked).unwrap().cluster.network().sever(fleet.id(lost));
         let control = stack.listing.nodes.lock()[&asked].control.clone();
-        let forget = fleet.on(asked, |_| async move { control.forget(&lost.to_string()).await });
+        let forget = fleet.on(asked, |_| async move {
+            control.forget(&lost.to_string(), Consent::WITHHELD).await
+        });
         forget.await.unwrap().unwrap();
         // Only now do those links end. Each node must still take it for forgotten, and so not miss it.
         fleet.outside.sleep(Duration::from_secs(2)).await;
@@ -596,8 +601,11 @@ mod tests {
     async fn forget(fleet: &Fleet, stack: &SqlStack, machine: usize) {
         fleet.outside.sleep(Duration::from_secs(2)).await;
         fleet.redundancy.set_forgotten(fleet.id(machine), true);
-        let forget =
-            || stack.control(fleet, |it| async move { it.forget(&machine.to_string()).await });
+        let forget = || {
+            stack.control(fleet, |it| async move {
+                it.forget(&machine.to_string(), Consent::WITHHELD).await
+            })
+        };
         let is_told = async || forget().await?.ok().filter(|it| it.not_told.is_empty());
         fleet.insist("forget a node", is_told).await;
     }

@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, StatusCode, header};
-use rookery_control::api::{CreateDatabase, Cut, MovePartition, RestoreSetAside, SplitDatabase};
+use futures::FutureExt;
+use rookery_control::api::{
+    Consent, CreateDatabase, Cut, MovePartition, RestoreSetAside, SplitDatabase,
+};
 use rookery_control::{Control, Error, Result, Scope, directory_of, http};
 use rookery_layout::PartitionId;
 use tokio_postgres::{Config, SimpleQueryMessage};
 use tower::ServiceExt;
 
+use super::old_disks::faults_among;
 use super::salvage::{REST, Scene, play, play_in_cells};
 use super::{Tenant, name, secret};
 use crate::stack::{Operator, Stack};
@@ -36,8 +40,10 @@ impl Scene {
     async fn forget_at(&self, machine: usize, lost: &[usize]) {
         for &lost in lost {
             self.fleet.redundancy.set_forgotten(self.fleet.id(lost), true);
-            self.at(machine, "forget", |it| async move { it.forget(&lost.to_string()).await })
-                .await;
+            self.at(machine, "forget", |it| async move {
+                it.forget(&lost.to_string(), Consent::GIVEN).await
+            })
+            .await;
         }
     }
 
@@ -100,13 +106,20 @@ impl Scene {
     async fn restore(&self, machine: usize, partition: PartitionId, script: &str) -> Vec<String> {
         let all = self.at(machine, "list", |it| async move { it.list_set_aside().await }).await;
         let from = &all.replicas.iter().find(|it| it.partition == Some(partition.0)).unwrap().id;
-        let restore = |it: Arc<Control>| {
+        let restore = |it: Arc<Control>, consent| {
             let (name, from) = ("again".to_owned(), from.clone());
             let order = RestoreSetAside { name, from, size_bytes: None, tps: None, customer: None };
-            async move { it.restore_set_aside(order, Some(b"key")).await }
+            async move { it.restore_set_aside(order, consent, Some(b"key")).await }
         };
-        let restored = self.at(machine, "restore", restore).await;
-        assert_eq!(restored.may_be_torn, all.replicas.iter().any(|it| it.partitions > Some(1)));
+        let is_split = all.replicas.iter().any(|it| it.partitions > Some(1));
+        if is_split {
+            let refusal = |it| restore(it, Consent::WITHHELD).map(|it| Ok(it.unwrap_err()));
+            let refusal = self.at(machine, "be refused", refusal).await.to_string();
+            assert!(refusal.contains("part of a transaction"), "{refusal}");
+        }
+        let consent = Consent { accept_loss: is_split };
+        let restored = self.at(machine, "restore", |it| restore(it, consent)).await;
+        assert_eq!(restored.may_be_torn, is_split);
         let login: Config = restored.created.url.parse().unwrap();
         let run = async || {
             let client = self.stack.listing.log_in(&self.fleet, &login, machine).await.ok()?;
@@ -228,7 +241,12 @@ impl Scene {
     }
 
     async fn alerts_at(&self, machine: usize) -> Vec<String> {
-        self.at(machine, "ask", |it| async move { Ok(it.fleet_status().await.alerts) }).await
+        self.at(
+            machine,
+            "ask",
+            |it| async move { Ok(faults_among(it.fleet_status().await.alerts)) },
+        )
+        .await
     }
 }
 
@@ -298,7 +316,8 @@ fn a_purge_that_waits_for_a_node_is_final_and_erases_once_that_is_back_or_forgot
             if returns {
                 fleet.start(suspect)
             } else {
-                scene.forget_at(at, &[suspect]).await
+                scene.fleet.redundancy.set_forgotten(scene.fleet.id(suspect), true);
+                assert_eq!(refusal_to_forget(&scene, at, suspect).await, None);
             }
             for &machine in &holders {
                 scene.await_end(machine, home).await;
@@ -438,7 +457,8 @@ fn a_purge_waits_for_no_silent_node_and_its_record_outlasts_a_salvage() {
         let (fleet, home) = (&scene.fleet, scene.stack.partitions(0)[0]);
         scene.run(FILL).await;
         fleet.crash(0);
-        scene.forget(0).await;
+        fleet.redundancy.set_forgotten(fleet.id(0), true);
+        scene.at(1, "forget", |it| async move { it.forget("0", Consent::WITHHELD).await }).await;
         scene.bring_back(&[0]);
         scene.repair().await;
         scene.rest().await;
@@ -585,11 +605,50 @@ fn a_forget_names_the_split_databases_that_may_show_part_of_a_transaction() {
             scene.rest().await;
             scene.forget_at(0, &[1]).await;
             scene.fleet.redundancy.set_forgotten(scene.fleet.id(2), true);
-            let told = scene.at(0, "forget", |it| async move { it.forget("2").await }).await;
+            let told = scene
+                .at(0, "forget", |it| async move { it.forget("2", Consent::GIVEN).await })
+                .await;
             assert!(told.at_risk.contains(&name(0)));
             assert_eq!(told.may_be_torn, Vec::from_iter((partitions > 1).then(|| name(0))));
         });
     }
+}
+
+/// The refusal of an order without consent, if it is refused.
+async fn refusal_to_forget(scene: &Scene, asked: usize, lost: usize) -> Option<String> {
+    let forget = move |it: Arc<Control>| async move {
+        Ok(it.forget(&lost.to_string(), Consent::WITHHELD).await.err().map(|it| it.to_string()))
+    };
+    scene.at(asked, "forget", forget).await
+}
+
+async fn is_barred_anywhere(scene: &Scene, machine: usize) -> bool {
+    let (fleet, disk) = (&scene.fleet, scene.fleet.id(machine));
+    let ask = |at| fleet.on(at, move |node| async move { node.cluster.is_barred(disk).await });
+    futures::future::join_all(fleet.machines().map(ask)).await.contains(&Some(true))
+}
+
+#[test]
+fn a_forget_that_may_lose_commits_names_the_databases_and_changes_nothing() {
+    play(3, async |scene: Scene| {
+        scene.rest().await;
+        [1, 2].into_iter().for_each(|machine| scene.fleet.crash(machine));
+        scene.rest().await;
+        for lost in [1, 2] {
+            let refusal = refusal_to_forget(&scene, 0, lost).await.unwrap();
+            assert!(refusal.contains(&name(0)) && refusal.contains("--accept-loss"), "{refusal}");
+            assert!(!is_barred_anywhere(&scene, lost).await);
+        }
+        [1, 2].into_iter().for_each(|machine| scene.fleet.start(machine));
+        scene.run("CREATE TABLE kept (a int)").await;
+        scene.rest().await;
+
+        scene.fleet.crash(2);
+        scene.rest().await;
+        scene.fleet.redundancy.set_forgotten(scene.fleet.id(2), true);
+        assert_eq!(refusal_to_forget(&scene, 0, 2).await, None);
+        assert!(is_barred_anywhere(&scene, 2).await);
+    });
 }
 
 /// Their leader is at work as the cut heals, so its heartbeats are answered with the survivor's term.

@@ -85,7 +85,7 @@ use rookery_auth::{Keyring, Origin, Secret};
 use rookery_backup::Site;
 use rookery_checker::Row;
 use rookery_cluster::Cluster;
-use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
+use rookery_control::api::{Consent, CreateDatabase, MovePartition, NodeName, PartitionDetail};
 use rookery_control::{Control, Error, NameSettings, Scope, Settings};
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
@@ -432,7 +432,14 @@ impl Stack for SqlStack {
             for disk in [node, fleet.id(Fleet::machine_named_in(node))] {
                 fleet.redundancy.set_forgotten(disk, true);
             }
-            match self.control(fleet, |it| async move { it.forget(&name).await }).await? {
+            // Beside another disk that is away or unproved, the fleet cannot know that nothing is lost.
+            let forget = |it: Arc<Control>| async move {
+                match it.forget(&name, Consent::WITHHELD).await {
+                    Err(Error::Refused(_)) => it.forget(&name, Consent::GIVEN).await,
+                    outcome => outcome,
+                }
+            };
+            match self.control(fleet, forget).await? {
                 Ok(forgotten) => forgotten.not_told.is_empty().then_some(()),
                 // Nobody knows of a disk there but the one that runs.
                 Err(Error::Refused(_)) => Some(()),

@@ -72,7 +72,8 @@ fn play(seed: u64, are_on_snapshots: bool, [before, after]: [usize; 2]) {
 
         let ask = async |machine| {
             let it = control(machine);
-            let ask = async move { (it.fleet_status().await.alerts, it.metrics().await) };
+            let ask =
+                async move { (faults_among(it.fleet_status().await.alerts), it.metrics().await) };
             let (alerts, metrics) = fleet.on(machine, |_| ask).await.unwrap();
             (alerts, metrics.contains("\nrookery_served_from_old_disk 1\n"))
         };
@@ -109,4 +110,10 @@ fn a_power_cut_that_a_bystander_sleeps_through_raises_no_alert() {
     for crashes in [[0, 0], [2, 1]] {
         (0..SEEDS).for_each(|seed| play(seed, false, crashes));
     }
+}
+
+/// These fleets take no backups.
+pub fn faults_among(mut alerts: Vec<String>) -> Vec<String> {
+    alerts.retain(|it| !it.starts_with("No backups are scheduled"));
+    alerts
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rookery_control::api::{
-    ChangeCell, CreateDatabase, Cut, Database, IssueToken, IssuedToken, ResizeDatabase,
+    ChangeCell, Consent, CreateDatabase, Cut, Database, IssueToken, IssuedToken, ResizeDatabase,
     SplitDatabase,
 };
 use rookery_control::{Control, Error, Scope, directory_of};
@@ -195,9 +195,12 @@ impl Scene {
         }
     }
 
+    /// For a machine that is lost with a majority of some partition's disks.
     async fn forget(&self, machine: usize) {
         self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
-        let forget = move |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+        let forget = move |it: Arc<Control>| async move {
+            it.forget(&machine.to_string(), Consent::GIVEN).await
+        };
         self.call(forget).await.unwrap();
     }
 
@@ -730,7 +733,9 @@ fn a_cell_that_was_given_up_stays_out_and_its_machines_return_as_new_nodes() {
             for machine in lost.clone() {
                 fleet.redundancy.set_forgotten(fleet.id(machine), true);
                 scene
-                    .at(asked, async move |it| it.forget(&machine.to_string()).await)
+                    .at(asked, async move |it| {
+                        it.forget(&machine.to_string(), Consent::GIVEN).await
+                    })
                     .await
                     .unwrap();
             }
@@ -787,7 +792,7 @@ fn the_machines_of_a_lost_cell_that_return_empty_found_a_new_one() {
         fleet.outside.sleep(REST * 5).await;
         for machine in lost.clone() {
             let control = scene.control(root);
-            let forget = async move { control.forget(&machine.to_string()).await };
+            let forget = async move { control.forget(&machine.to_string(), Consent::GIVEN).await };
             fleet.on(root, |_| forget).await.unwrap().unwrap();
         }
         fleet.outside.sleep(REST * 5).await;
@@ -846,7 +851,11 @@ fn a_node_that_was_paused_during_a_forget_bars_nobody_when_it_wakes() {
         let (id, control) = (fleet.id(gone), scene.control(0));
         fleet.crash(gone);
         fleet.outside.sleep(REST).await;
-        let asked = fleet.node(0).unwrap().process.run(async move { control.forget("4").await });
+        let asked = fleet
+            .node(0)
+            .unwrap()
+            .process
+            .run(async move { control.forget("4", Consent::WITHHELD).await });
         // It answers the first questions, and stands still before the order comes.
         while !fleet.on(0, async move |it| it.cluster.is_barred(id).await).await.unwrap() {
             fleet.outside.sleep(Duration::from_micros(50)).await;
@@ -874,7 +883,7 @@ struct HeldForget {
 impl Service for HeldForget {
     fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
-            const VARIANT: u8 = 4;
+            const VARIANT: u8 = 29;
             if request.starts_with(&rookery_runtime::format::encode(&(VARIANT, vec![self.gone])))
                 && self.held.lock().replace(request.clone()).is_none()
             {
@@ -883,6 +892,36 @@ impl Service for HeldForget {
             self.service.answer(caller, request).await
         })
     }
+}
+
+#[test]
+fn an_order_to_forget_that_has_become_harmful_on_its_way_is_not_obeyed() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, control) = (&*scene.fleet, scene.control(0));
+        let (gone, held) = (fleet.id(2), [0, 1].map(|_| Arc::new(Mutex::new(None))));
+        for (machine, held) in held.iter().enumerate() {
+            fleet.wires.wrap_service(machine, ServiceId::Agent, |service| {
+                Arc::new(HeldForget { service, gone, held: held.clone() })
+            });
+        }
+        fleet.crash(2);
+        fleet.outside.sleep(REST).await;
+        let forget = async move { control.forget("2", Consent::WITHHELD).await };
+        let _asked = fleet.node(0).unwrap().process.run(forget);
+        let order = fleet.insist("hold the order", async || held[0].lock().clone()).await;
+        fleet.crash(1);
+        let deliver = async move |node: Node| {
+            let (network, env) = (node.cluster.network(), node.cluster.env());
+            while network.linked().len() > 1 {
+                env.sleep(Duration::from_millis(10)).await;
+            }
+            let reply = network.call(network.me(), ServiceId::Agent, order).await.unwrap();
+            (reply, node.cluster.is_barred(gone).await)
+        };
+        let (reply, is_barred) = fleet.on(0, deliver).await.unwrap();
+        let at_risk: Result<Vec<String>, Error> = rookery_runtime::format::decode(&reply).unwrap();
+        assert!(at_risk.unwrap().contains(&name(0)) && !is_barred);
+    });
 }
 
 #[test]
@@ -895,7 +934,10 @@ fn an_order_to_forget_that_arrives_after_its_call_has_ended_bars_nobody() {
         });
         fleet.crash(gone);
         fleet.outside.sleep(REST).await;
-        scene.at(0, async |it: Arc<Control>| it.forget("4").await).await.unwrap();
+        scene
+            .at(0, async |it: Arc<Control>| it.forget("4", Consent::WITHHELD).await)
+            .await
+            .unwrap();
         let order = held.lock().clone().unwrap();
         let deliver = async move |node: Node| {
             let network = node.cluster.network();
@@ -1174,7 +1216,7 @@ fn forgetting_the_last_node_of_a_silent_cell_is_quick_and_asks_for_nothing_more(
         for machine in lost {
             fleet.redundancy.set_forgotten(fleet.id(machine), true);
             let (control, began) = (scene.control(asked), fleet.outside.now());
-            let forget = async move { control.forget(&machine.to_string()).await };
+            let forget = async move { control.forget(&machine.to_string(), Consent::GIVEN).await };
             not_told.push(fleet.on(asked, |_| forget).await.unwrap().unwrap().not_told.len());
             assert!(fleet.outside.now() - began < Duration::from_secs(10));
         }
@@ -1305,7 +1347,11 @@ fn a_drain_denies_no_node_that_is_back_and_has_yet_to_be_listed() {
         for asked in [first[0], second[0]] {
             fleet.crash(back);
             fleet.outside.sleep(REST).await;
-            scene.forget(back).await;
+            fleet.redundancy.set_forgotten(id, true);
+            let forget = move |it: Arc<Control>| async move {
+                it.forget(&back.to_string(), Consent::WITHHELD).await
+            };
+            scene.call(forget).await.unwrap();
             fleet.outside.sleep(REST * 3).await;
             fleet.start(back);
             let is_linked =
@@ -1379,7 +1425,9 @@ impl Scene {
         for machine in lost.iter().copied() {
             fleet.redundancy.set_forgotten(fleet.id(machine), true);
             // A cell cannot be given up while the root is silent. The root's heir gives up all that are forgotten.
-            _ = self.at(heir, async move |it| it.forget(&machine.to_string()).await).await;
+            _ = self
+                .at(heir, async move |it| it.forget(&machine.to_string(), Consent::GIVEN).await)
+                .await;
         }
         let id = revoked.about.id.clone();
         self.at(heir, async move |it| it.revoke_token(&Scope::Operator, &id).await).await.unwrap();
@@ -1478,7 +1526,9 @@ fn a_former_root_that_reaches_no_other_cell_obeys_no_issued_token_and_acknowledg
             for machine in former.clone() {
                 fleet.redundancy.set_forgotten(fleet.id(machine), true);
                 scene
-                    .at(heirs[0], async move |it| it.forget(&machine.to_string()).await)
+                    .at(heirs[0], async move |it| {
+                        it.forget(&machine.to_string(), Consent::GIVEN).await
+                    })
                     .await
                     .unwrap();
             }
@@ -1586,7 +1636,9 @@ async fn lose_both_cells(scene: &Scene, cells: [u16; 2], millis: Option<u64>) ->
     let asked = fleet.machines().find(|it| !all.contains(it)).unwrap();
     // Neither of a root and another cell is given up until both are forgotten, and then their nodes are unknown.
     for machine in all.repeat(2) {
-        _ = scene.at(asked, async move |it| it.forget(&machine.to_string()).await).await;
+        _ = scene
+            .at(asked, async move |it| it.forget(&machine.to_string(), Consent::GIVEN).await)
+            .await;
     }
     assert!(scene.list().await.is_empty());
     lost

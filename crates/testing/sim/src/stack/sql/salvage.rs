@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::{DiskOrigin, Shape};
-use rookery_control::api::{CreateDatabase, Cut, SplitDatabase};
+use rookery_control::api::{Consent, CreateDatabase, Cut, SplitDatabase};
 use rookery_control::{Error, Scope};
 use rookery_layout::PartitionId;
 use rookery_transaction::MovePriority;
@@ -64,7 +64,10 @@ impl Scene {
         self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
         let forget = || async {
             let name = machine.to_string();
-            self.stack.control(&self.fleet, |it| async move { it.forget(&name).await }).await?.ok()
+            self.stack
+                .control(&self.fleet, |it| async move { it.forget(&name, Consent::GIVEN).await })
+                .await?
+                .ok()
         };
         self.fleet.insist("forget", forget).await;
     }
@@ -458,7 +461,10 @@ fn of_two_replicas_with_the_same_log_only_one_goes_on_however_long_that_takes() 
             let forget = async |number: u32| {
                 fleet.outside.sleep(number * Duration::from_millis(30)).await;
                 let name = machines[lost[1]].to_string();
-                scene.stack.control(fleet, |it| async move { it.forget(&name).await }).await;
+                scene
+                    .stack
+                    .control(fleet, |it| async move { it.forget(&name, Consent::GIVEN).await })
+                    .await;
             };
             let count_alone = async {
                 let mut alone = BTreeSet::new();

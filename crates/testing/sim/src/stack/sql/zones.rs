@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_cluster::Zones;
-use rookery_control::api::ChangeCell;
+use rookery_control::api::{ChangeCell, Consent};
 use rookery_control::{Control, directory_of};
 use rookery_kv::{Access, IndexId, Sees, Transaction};
 use rookery_layout::PartitionId;
@@ -56,7 +56,9 @@ impl Trial {
 
     async fn forget(&self, machine: usize) {
         self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
-        let forget = |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+        let forget = |it: Arc<Control>| async move {
+            it.forget(&machine.to_string(), Consent::WITHHELD).await
+        };
         let attempt = || async { self.stack.control(&self.fleet, forget).await?.ok() };
         self.fleet.insist("forget a node", attempt).await;
     }

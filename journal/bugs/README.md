@@ -228,6 +228,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A failed write of the log ended in a panic](failed-write-of-the-log-panicked.md)
 
 ## Wrong answers
+- [The console showed zeros for what it did not know, and other small untruths](console-showed-what-it-did-not-know.md)
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
 - [An index whose concurrent build had failed refused writes](failed-index-refused-writes.md)
 - [Names in stored literals were looked up again](stored-names-were-looked-up-again.md)

@@ -2,42 +2,9 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { after, test } from "node:test";
-import {
-  complaints,
-  dialog,
-  figureComesTo,
-  page,
-  press,
-  region,
-  rookery,
-  run,
-  sees,
-  signIn,
-} from "./page.js";
-
-const home = `${process.env.CLUSTER_DIR}/small`;
-const local = (words) => run(process.env.ROOKERY, "local", ...words.split(" "), "--dir", home);
-const status = () => rookery(`local status --dir ${home}`);
-local(`up --port ${process.env.PORT} --node-cores 2 --node-memory 1GB`);
-after(() => local("down"));
-const { api, token } = status();
-Object.assign(process.env, { ROOKERY_API: api, ROOKERY_TOKEN: token });
-rookery("fleet autopilot off");
-const { url } = rookery("db create shop --size 1GB --tps 100");
-const ask = (query) => run("psql", "-XAt", url, "-c", query);
-ask("CREATE TABLE t AS SELECT generate_series(1, 1000) AS id");
-
-const signal = (node, name) => process.kill(status().nodes[node].pid, name);
-const value = (name) => region(name).locator("strong").innerText();
-
-/** At one node's own address, or else at the cluster's. */
-async function visit(place, node) {
-  await page.goto(`${status().nodes[node]?.api ?? api}/console/#/${place}`);
-  await page.evaluate(() => sessionStorage.clear());
-  await page.reload();
-  await signIn(token);
-}
+import { test } from "node:test";
+import { complaints, dialog, figureComesTo, page, press, region, rookery, sees } from "./page.js";
+import { ask, home, local, signal, status, url, value, visit } from "./small.js";
 
 test("a backup that is taken while the page is open gets its row", async () => {
   rookery(`fleet backups --to ${home}/backups --every never`);
@@ -128,7 +95,7 @@ test("figures are dated while most nodes are down, or the console's own is pause
       pids.forEach((it) => process.kill(it, "SIGSTOP"));
       try {
         await date.waitFor({ timeout: 25_000 });
-        if (nodes.length > 1) await page.getByRole("alert").first().waitFor();
+        if (nodes.length > 1) await page.getByRole("alert").filter({ hasNotText: "No backups" }).first().waitFor();
         assert.equal(await page.getByText("run `rookery init`").count(), 0);
       } finally {
         pids.forEach((it) => process.kill(it, "SIGCONT"));

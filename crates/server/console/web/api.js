@@ -7,7 +7,10 @@ const OVERDUE_MILLISECONDS = 5000;
 /** Longer than a node takes to give up on the directory, so that it can say why. */
 const PATIENCE_MILLISECONDS = 30_000;
 
-/** `{ token, isOperator }`, as long as the tab lasts. Unlike a cookie, no other site can use it. */
+/**
+ * `{ token, isOperator }`, or `{ isRevoked }` once that token is refused. It lasts as long as the tab.
+ * Unlike a cookie, no other site can use it.
+ */
 export const session = {
   get: () => JSON.parse(sessionStorage.getItem("session")),
   set(value) {
@@ -33,7 +36,7 @@ export async function call(method, path, { body, headers, id, token = session.ge
     signal: AbortSignal.timeout(PATIENCE_MILLISECONDS),
   }).catch(() => Promise.reject(new Error("the cluster does not answer")));
   if (response.ok) return response.json();
-  if (response.status === 401) session.set(null);
+  if (response.status === 401 && token === session.get()?.token) session.set({ isRevoked: true });
   const { error } = await response.json().catch(() => ({ error: response.statusText }));
   throw Object.assign(new Error(error), { status: response.status });
 }

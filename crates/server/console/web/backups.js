@@ -3,8 +3,8 @@
 import { call, databasePath, useLive } from "./api.js";
 import { Field, Form, Modal, NewUrl, useDialog, useRequestKey } from "./dialogs.js";
 import { dateAndTime, size } from "./format.js";
-import { html, useState } from "./libraries.js";
-import { Badge, Card, Failure, Quiet, Table, pageOf } from "./parts.js";
+import { html, useEffect, useState } from "./libraries.js";
+import { Badge, Card, Clipped, Failure, Quiet, Table, pageOf } from "./parts.js";
 
 const DROPPED_MILLISECONDS = 10_000;
 /** Each listing is some requests to the backup store. */
@@ -13,33 +13,40 @@ const BACKUPS_MILLISECONDS = 15_000;
 export function Backups({ database }) {
   const { name, id, backing_up, failure } = database;
   const [dialog, open] = useDialog();
-  const { value: backups, error } = useLive(databasePath(name, "/backups"), {
-    every: BACKUPS_MILLISECONDS,
-    stamp: `${id} ${backing_up}`,
-  });
+  const pace = { every: BACKUPS_MILLISECONDS, stamp: `${id} ${backing_up}` };
+  const { value: own, error } = useLive(databasePath(name, "/backups"), pace);
+  const { value: earlier = [] } = useLive(databasePath(name, "/backups?earlier=true"), pace);
+  const isEarlier = (backup) => earlier.some((it) => it.name === backup.name);
+  const backups = own && [...own.filter((it) => !isEarlier(it)), ...earlier];
   const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp: dialog });
   const rewind = rewinds?.databases.find((it) => it.database.name === `${name}.rewinding`);
+  // A rewind has ended when the database has the id of its restore.
+  const [rewindId, setRewindId] = useState(null);
+  useEffect(() => void (rewind && setRewindId(rewind.database.id)), [rewind?.database.id]);
+  const offer = (it) => {
+    if (it.flaw) return html`<${Badge} tone="bad">damaged<//>`;
+    if (isEarlier(it)) return html`<${Badge}>before a rewind<//>`;
+    return html`
+      <button onClick=${() => open(RestoreDialog, { database, backup: it })}>Restore</button>`;
+  };
   const row = (it) => html`
     <tr key=${it.name}>
       <td>${dateAndTime(it.unix_seconds)}</td>
       <td>${size(it.used_bytes)}</td>
       <td>${size(it.stored_bytes)}</td>
-      <td title=${it.flaw}>${
-        it.flaw
-          ? html`<${Badge} tone="bad">damaged<//>`
-          : html`<button onClick=${() => open(RestoreDialog, { database, backup: it })}>
-              Restore</button>`
-      }</td>
+      <td title=${it.flaw}>${offer(it)}</td>
     </tr>`;
   const buttons = html`
     <div>
+      ${rewindId === id && !rewind && html`<${Badge} tone="good">The rewind has ended<//>`}
       ${
         rewind &&
         html`<a href=${pageOf(rewind.database.name)}>
         ${rewind.database.failure ? "A rewind has failed" : "A rewind is under way"}</a>`
       }
       ${" "}<button onClick=${() => open(RestoreDialog, { database })}>Restore a moment</button>
-      ${" "}<button onClick=${() => open(RewindDialog, { database })}>Rewind</button>
+      ${" "}<button onClick=${() => open(RewindDialog, { database, onBegun: setRewindId })}>
+        Rewind</button>
     </div>`;
   return html`
     <${Card} title="Backups" note="With a schedule, any moment since the oldest can be restored"
@@ -87,12 +94,13 @@ function RestoreDialog({ database: { name, id, customer }, backup, onClose }) {
   return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
 }
 
-function RewindDialog({ database: { name, id }, onClose }) {
+function RewindDialog({ database: { name, id }, onBegun, onClose }) {
   const headers = { "Idempotency-Key": useRequestKey() };
   async function rewind(fields) {
     if (fields.name !== name) throw new Error("that is not its name");
     const body = { to: new Date(fields.moment).toISOString() };
-    await call("POST", databasePath(name, "/rewind"), { id, body, headers });
+    const restore = await call("POST", databasePath(name, "/rewind"), { id, body, headers });
+    onBegun(restore.id);
     onClose();
   }
   return html`
@@ -112,13 +120,17 @@ export function Dropped({ search }) {
   const [error, setError] = useState(null);
   const dropped = all.filter(({ name }) => name.includes(search));
   async function undrop({ name, id }) {
-    await call("POST", databasePath(name, "/undrop"), { id });
+    await call("POST", databasePath(name, "/undrop"), { id }).catch((error) => {
+      // The API's own advice is for the command.
+      const isTaken = error.status === 409 && error.message.includes("has been taken");
+      throw isTaken ? new Error(`another database is called ${name} now; drop that first`) : error;
+    });
     location.hash = pageOf(name);
   }
   const row = (it) => html`
     <tr key=${it.id}>
-      <td>${it.name}</td>
-      <td>${it.customer}</td>
+      <td><${Clipped} text=${it.name} /></td>
+      <td><${Clipped} text=${it.customer} /></td>
       <td>${size(it.held_bytes)}</td>
       <td>${dateAndTime(it.dropped_unix_seconds)}</td>
       <td>${dateAndTime(it.expires_unix_seconds)}</td>

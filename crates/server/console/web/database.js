@@ -35,8 +35,6 @@ import { Sessions } from "./sessions.js";
 
 const P99_SECONDS_MAX = 0.05;
 const USAGE_MILLISECONDS = 30_000;
-/** Every node is asked each time. */
-const SESSIONS_MILLISECONDS = 5000;
 const SPANS = Object.entries({ minutes: "10 minutes", day: "Day" });
 
 export function DatabasePage({ name, isOperator }) {
@@ -46,21 +44,18 @@ export function DatabasePage({ name, isOperator }) {
     error,
     staleSince,
   } = useLive(databasePath(name, "/activity"), { stamp: dialog });
-  const sessions = useLive(databasePath(name, "/sessions"), {
-    every: SESSIONS_MILLISECONDS,
-    stamp: dialog,
-  });
   if (!activity || error?.status === 404)
     return html`<h1>${name}</h1><${Failure} error=${error} />`;
   const { database, traffic } = activity.now;
   const moves = `${database.moves_done} ${database.moves_running}`;
-  const isSuspended = sessions.value?.suspended;
+  const isSuspended = activity.suspended;
   const suspension = html`
     <button onClick=${() => open(isSuspended ? ResumeDialog : SuspendDialog, { database })}>
       ${isSuspended ? "Resume" : "Suspend"}
     </button>`;
+  // A rewind, or a drop and a creation, gives the name to another database, whose cards start afresh.
   const inside = html`
-    <div class="columns uneven">
+    <div key=${database.id} class="columns uneven">
       <${GraphCard} name=${name} stamp=${database.moves_done} />
       <div class="stack">
         <${Partitions} name=${name} stamp=${`${moves} ${traffic?.tps}`} />
@@ -81,21 +76,22 @@ export function DatabasePage({ name, isOperator }) {
     <${Stale} since=${staleSince} />
     <${Figures} ...${activity.now} isMeasured=${activity.minutes.length > 0} />
     <${Traffic} activity=${activity} />
-    <${Sessions} ...${sessions} />
-    <${Aborts} name=${name} />
+    <${Sessions} key="sessions ${database.id}" name=${name} stamp=${isSuspended} />
+    <${Aborts} key="aborts ${database.id}" name=${name} />
     <${Backups} database=${database} />
-    ${isOperator ? inside : html`<${Usage} name=${name} />`}
+    ${isOperator ? inside : html`<${Usage} key=${database.id} name=${name} />`}
     ${dialog}`;
 }
 
 function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partitions, isMeasured }) {
   const { tps: rate = 0, p50_seconds, p99_seconds, cross_partition_share } = traffic ?? {};
+  const silence = isMeasured ? "while idle" : "not measured yet";
   return html`
     <div class="figures">
       <${Figure} label="Rate" value=${number(isMeasured ? rate : null)} note="of ${number(tps)} tps"
         share=${rate / tps} />
       <${Figure} label="Latency" value=${duration(p99_seconds)}
-        note=${traffic ? `p99, median ${duration(p50_seconds)}` : "while idle"}
+        note=${traffic ? `p99, median ${duration(p50_seconds)}` : silence}
         share=${p99_seconds / P99_SECONDS_MAX} />
       <${Figure} label="Size" value=${size(used_bytes || null)} note="of ${size(size_bytes)}"
         share=${used_bytes / size_bytes} />

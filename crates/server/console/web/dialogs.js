@@ -31,10 +31,17 @@ export function Form({ title, verb, tone = "primary", act, onCancel, children })
     </form>`;
 }
 
+/** Whether it shows the only copy of a password, or waits for an answer that may have one. */
+export const isDialogIrreplaceable = () =>
+  document.querySelector("dialog :is(.copyable, [aria-busy=true])") !== null;
+
 /** A call cannot be taken back, so Escape does not close it while one is under way. */
 export function Modal({ onClose, children }) {
   const dialog = useRef();
-  useEffect(() => dialog.current.showModal(), []);
+  useEffect(() => {
+    dialog.current.showModal();
+    return () => setTimeout(() => dispatchEvent(new Event("dialogclose")));
+  }, []);
   const close = ({ target }) =>
     target.querySelector("[aria-busy=true]") ? target.showModal() : onClose();
   return html`<dialog ref=${dialog} onClose=${close}>${children}</dialog>`;
@@ -52,11 +59,11 @@ export const Field = ({ label, hint, ...input }) => html`
   <label>${label}<input required autocomplete="off" ...${input} /></label>
   ${hint && html`<p class="hint">${hint}</p>`}`;
 
-const QuotaFields = ({ size_bytes, tps }) => html`
-  <${Field} name="size" label="Size" defaultValue=${size(size_bytes)}
+const QuotaFields = ({ size_bytes, tps, onInput }) => html`
+  <${Field} name="size" label="Size" defaultValue=${size(size_bytes)} onInput=${onInput}
     hint="How large it may grow" />
   <${Field} name="tps" label="Transactions a second" type="number" min="1" max=${2 ** 32 - 1}
-    defaultValue=${tps} hint="The rate that it can count on" />`;
+    defaultValue=${tps} onInput=${onInput} hint="The rate that it can count on" />`;
 
 const CustomerField = () => html`
   <${Field} name="customer" label="Customer" required=${false}
@@ -79,12 +86,17 @@ export function SignIn() {
       (error) => error,
     );
     if (refusal && refusal.status !== 403) throw refusal;
+    // The token for metrics opens that call, and not this one.
+    if (!refusal) await call("GET", "fleet", { token });
     session.set({ token, isOperator: !refusal });
   }
+  const revocation =
+    session.get()?.isRevoked && new Error("your token has been revoked or replaced; use another");
   return html`
     <main class="card sign-in">
       <img src="./rook.svg" alt="" />
       <${Form} title="Sign in to Rookery" verb="Sign in" act=${act}>
+        <${Failure} error=${revocation} />
         <${Field} name="token" label="Token" type="password" autofocus
           hint="An operator's, as rookery init printed it, or a customer's" />
       <//>
@@ -139,33 +151,43 @@ export function PasswordDialog({ database: { name, id }, onClose }) {
 }
 
 export function ResizeDialog({ database: before, onClose }) {
+  // A field that was left alone is not sent: it may be rounded, or have been changed elsewhere.
+  const typed = useRef(new Set()).current;
   async function resize(fields) {
-    // A field that was left alone is not sent: it may be rounded, or have been changed elsewhere.
-    const size_bytes = fields.size === size(before.size_bytes) ? undefined : parseSize(fields.size);
-    const tps = Number(fields.tps) === before.tps ? undefined : Number(fields.tps);
+    const size_bytes = typed.has("size") ? parseSize(fields.size) : undefined;
+    const tps = typed.has("tps") ? Number(fields.tps) : undefined;
     await call("PATCH", databasePath(before.name), { id: before.id, body: { size_bytes, tps } });
     onClose();
   }
   return html`
     <${Modal} onClose=${onClose}>
       <${Form} title="Resize ${before.name}" verb="Resize" act=${resize} onCancel=${onClose}>
-        <${QuotaFields} ...${before} />
+        <${QuotaFields} ...${before} onInput=${({ target }) => typed.add(target.name)} />
       <//>
     <//>`;
 }
 
-export function DropDialog({ database: { name, id }, onClose }) {
+function consequenceOfDrop({ name, restoring }) {
+  const [, rewound] = name.match(/^(.*)\.rewinding$/) ?? [];
+  if (rewound) return `This calls the rewind off, and leaves ${rewound} as it is.`;
+  if (restoring) return "It is not restored yet, so it is erased now, and cannot be brought back.";
+  return `Its sessions end now, and its rows are erased in a day.
+    Until then it can be brought back from the list of databases.`;
+}
+
+export function DropDialog({ database, onClose }) {
+  const { name, id } = database;
   async function drop(fields) {
     if (fields.name !== name) throw new Error("that is not its name");
     await call("DELETE", databasePath(name), { id });
     location.hash = "#/databases";
+    onClose();
   }
   return html`
     <${Modal} onClose=${onClose}>
       <${Form} title="Drop ${name}" verb="Drop" tone="primary dangerous"
         act=${drop} onCancel=${onClose}>
-        <p>Its sessions end now, and its rows are erased in a day.
-          Until then it can be brought back from the list of databases.</p>
+        <p>${consequenceOfDrop(database)}</p>
         <${Field} name="name" label="Type its name to confirm" autofocus />
       <//>
     <//>`;

@@ -50,14 +50,15 @@ function Cell({ cell, nodes }) {
 
 function Figures({ fleet, inUse, all }) {
   const traffic = fleet.history.at(-1)?.traffic;
+  const measured = (value) => number(fleet.history.length > 0 ? value : null);
   const saved = fleet.bounds && Math.max(fleet.bounds.by_declared_sizes - inUse, 0);
   return html`
     <div class="figures">
       <${Figure} label="Nodes in use" value=${number(inUse)} note="of ${number(all)}" />
       <${Figure} label="Nodes saved" value=${number(saved)} note="against declared sizes" />
       <${Figure} label="Databases" value=${number(fleet.databases)}
-        note="with ${number(fleet.databases_active)} active" />
-      <${Figure} label="Rate" value=${number(fleet.history.length > 0 ? (traffic?.tps ?? 0) : null)}
+        note="with ${measured(fleet.databases_active)} active" />
+      <${Figure} label="Rate" value=${measured(traffic?.tps ?? 0)}
         note=${traffic ? `tps, p99 ${duration(traffic.p99_seconds)}` : "tps"} />
     </div>`;
 }

@@ -35,5 +35,7 @@ export function parseSize(text) {
   const [decimal, binary] = [UNITS.findIndex(isMeant), BINARY_UNITS.findIndex(isMeant)];
   if (!amount || Math.max(decimal, binary) < 0) throw new Error("a size looks like 10GB or 2GiB");
   if (!unit && amount < 1e6) throw new Error("a size has a unit, as in 10GB or 2GiB");
-  return Math.round(amount * (decimal < 0 ? 1024 ** binary : 1000 ** decimal));
+  const bytes = Math.round(amount * (decimal < 0 ? 1024 ** binary : 1000 ** decimal));
+  if (!Number.isSafeInteger(bytes)) throw new Error("a size is at most 9 PB");
+  return bytes;
 }

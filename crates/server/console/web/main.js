@@ -3,7 +3,7 @@
 import { session } from "./api.js";
 import { DatabasePage } from "./database.js";
 import { DatabasesPage } from "./databases.js";
-import { CreateDialog, SignIn } from "./dialogs.js";
+import { CreateDialog, SignIn, isDialogIrreplaceable } from "./dialogs.js";
 import { FleetPage } from "./fleet.js";
 import { html, render, useEffect, useState } from "./libraries.js";
 
@@ -48,6 +48,9 @@ function show() {
   render(token ? html`<${Console} ...${place} />` : html`<${SignIn} />`, document.body);
 }
 
-addEventListener("hashchange", show);
+// The page that is asked for, as by Back, waits until such a dialog has been closed.
+addEventListener("hashchange", () => isDialogIrreplaceable() || show());
+addEventListener("dialogclose", () => isDialogIrreplaceable() || show());
+addEventListener("beforeunload", (event) => isDialogIrreplaceable() && event.preventDefault());
 addEventListener("sessionchange", show);
 show();

@@ -14,6 +14,10 @@ export const Badge = ({ tone = "", children }) =>
   html`<span class="badge ${tone}">${children}</span>`;
 export const Swatch = ({ colour }) => html`<i class="swatch" style=${{ background: colour }} />`;
 
+/** Keeps a long name from widening its table. */
+export const Clipped = ({ text, children }) =>
+  html`<span class="clipped" title=${text}>${children ?? text}</span>`;
+
 /** What is being done to a database, if anything. */
 export function Doings({ database: { moves_running, backing_up, restoring, failure } }) {
   const chore = restoring ? "restore" : "backup";

@@ -298,6 +298,13 @@ pub struct DropQuery {
     pub purge: bool,
 }
 
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+pub struct BackupsQuery {
+    /// List instead those from before its rewinds, from which earlier moments are restored.
+    #[serde(default)]
+    pub earlier: bool,
+}
+
 /// The answer to a drop or a purge.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Dropped {

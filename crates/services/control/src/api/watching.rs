@@ -112,6 +112,8 @@ pub struct SearchAnswer {
     pub found: Found,
     /// The ids of those that are suspended.
     pub suspended: Vec<String>,
+    /// The ids of those whose `traffic` is not known, since their directory has a new leader.
+    pub unmeasured: Vec<String>,
 }
 
 /// A database as it was last measured.
@@ -136,6 +138,13 @@ pub struct Activity {
     pub minutes: Vec<Period>,
     /// The last day, oldest first.
     pub day: Vec<Period>,
+}
+
+#[derive(Clone, Debug, Serialize, JsonSchema)]
+pub struct ActivityAnswer {
+    #[serde(flatten)]
+    pub activity: Activity,
+    pub suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

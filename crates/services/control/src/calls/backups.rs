@@ -17,6 +17,7 @@ use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     Propagated, RestoreDatabase, RestoreDatabaseAt,
 };
+use crate::credentials::Inheritance;
 use crate::directory::{Archive, ArchiveRequest, Request, Restore};
 use crate::node::agent::Agent;
 use crate::orders::{Call, check_meant};
@@ -194,6 +195,18 @@ impl Control {
         let Some(archive) = self.archive().await? else { return Ok(Vec::new()) };
         let (series, writer) = (archive.series(&record), Some(&archive.writer));
         let entries = self.backups.list(&series.folder(), writer, |name| series.has(name)).await?;
+        Ok(entries.into_iter().map(describe).collect())
+    }
+
+    pub async fn backups_before_rewinds(&self, scope: &Scope, name: &str) -> Result<Vec<Backup>> {
+        let record = self.current_in(scope, name).await?;
+        let states = Vec::from_iter(record.inherited(Inheritance::History));
+        let archive = self.archive().await?.filter(|_| !states.is_empty());
+        let Some(archive) = archive else { return Ok(Vec::new()) };
+        let earlier = Vec::from_iter(states.into_iter().map(|it| archive.series_of(name, it)));
+        let is_earlier = |name: &str| earlier.iter().any(|it| it.has(name));
+        let folder = archive.series(&record).folder();
+        let entries = self.backups.list(&folder, Some(&archive.writer), is_earlier).await?;
         Ok(entries.into_iter().map(describe).collect())
     }
 

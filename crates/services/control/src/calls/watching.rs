@@ -4,10 +4,12 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_runtime::CellId;
+use rookery_runtime::format::Format;
 use serde::de::DeserializeOwned;
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
-use crate::api::{Activity, Found, Overview, SearchAnswer, UsageReport};
+use crate::api::{Activity, ActivityAnswer, Found, Overview, SearchAnswer, UsageReport};
 use crate::directory::{self, Question, Request};
 use crate::{Control, Error, Result, Scope};
 
@@ -23,14 +25,15 @@ impl Control {
         scope: Scope,
         part_of_name: String,
     ) -> Result<SearchAnswer> {
-        let request = Request::Watch(Question::Search(scope, part_of_name.clone()));
+        let mut unmeasured = Vec::new();
         let (mut databases, mut count, mut cells_not_heard) = (Vec::new(), 0, Vec::new());
-        let ask = async |cell| {
-            (cell, self.agent.ask_directory::<Found>(cell, &request, REPORT_PATIENCE).await)
-        };
+        let ask =
+            async |cell| (cell, self.search_in(cell, scope.clone(), part_of_name.clone()).await);
         for (cell, answer) in join_all(self.agent.cells().into_iter().map(ask)).await {
             match answer {
-                Ok(found) => {
+                Ok((found, is_measured)) => {
+                    let ids = found.databases.iter().map(|it| it.database.id.clone());
+                    unmeasured.extend(ids.filter(|_| !is_measured));
                     count += found.count;
                     databases.extend(found.databases);
                 }
@@ -42,14 +45,26 @@ impl Control {
         let mut suspended =
             Vec::from_iter(self.mirror.read().suspended.iter().map(ToString::to_string));
         suspended.retain(|id| found.databases.iter().any(|it| it.database.id == *id));
-        Ok(SearchAnswer { found, suspended })
+        Ok(SearchAnswer { found, suspended, unmeasured })
     }
 
-    pub async fn activity(&self, scope: Scope, name: &str) -> Result<Activity> {
+    /// With whether that cell's traffic has been measured.
+    async fn search_in(&self, cell: CellId, scope: Scope, part: String) -> Result<(Found, bool)> {
+        if self.cluster.format() < Format::TWELVE {
+            let request = Request::Watch(Question::Search(scope, part));
+            return Ok((self.agent.ask_directory(cell, &request, REPORT_PATIENCE).await?, true));
+        }
+        let request = Request::Watch(Question::SearchMeasured(scope, part));
+        self.agent.ask_directory(cell, &request, REPORT_PATIENCE).await
+    }
+
+    pub async fn activity(&self, scope: Scope, name: &str) -> Result<ActivityAnswer> {
         let question = Question::Activity(scope, name.to_owned());
         let activity: Activity = self.inquire(question, REPORT_PATIENCE).await?;
         let record = self.mirror.record(name);
-        Ok(Activity { url: self.url(&activity.now.user, name, record.as_deref()), ..activity })
+        let url = self.url(&activity.now.user, name, record.as_deref());
+        let suspended = record.is_some_and(|it| self.mirror.read().suspended.contains(&it.id));
+        Ok(ActivityAnswer { activity: Activity { url, ..activity }, suspended })
     }
 
     pub async fn usage(

@@ -270,8 +270,12 @@ async fn backups_of(
     State(control): Shared,
     Extension(scope): Within,
     Path(name): Name,
+    Query(query): Query<BackupsQuery>,
 ) -> Answer<Vec<Backup>> {
-    control.backups_of(&scope, &name).await.map(Json)
+    match query.earlier {
+        true => control.backups_before_rewinds(&scope, &name).await.map(Json),
+        false => control.backups_of(&scope, &name).await.map(Json),
+    }
 }
 
 async fn back_up(
@@ -463,7 +467,7 @@ async fn activity(
     State(control): Shared,
     Extension(scope): Within,
     Path(name): Name,
-) -> Answer<Activity> {
+) -> Answer<ActivityAnswer> {
     control.activity(scope, &name).await.map(Json)
 }
 

@@ -71,6 +71,10 @@ impl Track {
         Track { period, periods_max, opened_at, open, closed }
     }
 
+    pub fn has_periods(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
     pub fn of_fleet(&self) -> Vec<Period> {
         self.closed.iter().map(|closed| closed.fleet).collect()
     }

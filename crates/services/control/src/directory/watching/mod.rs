@@ -42,6 +42,8 @@ pub enum Question {
     /// `Vec<(String, Totals)>`: this customer's databases that hold more than their sizes, each with what
     /// it holds for its size. From format 5.
     Outgrown(String),
+    /// `(Found, bool)`: with whether any traffic had been measured by then. From format 12.
+    SearchMeasured(Scope, String),
 }
 
 /// Of the present term.
@@ -63,6 +65,10 @@ impl Monitoring {
             Question::Overview => reply(Ok(self.offloaded(Monitoring::overview).await)),
             Question::Search(scope, part) => {
                 reply(Ok(self.offloaded(move |it| it.search(&scope, &part)).await))
+            }
+            Question::SearchMeasured(scope, part) => {
+                let is_measured = self.watching().history.lock().minutes.has_periods();
+                reply(Ok((self.offloaded(move |it| it.search(&scope, &part)).await, is_measured)))
             }
             Question::Activity(scope, name) => reply(self.activity(&scope, &name)),
             Question::Usage { scope, name, month } => reply(self.usage(&scope, &name, month).await),

@@ -76,6 +76,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Limits that lock nobody out](limits-that-lock-nobody-out.md)
 
 ## SQL
+- [Correcting a result that may be stored](corrected-results.md)
 - [Values, and a numeric of our own](values-and-numerics.md)
 - [Two stored forms of a value](keys-and-cells.md)
 - [Large rows, in pieces](large-rows.md)

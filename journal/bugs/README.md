@@ -378,6 +378,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [An import filled a materialized view before one that its function reads](import-filled-a-view-too-early.md)
 - [A statement with SKIP LOCKED that failed showed half of a transaction](failed-search-was-not-validated.md)
 - [A deferred trigger wrote in a read-only transaction](deferred-trigger-wrote-in-a-read-only-transaction.md)
+- [Small differences from PostgreSQL 15.20](small-differences-from-15-20.md)
+- [`initcap`, `ILIKE`, `ts_headline`, some orders and the locale C differed in silence](../corrected-results.md)
 - [`greatest` and `least` did not pick the first of equal texts](greatest-did-not-pick-the-first-of-equals.md)
 - [A materialized view could be refreshed under an open cursor](refresh-passed-an-open-cursor.md)
 - [The moment just after a burst lacked an earlier commit](moment-after-a-burst-was-reordered.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The whole commit was let off `READ ONLY`, for the sake of `ON COMMIT DROP`.
 
-**Fix.** A deferred trigger may then write only the rows and sequences that are temporary. Its DDL and its locks on rows are still let through. As in PostgreSQL, a commit first releases its savepoints, which ends a `READ ONLY` that was set under one.
+**Fix.** Only `ON COMMIT` is let off, which comes after the deferred triggers. A first fix let those write what is temporary, and with that let their DDL and their locks on rows through. Now a temporary table gets its usual 0A000. As in PostgreSQL, a commit first releases its savepoints, which ends a `READ ONLY` that was set under one.
 
 **Test.** `tests/sql/read_only_commit.slt`.
 

@@ -146,5 +146,5 @@ They come from its known issues, its journal and its history. A bare file name i
 | `REVOKE` and an extension | fixed | revoke-missed-an-extensions-functions.md, revoke-missed-an-extensions-operators.md |
 | settings out of range | fixed | settings-were-accepted-out-of-range.md |
 | `UNLOGGED` of a sequence; empty `pg_operator` and `pg_aggregate` | fixed | catalog-lacked-operators.md |
-| empty `pg_amop` and kin; faulty JSON paths and functions; `1/0`; stems; `ts_headline`; odd dates; the locale C | open (reproduced and weighed, not built) | differences-that-remain.md |
-| `initcap` under ICU; `tsvector` and its kin in rows and `greatest` | open (built and undone twice) | differences-that-remain.md |
+| empty `pg_amop` and kin; faulty JSON paths and functions; `1/0`; stems; `ts_headline`; odd dates; the locale C | fixed or refused, but for functions, `1/0`, stems and odd dates | ../corrected-results.md, differences-that-remain.md |
+| `initcap` under ICU; `tsvector` and its kin in rows and `greatest` | fixed or refused, outside tables' formulas | ../corrected-results.md |

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Abort, AbortCause, SqlState};
 
+/// The routine of an error that comes of how Rookery runs a statement, and not of what that says.
+/// PostgreSQL would have raised none, so no handler may act on it.
+pub const UNCATCHABLE: &str = "execution_limit";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A boxed [`Report`], so that a `Result` is no larger than its value.

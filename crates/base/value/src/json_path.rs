@@ -32,6 +32,8 @@ const METHODS: [&str; 6] = ["abs", "ceiling", "double", "floor", "size", "type"]
 pub struct JsonPath {
     pub is_strict: bool,
     pub root: Path,
+    /// Each of `like_regex`, with its flags. Whether it is sound has not been checked.
+    pub patterns: Vec<(Text, Text)>,
 }
 
 pub enum Path {
@@ -73,15 +75,20 @@ pub enum Step {
 
 impl JsonPath {
     pub fn parse(text: &str) -> Result<JsonPath> {
-        let mut parser =
-            Parser { scanner: Scanner::new(text), nodes: 0, filters: 0, subscripts: 0 };
+        let mut parser = Parser {
+            scanner: Scanner::new(text),
+            nodes: 0,
+            filters: 0,
+            subscripts: 0,
+            patterns: Vec::new(),
+        };
         if parser.sees("") && parser.scanner.is_done() {
             return Err(Error::syntax(SqlState::INVALID_TEXT_REPRESENTATION, "jsonpath", text));
         }
         let is_strict = !parser.eat("lax") && parser.eat("strict");
         let root = parser.expression(0)?;
         if parser.sees("") && parser.scanner.is_done() {
-            Ok(JsonPath { is_strict, root })
+            Ok(JsonPath { is_strict, root, patterns: parser.patterns })
         } else {
             Err(malformed())
         }
@@ -211,6 +218,7 @@ struct Parser<'a> {
     /// How many enclose this place, since `@` stands only in the one, and `last` in the other.
     filters: usize,
     subscripts: usize,
+    patterns: Vec<(Text, Text)>,
 }
 
 fn is_of_word(byte: u8) -> bool {
@@ -266,7 +274,8 @@ impl Parser<'_> {
                     Some(_) => return Err(malformed()),
                     None => {}
                 }
-                let flags = "ismq".chars().filter(|&flag| flags.contains(flag)).collect();
+                let flags: Text = "ismq".chars().filter(|&flag| flags.contains(flag)).collect();
+                self.patterns.push((pattern.clone(), flags.clone()));
                 Path::LikeRegex { text: left.checked(false)?, pattern, flags }
             } else if let Some((symbol, priority)) =
                 OPERATORS.into_iter().find(|it| it.1 >= least && self.eat(it.0))

@@ -37,7 +37,7 @@ pub use datetime::{
     MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,
 };
 pub use encoding::Encoding;
-pub use error::{Error, Notice, Report, Result, Severity};
+pub use error::{Error, Notice, Report, Result, Severity, UNCATCHABLE};
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;

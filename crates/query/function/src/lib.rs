@@ -30,8 +30,9 @@ pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::Context;
 pub use effort::Effort;
 pub use library::{
-    SORT_KEY_VERSION, check_locale, indeterminate_collation, is_ordered_set, quote_identifier,
-    trigrams, trigrams_of_pattern,
+    SORT_KEY_VERSION, check_json_path, check_locale, disagreement, ilike_under,
+    indeterminate_collation, is_ordered_set, makes_lexemes, quote_identifier, trigrams,
+    trigrams_of_pattern,
 };
 pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{

@@ -100,6 +100,7 @@ impl Context<'_> {
     }
 
     async fn lock_for_transaction(&mut self, lock: AdvisoryLock, wait: Wait) -> Result<Value> {
+        self.session.refuse_if_reading_ahead()?;
         if self.session.prolong(lock)? {
             return Ok(answer(true, wait));
         }

@@ -114,9 +114,14 @@ impl<'c> Context<'c> {
     }
 }
 
-/// The session, behind ROLE-4.
-impl rookery_function::Context for Context<'_> {
-    fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String> {
+impl Context<'_> {
+    /// For a function's SET clause, whose effect ends with the call, and for any other change.
+    pub(crate) fn change_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+    ) -> Result<String> {
         if self.assumed_role().is_some() && matches!(name, "role" | "session_authorization") {
             let action = format!("set parameter \"{name}\"");
             self.refuse_if_restricted(&action)?;
@@ -126,6 +131,14 @@ impl rookery_function::Context for Context<'_> {
         self.follow_role_name();
         self.follow_search_path();
         Ok(shown)
+    }
+}
+
+/// The session, behind ROLE-4.
+impl rookery_function::Context for Context<'_> {
+    fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String> {
+        self.session.refuse_if_reading_ahead()?;
+        self.change_setting(name, value, local)
     }
 
     fn settings(&self) -> &Settings {

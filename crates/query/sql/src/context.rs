@@ -72,8 +72,6 @@ pub struct TransactionState {
     pub asked_for_lock: bool,
     /// The schema has changed under a statement, which then made no sense. For the caller to take.
     pub has_failed_to_plan: bool,
-    /// A statement has begun to change rows or the schema since this was cleared.
-    pub has_begun_write: bool,
     /// The latest catalog in which this role was found to have lost nothing.
     pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
     /// It may have waited for an advisory lock of its session's.
@@ -463,23 +461,12 @@ impl Context<'_> {
 
     /// `action` is a command or a function, as the message names it.
     pub(crate) fn refuse_if_read_only(&self, action: &str) -> Result<()> {
-        if self.session.is_read_only() { Err(read_only_error(action)) } else { Ok(()) }
-    }
-
-    /// The same for an action that writes these relations, which a deferred trigger may only if they are temporary.
-    pub(crate) fn refuse_write_if_read_only(&self, action: &str, relations: &[Oid]) -> Result<()> {
-        if self.session.commits_read_only()
-            && !relations.iter().all(|&it| self.is_temporary_relation(it))
-        {
-            return Err(read_only_error(action));
+        if self.session.is_read_only() {
+            let message = format!("cannot execute {action} in a read-only transaction");
+            return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        self.refuse_if_read_only(action)
+        Ok(())
     }
-}
-
-fn read_only_error(action: &str) -> Error {
-    let message = format!("cannot execute {action} in a read-only transaction");
-    Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message)
 }
 
 /// False for a conflict, a timeout, a limit or a fault, after which no more locks may be asked for.

@@ -2,12 +2,10 @@
 
 use rookery_kv as kv;
 use rookery_memory::Shortage;
+pub use rookery_value::UNCATCHABLE;
 use rookery_value::{Abort, AbortCause, Error, Result, SqlState};
 
 pub(crate) const SEARCH_HELD_UP: &str = "search_held_up";
-/// The routine of an error that comes of how Rookery runs a statement, and not of what that says.
-/// PostgreSQL would have raised none, so no handler may act on it.
-pub const UNCATCHABLE: &str = "execution_limit";
 const DEPENDENCIES: &str =
     "could not serialize access due to read/write dependencies among transactions";
 

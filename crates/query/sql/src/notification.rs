@@ -63,6 +63,7 @@ pub fn functions() -> Vec<Effect> {
 
 impl Context<'_> {
     pub(crate) fn send_notification(&mut self, channel: &str, payload: &str) -> Result<()> {
+        self.session.refuse_if_reading_ahead()?;
         let fault = match (channel.len(), payload.len()) {
             (0, _) => Some("channel name cannot be empty"),
             (..=CHANNEL_BYTES_MAX, ..=PAYLOAD_BYTES_MAX) => None,

@@ -134,6 +134,11 @@ impl Portal {
         }
     }
 
+    /// Whether it is a cursor whose rows are to be made only as they are fetched.
+    pub fn is_lazy(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
     fn locks_rows(&self) -> bool {
         matches!(&self.rows, Rows::Running { frame, .. } if frame.rows_to_fetch.is_some())
     }

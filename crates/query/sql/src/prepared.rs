@@ -511,9 +511,9 @@ impl Context<'_> {
         if let Action::Write(write) = &prepared.action {
             self.refuse_temporary_if_read_only(write.source().0.oid)?;
         }
-        self.refuse_write_if_read_only(command, &prepared.bound.shape.targets)?;
+        self.refuse_if_read_only(command)?;
+        self.session.refuse_if_reading_ahead()?;
         self.state.has_written = true;
-        self.state.has_begun_write = true;
         let shape = &prepared.bound.shape;
         self.state.rechecks_children |=
             shape.may_cascade && (command == "MERGE" || shape.targets.len() > 1);
@@ -554,6 +554,8 @@ impl Context<'_> {
         for (at, (value, &ty)) in parameters.iter_mut().zip(prepared.parameters()).enumerate() {
             if let (true, Some(text)) = (is_named(ty), value.as_str()) {
                 *value = Box::pin(self.read_names(text, ty)).await?;
+            } else if ty == Type::Jsonpath {
+                rookery_function::check_json_path(value)?;
             } else if ty.definition().is_some() {
                 *value =
                     self.catalog().complete(std::mem::take(value), ty, self.session.settings())?;

@@ -14,7 +14,7 @@ impl Context<'_> {
     pub(crate) async fn nextval(&mut self, oid: Oid, is_identity: bool) -> Result<i64> {
         let sequence = self.open_sequence(oid, (!is_identity).then_some(USAGE | UPDATE)).await?;
         self.refuse_temporary_if_read_only(oid)?;
-        self.refuse_write_if_read_only("nextval()", &[oid])?;
+        self.refuse_if_read_only("nextval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
         self.allow_cache(&sequence);
         let Some(value) = self.kv.sequence_next(*counter, rule).await.sql()? else {
@@ -31,7 +31,7 @@ impl Context<'_> {
     pub(crate) async fn setval(&mut self, oid: Oid, value: i64, is_called: bool) -> Result<i64> {
         let sequence = self.open_sequence(oid, Some(UPDATE)).await?;
         self.refuse_temporary_if_read_only(oid)?;
-        self.refuse_write_if_read_only("setval()", &[oid])?;
+        self.refuse_if_read_only("setval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
         if !(rule.min..=rule.max).contains(&value) {
             let message = format!(

@@ -56,10 +56,8 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
 
     fn is_read_only(&self) -> bool;
 
-    /// It is READ ONLY but for its commit, which may still write what is temporary.
-    fn commits_read_only(&self) -> bool {
-        false
-    }
+    /// Call it before any effect that a client could notice. A row of a cursor that is made before its FETCH may have none.
+    fn refuse_if_reading_ahead(&self) -> Result<()>;
 
     /// The one value that `SET name TO a, b` means.
     fn joined_value(&self, name: &str, values: &[String]) -> Result<String>;

@@ -87,12 +87,10 @@ impl Worker<'_, '_, '_> {
                 return Ok(Progress::BatchFull);
             }
             portal.rows.expect(output.limit.map_or(usize::MAX, |limit| (limit - *sent) as usize));
-            let row = portal.next(&mut self.sql().0).await?;
-            if output.limit == Some(Output::HELD) {
-                // Only now is it known whether a STABLE function calls one that writes.
-                self.admit_held_cursor(self.open.state.has_begun_write)?;
-            }
-            let Some(row) = row else {
+            self.session.is_reading_ahead = self.is_read_before_its_fetch(output);
+            let row = portal.next(&mut self.sql().0).await;
+            self.session.is_reading_ahead = false;
+            let Some(row) = row? else {
                 return Ok(Progress::Done {
                     tag: portal.rows.tag(*sent).to_smolstr(),
                     rows: *sent,
@@ -143,7 +141,7 @@ impl Worker<'_, '_, '_> {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
             if portal.may_need_finishing() && !portal.rows.outlasts(write, others, &self.sql().0) {
                 let mut finished = sql::SpillQueue::default();
-                self.session.is_reading_ahead = true;
+                self.session.is_reading_ahead = portal.rows.is_lazy();
                 portal.failure = loop {
                     portal.rows.expect(usize::MAX);
                     match portal.rows.next_partial(&mut self.sql().0).await {

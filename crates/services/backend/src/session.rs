@@ -34,7 +34,7 @@ pub(crate) struct Session<'a, 'k> {
     statement_start: UnixMicros,
     /// A portal is making rows that its client has not asked for, and may never.
     pub is_reading_ahead: bool,
-    /// Deferred triggers and ON COMMIT may then write what is temporary, though it has become READ ONLY.
+    /// ON COMMIT may then drop or empty what is temporary, though the transaction has become READ ONLY.
     pub is_committing: bool,
     effort: Effort,
     /// Of other notices, and of warnings.
@@ -142,15 +142,6 @@ impl<'a, 'k> Session<'a, 'k> {
 
     pub fn prolonged(&mut self) -> &mut Prolonged {
         &mut self.advisory_locks.prolonged
-    }
-
-    fn refuse_if_reading_ahead(&self) -> Result<()> {
-        if self.is_reading_ahead {
-            return Err(Error::unsupported(
-                "fetching a row that has side effects after the cursor's transaction has written",
-            ));
-        }
-        Ok(())
     }
 
     pub fn surroundings(&self) -> Surroundings {
@@ -359,8 +350,13 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.undoable.summary.is_read_only && !self.is_committing
     }
 
-    fn commits_read_only(&self) -> bool {
-        self.undoable.summary.is_read_only && self.is_committing
+    fn refuse_if_reading_ahead(&self) -> Result<()> {
+        if self.is_reading_ahead {
+            return Err(Error::unsupported("a side effect of a cursor's row that is read before its FETCH")
+                .with_hint("Declare the cursor without SCROLL or WITH HOLD, or fetch its rows before the transaction writes.")
+                .with_routine(rookery_sql::UNCATCHABLE));
+        }
+        Ok(())
     }
 
     fn format(&self) -> rookery_runtime::format::Format {
@@ -430,7 +426,6 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.advisory_locks.repetition.bar()
     }
 
-    /// Allowed while reading ahead: like a row's lock, this one ends with the transaction.
     fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
         self.advisory_locks.prolong(lock)
     }
@@ -509,7 +504,6 @@ impl rookery_function::Context for Session<'_, '_> {
             let message = format!("{name} must be set before any query");
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.refuse_if_reading_ahead()?;
         if name == IDEMPOTENCY_KEY {
             let key = settings::check_idempotency_key(value, local)?;
             if self

@@ -81,13 +81,13 @@ impl Worker<'_, '_, '_> {
         let progress = progress?;
         self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
-            self.session.is_committing = true;
             self.open.portals.clear();
             // As in PostgreSQL, they are no part of any statement.
             if self.open.state.has_deferred() {
                 self.open.budget.stop_clock();
             }
             self.sql().0.run_deferred().await?;
+            self.session.is_committing = true;
             self.claim_idempotency_key(commits).await?;
             if self.open.state.session_has_waited {
                 self.open.kv.note_session_wait();
@@ -308,9 +308,13 @@ impl Worker<'_, '_, '_> {
         let is_computed = matches!(query.arguments.bare(), Arguments::Selected(_));
         let earlier = is_computed.then(|| self.sql().0.keep_rows());
         let (prepared, arguments) = self.bind(query).await?;
-        if output.limit == Some(Output::HELD) {
-            self.admit_held_cursor(prepared.minds_reading_ahead() && !prepared.is_pure_read())?;
-            self.open.state.has_begun_write = false;
+        if self.is_read_before_its_fetch(output)
+            && prepared.minds_reading_ahead()
+            && !prepared.is_pure_read()
+        {
+            let what = "in a block, a cursor with SCROLL or WITH HOLD whose functions may write";
+            return Err(Error::unsupported(what)
+                .with_hint("Declare the functions STABLE if they write nothing, or the cursor without these options."));
         }
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
@@ -383,14 +387,9 @@ impl Worker<'_, '_, '_> {
         Ok(())
     }
 
-    /// Its calls would come before the statements that precede its FETCH.
-    pub fn admit_held_cursor(&mut self, may_write: bool) -> Result<()> {
-        if may_write && self.sql().0.session.in_block() {
-            let what = "in a block, a cursor with SCROLL or WITH HOLD whose functions may write";
-            return Err(Error::unsupported(what)
-                .with_hint("Declare the functions STABLE if they write nothing, or the cursor without these options."));
-        }
-        Ok(())
+    /// Whether these are the rows of a held cursor, and other statements may come before its FETCH.
+    pub fn is_read_before_its_fetch(&mut self, output: &Output) -> bool {
+        output.limit == Some(Output::HELD) && self.sql().0.session.in_block()
     }
 
     async fn open_portal(&mut self, query: &Query<'_>, portal: PortalId) -> Result<Progress> {

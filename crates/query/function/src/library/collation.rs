@@ -170,7 +170,7 @@ pub fn check_locale(locale: &str) -> Result<()> {
     collator(locale).map(drop)
 }
 
-fn parse(locale: &str) -> Result<Locale> {
+pub fn parse(locale: &str) -> Result<Locale> {
     if locale.len() > LOCALE_BYTES_MAX {
         return Err(invalid_parameter("the locale name is too long"));
     }
@@ -210,7 +210,7 @@ fn collator(locale: &str) -> Result<CollatorBorrowed<'static>> {
         .map_err(|error| invalid_parameter(format!("locale \"{locale}\": {error}")))
 }
 
-fn bounded(text: &str) -> Result<&str> {
+pub fn bounded(text: &str) -> Result<&str> {
     let most = if text.len() > TEXT_BYTES_MAX {
         format!("{} MiB", TEXT_BYTES_MAX >> 20)
     } else if text.len() > MARKS_IN_A_ROW_MAX
@@ -234,7 +234,7 @@ fn pairs_of_marks(text: &str) -> usize {
     pairs
 }
 
-fn sort_key(value: &Value, locale: &str) -> Result<Vec<u8>> {
+pub fn sort_key(value: &Value, locale: &str) -> Result<Vec<u8>> {
     thread_local! {
         static LATEST: RefCell<Option<(rookery_value::Text, CollatorBorrowed<'static>)>> = const { RefCell::new(None) };
     }

@@ -7,6 +7,7 @@ mod catalog;
 mod cipher;
 mod collation;
 mod comparison;
+mod corrected;
 mod crypto;
 mod hstore;
 mod json;
@@ -29,6 +30,9 @@ use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
 pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
+pub use corrected::{disagreement, ilike_under};
+pub use json::path::check_json_path;
+pub use search::makes_lexemes;
 pub use string::quote_identifier;
 pub use trigram::{trigrams, trigrams_of_pattern};
 
@@ -58,6 +62,7 @@ pub fn register(r: &mut Registry) {
     collation::register_later(r);
     order_key::register(r);
     collation::register_latest(r);
+    corrected::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -4,8 +4,10 @@ use rookery_budget::checkpoint;
 use rookery_value::hstore::Hstore;
 use rookery_value::key::{self, Order};
 use rookery_value::search::{Node, Operator, Query, Vector};
-use rookery_value::{Result, Type, Value};
+use rookery_value::{Error, Json, Result, Text, Type, Value};
 
+use super::collation::sort_key;
+use crate::argument::take;
 use crate::limit::check_bytes;
 use crate::registry::Registry;
 
@@ -15,6 +17,83 @@ pub fn register(r: &mut Registry) {
         key::encode(&keyed(&arguments[0], call.arguments[0])?, Order::ASCENDING, &mut bytes);
         check_bytes(bytes.len()).map(|()| bytes.into())
     });
+}
+
+pub fn register_for_parts(r: &mut Registry) {
+    r.function("_pg_order_keys(anyelement, text, bool) -> anyelement", |call, values, _| {
+        let (locale, must_agree) = (take(values.get(1))?, take(values.get(2))?);
+        Keying { locale, must_agree }.parts(&values[0], call.arguments[0])
+    })
+    .since(12);
+}
+
+/// Puts keys in place of those parts of a row or an array that are not ordered as they are held.
+struct Keying<'a> {
+    /// That of the strings within `jsonb`. It is empty if they are ordered by their bytes.
+    locale: &'a str,
+    /// It fails in place of making a key.
+    must_agree: bool,
+}
+
+impl Keying<'_> {
+    fn parts(&self, value: &Value, ty: Type) -> Result<Value> {
+        checkpoint();
+        Ok(match value {
+            Value::Text(_) if key_type(ty) == Type::Bytea => {
+                self.admit()?;
+                keyed(value, ty)?
+            }
+            Value::Jsonb(json) if !self.locale.is_empty() => Value::Jsonb(self.json(json)?.into()),
+            Value::Record(fields, _) => {
+                let keys =
+                    fields.iter().map(|(ty, field)| Ok((key_type(*ty), self.parts(field, *ty)?)));
+                Value::Record(keys.collect::<Result<_>>()?, None)
+            }
+            Value::Array(array) => {
+                let items = array.items.iter().map(|item| self.parts(item, array.element));
+                Value::array_from(
+                    array.lower_bound,
+                    key_type(array.element),
+                    items.collect::<Result<_>>()?,
+                )
+            }
+            _ => value.clone(),
+        })
+    }
+
+    /// An object's pairs stay in the order of their own keys.
+    fn json(&self, json: &Json) -> Result<Json> {
+        checkpoint();
+        let key = |text: &Text| {
+            self.admit()?;
+            let key = sort_key(&Value::Text(text.clone()), self.locale)?;
+            Ok::<_, Error>(Text::from(data_encoding::HEXLOWER.encode(&key)))
+        };
+        Ok(match json {
+            Json::String(text) => Json::String(key(text)?),
+            Json::Array(items) => {
+                Json::Array(items.iter().map(|it| self.json(it)).collect::<Result<_>>()?)
+            }
+            Json::Object(pairs) => {
+                let keyed = pairs.iter().map(|(name, value)| Ok((key(name)?, self.json(value)?)));
+                Json::Object(keyed.collect::<Result<_>>()?)
+            }
+            _ => json.clone(),
+        })
+    }
+
+    fn admit(&self) -> Result<()> {
+        if self.must_agree { Err(super::disagreement("an ordering")) } else { Ok(()) }
+    }
+}
+
+fn key_type(ty: Type) -> Type {
+    let item = match ty.element().unwrap_or(ty) {
+        Type::Tsquery | Type::Tsvector | Type::Hstore => Type::Bytea,
+        item if item.is_row() => Type::Record,
+        _ => return ty,
+    };
+    item.array().filter(|_| ty.is_array()).unwrap_or(item)
 }
 
 fn keyed(value: &Value, ty: Type) -> Result<Value> {

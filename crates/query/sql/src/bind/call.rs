@@ -154,7 +154,8 @@ impl Binder<'_> {
         let first_type = arguments.first().map(Expr::row_type);
         let (function, mut arguments) = self.fitted(function, arguments)?;
         let is_localized = matches!(name, "lower" | "upper");
-        if is_localized && function.result == Type::Text && self.lacks_collation(&arguments) {
+        let needs_collation = is_localized || name == "initcap";
+        if needs_collation && function.result == Type::Text && self.lacks_collation(&arguments) {
             return super::collation::uncollated(arguments);
         }
         if is_localized && let Some(locale) = self.locale_of(&arguments)? {
@@ -193,14 +194,17 @@ impl Binder<'_> {
                 ];
                 Ok(Expr::among(Op::Coalesce, either))
             }
-            _ => Ok(Expr::apply(function.into(), arguments, ty)),
+            _ => self.corrected_call(name, Expr::apply(function.into(), arguments, ty)),
         }
     }
 
     /// Under the collation "C", only the letters of ASCII are letters, and have another case.
     pub(super) fn under_collation(&self, call: Call, arguments: &[Expr]) -> Result<Call> {
+        if rookery_function::makes_lexemes(&call) && self.view.is_none() {
+            self.catalog.admit_lexemes()?;
+        }
         if !self.catalog.is_ascii_only(Collation::of(arguments)) {
-            return Ok(call);
+            return self.corrected_ilike(call, arguments);
         }
         let name = match call.name() {
             "lower" => "_pg_ascii_lower",
@@ -389,9 +393,11 @@ impl Binder<'_> {
             && order.is_empty()
             && aggregate.name() != "count"
             && (self.locale_of(&arguments[..arguments.len().min(1)])?.is_some()
-                || arguments
-                    .first()
-                    .is_some_and(|it| self.has_collated_fields(it) || has_own_order(it.ty)))
+                || arguments.first().is_some_and(|it| {
+                    self.has_collated_fields(it)
+                        || has_own_order(it.ty)
+                        || self.may_need_order_keys(it)
+                }))
         {
             order.push(crate::plan::SortKey {
                 expr: arguments[0].clone(),

@@ -298,6 +298,9 @@ impl Binder<'_> {
             }
             value => (value?, false),
         };
+        if to == Type::Jsonpath && self.view.is_none() {
+            rookery_function::check_json_path(&value)?;
+        }
         if to.relation().is_some() {
             // A field may depend on the session, so it is only checked now.
             self.catalog.complete(value, to, &Settings::default())?;

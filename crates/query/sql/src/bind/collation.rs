@@ -77,14 +77,18 @@ impl<'a> Binder<'a> {
     }
 
     /// What stands for these when they are ordered against each other.
-    fn sort_keys(&self, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    fn sort_keys(&self, mut exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return self.rows_of_keys(exprs, Self::sort_keys);
         }
         if exprs.iter().any(|it| has_own_order(it.ty)) {
             return exprs.into_iter().map(|it| internal_call("_pg_order_key", vec![it])).collect();
         }
-        match self.locale_of(&exprs)? {
+        let locale = self.locale_of(&exprs)?;
+        if exprs.iter().all(|it| self.may_need_order_keys(it)) {
+            exprs = exprs.into_iter().map(|it| self.with_order_keys(it)).collect::<Result<_>>()?;
+        }
+        match locale {
             Some(locale) => {
                 exprs.into_iter().map(|it| localized("_pg_sort_key", it, locale)).collect()
             }
@@ -130,7 +134,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The fields of a row that is written out, or whose type has a name.
-    fn parts(&self, row: &Expr) -> Option<Vec<Expr>> {
+    pub(super) fn parts(&self, row: &Expr) -> Option<Vec<Expr>> {
         if let Some((Op::Row { .. }, fields)) =
             row.as_nullable_row().map_or(row, |it| it.0).as_apply()
         {
@@ -197,6 +201,7 @@ impl<'a> Binder<'a> {
         if exprs.iter().any(|it| self.has_collated_fields(it)) {
             return Err(unordered_rows());
         }
+        self.refuse_pick_by_order_keys(exprs)?;
         let like = Expr::null_like(exprs);
         let Some(locale) = self.locale_of(exprs)? else { return Ok(None) };
         let function = match like.ty {
@@ -214,13 +219,9 @@ impl<'a> Binder<'a> {
         Ok(Some(like))
     }
 
-    /// Has GREATEST or LEAST pick the first of equal ones among these, which are tagged. But not where the result may be held
-    /// against a stored one: earlier builds picked by the spelling.
+    /// Has GREATEST or LEAST pick the first of equal ones among these, which are tagged.
     pub(super) fn rank_ties(&self, op: &Op, exprs: &mut [Expr]) -> Result<()> {
-        use Clause::{Check, Default, Generated, Index};
-        if self.variables.is_some()
-            || [Check, Default, Generated, Index].contains(&self.scope().clause)
-        {
+        if !self.ranks_ties() {
             return Ok(());
         }
         let count = exprs.len();

@@ -152,7 +152,16 @@ impl Binder<'_> {
                 return self.operator(symbol, seconds, location);
             }
         }
-        let (operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
+        let (mut operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
+        if call.comparison().is_some()
+            && self.format >= rookery_runtime::format::Format::TWELVE
+            && let Some(at) = types.iter().position(|&it| it == Type::Date)
+            && let Some((Op::Cast { to, .. }, date)) = operands[at].as_apply()
+            && matches!(to, Type::Timestamp | Type::Timestamptz)
+        {
+            let name = format!("_pg_compared_{}", to.name());
+            operands[at] = super::collation::internal_call(&name, date.to_vec())?;
+        }
         // Text joined to a value is as immutable as that value's cast to text.
         if symbol == "||" && ty == Type::Text && call.arguments != [Type::Text; 2] {
             let texts = self.convert_all(operands, &[Type::Text; 2])?;
@@ -438,6 +447,8 @@ impl Binder<'_> {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
         };
+        let is_keyed = super::collation::is_call_of("_pg_order_keys", &item);
+        let array = if is_keyed { self.with_order_keys(array)? } else { array };
         Ok(Expr::apply(Op::Quantified { test: Box::new(test), all }, vec![left, array], Type::Bool))
     }
 }

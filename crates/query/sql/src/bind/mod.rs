@@ -15,6 +15,7 @@ mod call;
 mod coerce;
 mod collation;
 mod compare;
+mod corrected;
 mod domain;
 mod dumped;
 mod expression;

@@ -10,6 +10,7 @@
 mod collation;
 mod domain;
 mod enumeration;
+mod folding;
 mod labels;
 mod lookup;
 mod narrowings;

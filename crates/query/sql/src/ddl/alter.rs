@@ -38,6 +38,9 @@ impl Editor<'_, '_> {
         {
             return self.alter_composite((**own).clone(), &commands);
         }
+        if let Relation::Table(table) = self.relation(oid) {
+            self.refuse_if_in_use(table)?;
+        }
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
         let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {

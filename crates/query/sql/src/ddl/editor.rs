@@ -31,6 +31,9 @@ const STRICT_COMMANDS: [&str; 7] = [
     "TRUNCATE TABLE",
 ];
 
+const IS_READ: &str = "is being used by active queries in this session";
+const HAS_PENDING_CHECKS: &str = "has pending trigger events";
+
 /// No sequence of a client's has so high a number.
 const ID_COUNTER: SequenceId = SequenceId::CATALOG;
 const ID_RULE: SequenceRule = SequenceRule {
@@ -66,7 +69,7 @@ pub struct Editor<'a, 'c> {
 impl<'a, 'c> Editor<'a, 'c> {
     pub async fn open(context: &'a mut Context<'c>, command: &'static str) -> Result<Self> {
         context.refuse_if_read_only(command)?;
-        context.state.has_begun_write = true;
+        context.session.refuse_if_reading_ahead()?;
         context.kv.intend_to_write().await.sql()?;
         context.refresh().await?;
         let base = context.catalog().clone();
@@ -250,6 +253,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             let message = format!("a database can have at most {ENTRIES_MAX} relations");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        self.catalog.admit_folding(before)?;
         let is_temporary = |entry: &Entry| {
             let schemas = entry.names().into_iter().filter_map(|it| self.catalog.entry(it.0));
             schemas
@@ -269,11 +273,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         let snapshots = &self.context.state.snapshots;
         let used = changed.iter().find(|&&oid| snapshots.any_uses(oid, is_strict(oid)));
         if let Some(&oid) = used.filter(|_| !self.is_cosmetic) {
-            let (command, name) = (self.command, &before.table(oid).name);
-            let message = format!(
-                "cannot {command} \"{name}\" because it is being used by active queries in this session"
-            );
-            return Err(Error::new(SqlState::OBJECT_IN_USE, message));
+            return Err(self.in_use(before.table(oid), IS_READ));
         }
         let duties = &self.context.state.duties;
         let is_pending = |oid| {
@@ -295,12 +295,26 @@ impl<'a, 'c> Editor<'a, 'c> {
         if let Some(oid) =
             waiting.or(dropped.map(|it| it.parent).next()).filter(|_| !self.is_cosmetic)
         {
-            let (command, name) = (self.command, &before.table(oid).name);
-            let message =
-                format!("cannot {command} \"{name}\" because it has pending trigger events");
-            return Err(Error::new(SqlState::OBJECT_IN_USE, message));
+            return Err(self.in_use(before.table(oid), HAS_PENDING_CHECKS));
         }
         Ok(())
+    }
+
+    /// For one of the [`STRICT_COMMANDS`], which is refused even if it would change nothing.
+    pub(super) fn refuse_if_in_use(&self, table: &Table) -> Result<()> {
+        let state = &self.context.state;
+        if state.snapshots.any_uses(table.oid, true) {
+            return Err(self.in_use(table, IS_READ));
+        }
+        if state.duties.wait_on(table.oid) || state.duties.have_passed_on(table.oid) {
+            return Err(self.in_use(table, HAS_PENDING_CHECKS));
+        }
+        Ok(())
+    }
+
+    fn in_use(&self, table: &Table, reason: &str) -> Error {
+        let message = format!("cannot {} \"{}\" because it {reason}", self.command, table.name);
+        Error::new(SqlState::OBJECT_IN_USE, message)
     }
 
     pub fn binder(&self) -> Binder<'_> {

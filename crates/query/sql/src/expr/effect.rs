@@ -198,6 +198,9 @@ impl Effect {
     ) -> Result<Value> {
         match self.body {
             Body::Action(body) if !self.is_strict || !arguments.iter().any(Value::is_null) => {
+                if self.uses_sequence {
+                    context.session.refuse_if_reading_ahead()?;
+                }
                 body(arguments, context).await
             }
             _ => self.look_up(arguments, context),

@@ -207,7 +207,11 @@ impl Op {
             (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
             (Op::Not, [Value::Bool(truth)]) => (!truth).into(),
             (Op::Cast { from, to }, [value]) => {
-                cast::cast(value.clone(), *from, *to, context.session().settings())?
+                let value = cast::cast(value.clone(), *from, *to, context.session().settings())?;
+                if *to == Type::Jsonpath {
+                    rookery_function::check_json_path(&value)?;
+                }
+                value
             }
             (Op::CastNames { from, to, .. }, [value]) => context.cast_names(value, *from, *to)?,
             (Op::Fit { ty, typmod, context }, [value]) => {

@@ -301,11 +301,17 @@ impl Expr {
 
     /// Whether it tells nothing of what is in `slots` but by its value: it neither fails on them, nor passes them on.
     pub fn is_leakproof(&self, slots: &SlotSet) -> bool {
+        self.as_apply().is_none_or(|(op, operands)| match op {
+            _ if !self.reads_any(slots) => true,
+            Op::And | Op::Or | Op::In => self.cannot_fail(),
+            _ => op.is_leakproof() && operands.iter().all(|it| it.is_leakproof(slots)),
+        })
+    }
+
+    fn cannot_fail(&self) -> bool {
         self.as_apply().is_none_or(|(op, operands)| {
-            let is_plain_list = *op == Op::In && operands.iter().all(|it| it.as_apply().is_none());
-            !self.reads_any(slots)
-                || (op.is_leakproof() || is_plain_list)
-                    && operands.iter().all(|it| it.is_leakproof(slots))
+            (op.is_leakproof() || matches!(op, Op::And | Op::Or | Op::In))
+                && operands.iter().all(Expr::cannot_fail)
         })
     }
 

@@ -153,7 +153,7 @@ impl Op {
         }
     }
 
-    /// AND, OR and IN are not: whether a later operand is computed, and so can fail, tells of an earlier one.
+    /// AND, OR and IN are not, by themselves: whether a later operand is computed, and so can fail, tells of an earlier one.
     pub(super) fn is_leakproof(&self) -> bool {
         match self {
             Op::Distinct(test) | Op::Quantified { test, .. } => test.is_leakproof(),

@@ -365,7 +365,13 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
         Some((Op::Compare(test), [left, right])) => (test.flipped(), right, left),
         _ => return Vec::new(),
     };
-    let Some((&Op::Cast { from, to }, [column])) = cast.as_apply() else { return Vec::new() };
+    let (from, to, column) = match cast.as_apply() {
+        Some((&Op::Cast { from, to }, [column])) => (from, to, column),
+        Some((Op::Call(call), [date])) if call.name().starts_with("_pg_compared_") => {
+            (date.ty, cast.ty, date)
+        }
+        _ => return Vec::new(),
+    };
     if !matches!((from, to), (Type::Date | Type::Timestamp, Type::Timestamp | Type::Timestamptz)) {
         return Vec::new();
     }
@@ -484,12 +490,14 @@ impl Matcher<'_> {
 
     fn term_test(&self, condition: &Expr) -> Option<TermTest> {
         let (Op::Call(call), [left, right]) = condition.as_apply()? else { return None };
-        let commuted = match call.name() {
+        // Only Turkish, Azerbaijani and Lithuanian fold letters that trigrams are looked up by in other ways.
+        let name = if call.name() == "_pg_und_~~*" { "~~*" } else { call.name() };
+        let commuted = match name {
             "<@" => Some("@>"),
             name @ ("&&" | "@@") => Some(name),
             _ => None,
         };
-        [(left, Some(call.name()), right), (right, commuted, left)].into_iter().find_map(
+        [(left, Some(name), right), (right, commuted, left)].into_iter().find_map(
             |(tested, name, operand)| {
                 let part = self.shape.parts.iter().position(|part| part == tested)?;
                 let class = terms::class_of(&self.index().parts[part], self.shape.parts[part].ty)?;

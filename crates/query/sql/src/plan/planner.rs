@@ -10,7 +10,7 @@ use rookery_value::key::Order;
 
 use super::path::InterestingOrder;
 use super::scan::OpenClaim;
-use super::simplify::is_never;
+use super::simplify::{is_never, is_refuted};
 use super::{
     Aggregation, Append, CacheId, Computed, Consumer, Dice, Doubts, Evidence, Feedback, Grouping,
     JoinKind, Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step, Values,
@@ -145,7 +145,9 @@ impl<'a> Planner<'a> {
                 self.choose_semi_joins(&input, count, &mut demand);
                 self.meet(*input, demand)
             }
-            _ if self.searched.is_empty() && demand.conditions.iter().any(is_never) => {
+            _ if self.searched.is_empty()
+                && (demand.conditions.iter().any(is_never) || is_refuted(&relation)) =>
+            {
                 let step = Step::Values(Arc::new(Values { rows: Vec::new(), slots: Vec::new() }));
                 Planned { plan: Plan { step, rows: 1.0 }, ordered: true }
             }

@@ -135,6 +135,12 @@ impl Planner<'_> {
             _ if is_null(condition, &SlotSet::new()) => vec![never()],
             (_, Some((Op::And, terms))) => terms.iter().flat_map(|it| self.terms(it)).collect(),
             (_, Some((Op::Not, [test])))
+                if let Some((Op::In, operands)) = test.as_apply()
+                    && operands.iter().any(|it| is_null(it, &SlotSet::new())) =>
+            {
+                vec![never()]
+            }
+            (_, Some((Op::Not, [test])))
                 if let opposite = test.opposite()
                     && opposite != *condition =>
             {
@@ -198,6 +204,18 @@ fn never() -> Expr {
 
 pub(super) fn is_never(condition: &Expr) -> bool {
     matches!(condition.kind, Kind::Constant(Value::Bool(false)))
+}
+
+/// Whether its conditions leave it no rows. As in PostgreSQL, no side of such a join is read.
+pub(super) fn is_refuted(relation: &Relation) -> bool {
+    match relation {
+        Relation::Filter(input, conditions) => conditions.iter().any(is_never) || is_refuted(input),
+        Relation::Join { kind: JoinKind::Inner, left, right, on } => {
+            on.iter().any(is_never) || is_refuted(left) || is_refuted(right)
+        }
+        Relation::Join { kind: JoinKind::Left, left, .. } => is_refuted(left),
+        _ => false,
+    }
 }
 
 fn any_of(arms: Vec<Vec<Expr>>) -> Expr {

@@ -76,7 +76,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
     }
 
     fn set_locally(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        match self.context.functions().set_setting(name, value, true) {
+        match self.context.change_setting(name, value, true) {
             Err(_) if value.is_some_and(|it| self.context.session.is_out_of_range(name, it)) => {
                 Ok(())
             }

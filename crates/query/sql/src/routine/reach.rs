@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rookery_function::Volatility;
 
-use crate::catalog::{Catalog, Entry, Oid, Routine, View};
+use crate::catalog::{Catalog, Entry, Object, Oid, Routine, View};
 use crate::expr::Effect;
 
 /// What the texts that have been reached so far contain.
@@ -54,6 +54,7 @@ impl Mentions {
     fn add(&mut self, text: &str) {
         rookery_budget::checkpoint();
         self.words.extend(words(text));
+        self.words.extend(text.contains("~~*").then(|| "ilike".into()));
     }
 
     /// Stored SQL spells a function by its oid.
@@ -70,6 +71,8 @@ impl Mentions {
 
     fn add_routine(&mut self, routine: &Routine) {
         self.add(&routine.body);
+        let types = routine.parameters.iter().filter_map(|it| it.ty.concrete());
+        self.words.extend(types.map(|ty| ty.element().unwrap_or(ty).name().into()));
         let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
         statements.for_each(|it| self.add_query(it));
         let defaults = routine.parameters.iter().flat_map(|it| &it.default);
@@ -97,6 +100,22 @@ impl Routine {
 }
 
 impl Catalog {
+    /// Whether a function that an index or a generated column calls may come to one of these words.
+    pub(crate) fn formulas_may_reach(&self, sought: &[&str]) -> bool {
+        let reached = self.derived.words_beneath_formulas.get_or_init(|| {
+            let stored = self
+                .stored_sql()
+                .filter(|it| matches!(it.holder, Object::Index(..) | Object::Column(..)));
+            let mut mentions = Mentions {
+                oids: stored.flat_map(|it| it.pinned()).collect(),
+                ..Mentions::default()
+            };
+            mentions.spread_until(self, |_| false);
+            mentions.words
+        });
+        sought.iter().any(|&word| reached.contains(word) || reached.contains("execute"))
+    }
+
     /// Whether a function that an index may call seems to ask for its transaction's id.
     pub(crate) fn has_immutable_caller_of_id(&self) -> bool {
         *self.derived.has_immutable_caller_of_id.get_or_init(|| {

@@ -17,6 +17,7 @@ pub struct Derived {
     view_fields: Mutex<BTreeMap<Oid, Vec<Field>>>,
     domain_rules: Mutex<BTreeMap<Oid, Arc<Expr>>>,
     pub(crate) has_immutable_caller_of_id: std::sync::OnceLock<bool>,
+    pub(crate) words_beneath_formulas: std::sync::OnceLock<std::collections::BTreeSet<String>>,
     /// In a copy that was made to bind a view, how many views are being bound.
     depth: u32,
 }

@@ -24,26 +24,96 @@ const ANYARRAY: u32 = 2277;
 const ANYENUM: u32 = 3500;
 const ANYRANGE: u32 = 3831;
 
+struct Class {
+    oid: Oid,
+    method: Method,
+    name: String,
+    input: u32,
+    is_default: bool,
+}
+
+fn classes() -> impl Iterator<Item = Class> {
+    let defaults = Method::ALL.into_iter().flat_map(|(method, ..)| {
+        input_types().filter(move |&ty| has_default_class(method, ty)).map(move |ty| {
+            let input = match ty {
+                Type::Array(_) => ANYARRAY,
+                Type::Enum(_) => ANYENUM,
+                Type::Int4Range => ANYRANGE,
+                _ => ty.oid(),
+            };
+            let (oid, name) = (class_oid(method, None, ty), default_name(method, ty));
+            Class { oid, method, name, input, is_default: true }
+        })
+    });
+    defaults.chain(OTHERS.map(|(oid, name, method, ty)| Class {
+        oid: Oid(oid),
+        method,
+        name: name.into(),
+        input: ty.oid(),
+        is_default: false,
+    }))
+}
+
+impl Class {
+    /// Its operators, in the order of their strategies.
+    fn symbols(&self) -> &'static [&'static str] {
+        match self.method {
+            Method::Btree if self.is_default => &["<", "<=", "=", ">=", ">"],
+            Method::Btree => &["~<~", "~<=~", "=", "~>=~", "~>~"],
+            Method::Hash => &["="],
+            _ => &[],
+        }
+    }
+}
+
+/// Each class is a family of its own, under the same oid.
 pub fn tables() -> Vec<SystemTable> {
-    let columns = "oid oid, opcmethod oid, opcname name, opcnamespace oid = 11, opcowner oid = 10,
-        opcfamily oid = 0, opcintype oid, opcdefault bool, opckeytype oid = 0";
-    vec![fixed(2616, "pg_opclass", columns, |_, sheet| {
-        for (method, ..) in Method::ALL {
-            for ty in input_types().filter(|&ty| has_default_class(method, ty)) {
-                let input = match ty {
-                    Type::Array(_) => ANYARRAY,
-                    Type::Enum(_) => ANYENUM,
-                    Type::Int4Range => ANYRANGE,
-                    _ => ty.oid(),
-                };
-                let (oid, name) = (class_oid(method, None, ty), default_name(method, ty));
-                sheet.push(values![oid, method.oid(), name, input, true]);
-            }
-        }
-        for (oid, name, method, ty) in OTHERS {
-            sheet.push(values![oid, method.oid(), name, ty.oid(), false]);
-        }
-    })]
+    vec![
+        fixed(
+            2616,
+            "pg_opclass",
+            "oid oid, opcmethod oid, opcname name, opcnamespace oid = 11, opcowner oid = 10,
+             opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid = 0",
+            |_, sheet| {
+                for Class { oid, method, name, input, is_default } in classes() {
+                    sheet.push(values![oid, method.oid(), name, oid, input, is_default]);
+                }
+            },
+        ),
+        fixed(
+            2753,
+            "pg_opfamily",
+            "oid oid, opfmethod oid, opfname name, opfnamespace oid = 11, opfowner oid = 10",
+            |_, sheet| {
+                classes().for_each(|it| sheet.push(values![it.oid, it.method.oid(), it.name]))
+            },
+        ),
+        fixed(
+            2602,
+            "pg_amop",
+            "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2,
+             amoppurpose char = s, amopopr oid, amopmethod oid, amopsortfamily oid = 0",
+            |_, sheet| {
+                let mut oids = (1..).map(Oid);
+                for class in classes() {
+                    for (symbol, strategy) in class.symbols().iter().zip(1i64..) {
+                        let (family, input) = (class.oid, class.input);
+                        if let Some(operator) = super::operator_tables::oid_of(symbol, [input; 2]) {
+                            sheet.push(values![
+                                oids.next(),
+                                family,
+                                input,
+                                input,
+                                strategy,
+                                operator,
+                                class.method.oid()
+                            ]);
+                        }
+                    }
+                }
+            },
+        ),
+    ]
 }
 
 /// The type that stands for all those which share a default class with `ty`.

@@ -20,6 +20,16 @@ fn operands(operator: &Signature) -> [u32; 2] {
     operator.parameter_types().fold([0; 2], |[_, left], ty| [left, declared(ty).oid()])
 }
 
+/// That of an operator which needs no extension, by the oids of its operands' types.
+pub(super) fn oid_of(symbol: &str, types: [u32; 2]) -> Option<Oid> {
+    let is_plain =
+        |it: &Signature| it.parameter_types().flatten().all(|ty| ty.extension().is_none());
+    OPERATORS
+        .iter()
+        .find(|(_, it)| it.name == symbol && operands(it) == types && is_plain(it))
+        .map(|it| it.0)
+}
+
 pub fn tables() -> Vec<SystemTable> {
     vec![
         whole(

@@ -113,3 +113,64 @@ fn a_held_cursor_writes_nothing_ahead_of_its_fetch() {
         assert_eq!(fetched, rows(&mut client, "SELECT 3, 0"));
     }
 }
+
+#[test]
+fn a_cursor_has_no_effect_ahead_of_its_fetch() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(
+        &url,
+        "CREATE SEQUENCE ids; CREATE TABLE t AS SELECT generate_series(1, 3) AS n;
+         CREATE FUNCTION note() RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (9) RETURNING n';
+         CREATE FUNCTION plain(n int) RETURNS int STABLE SET search_path = '' LANGUAGE sql AS 'SELECT n'",
+    );
+    let mut client = connect(&url).unwrap();
+    let effects = [
+        "nextval('ids')",
+        "setval('ids', 7)",
+        "pg_advisory_xact_lock(1)",
+        "pg_try_advisory_lock(1)",
+        "pg_notify('news', '')",
+        "set_config('shop.till', '1', false)",
+        "note()",
+    ];
+    // The first two are read when they are declared, and the last before the DDL.
+    let cursors = [
+        "CURSOR WITH HOLD FOR SELECT f(n), 0 FROM t",
+        "SCROLL CURSOR FOR SELECT f(n), 0 FROM t",
+        "CURSOR FOR SELECT n, 0 FROM t WHERE f(n) > 0; CREATE TABLE more ()",
+    ];
+    for effect in effects {
+        let body =
+            format!("BEGIN PERFORM {effect}; RETURN n; EXCEPTION WHEN OTHERS THEN RETURN -1; END");
+        sql(
+            &url,
+            &format!(
+                "CREATE OR REPLACE FUNCTION f(n int) RETURNS int STABLE LANGUAGE plpgsql AS $${body}$$"
+            ),
+        );
+        for cursor in cursors {
+            let error =
+                client.simple_query(&format!("BEGIN; DECLARE c {cursor}; FETCH c")).unwrap_err();
+            assert_eq!(
+                error.code(),
+                Some(&SqlState::FEATURE_NOT_SUPPORTED),
+                "{effect} in {cursor}"
+            );
+            rows(&mut client, "ROLLBACK");
+        }
+    }
+    assert_eq!(
+        sql(&url, "SELECT nextval('ids'), pg_try_advisory_lock(1)"),
+        sql(&url, "SELECT 1, true")
+    );
+    for cursor in cursors.map(|it| it.replace("f(n)", "plain(n)")) {
+        assert_eq!(
+            rows(&mut client, &format!("BEGIN; DECLARE c {cursor}; FETCH ALL c; ROLLBACK")).len(),
+            3
+        );
+    }
+    // Outside a block nothing can come in between.
+    rows(&mut client, "DECLARE c CURSOR WITH HOLD FOR SELECT f(1), nextval('ids')");
+    assert_eq!(rows(&mut client, "FETCH c"), rows(&mut client, "SELECT 1, 2"));
+}

@@ -153,6 +153,54 @@ fn citext_is_refused_under_a_locale_that_folds_case_in_its_own_way() {
 }
 
 #[test]
+fn what_would_fold_letters_beyond_ascii_is_refused_under_the_locale_c() {
+    let cluster = Cluster::start();
+    let url = cluster.create("plain");
+    sql(&url, "ALTER DATABASE plain SET rookery.locale = 'C'");
+    sql(
+        &url,
+        "CREATE TABLE t (body text); CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT to_tsquery(''É'')'; RETURN 1; END$$",
+    );
+    for statement in [
+        "CREATE EXTENSION citext",
+        "CREATE EXTENSION pg_trgm",
+        "SELECT to_tsvector('simple', 'École')",
+        "SELECT 'École' @@ 'école'::text",
+        "SELECT ts_headline('École', 'a'::tsquery)",
+        "SELECT f()",
+        "ALTER TABLE t ADD words tsvector",
+        "CREATE INDEX ON t USING gin (to_tsvector('simple', body))",
+        "CREATE VIEW v AS SELECT websearch_to_tsquery('École')",
+    ] {
+        assert_eq!(state(try_sql(&url, statement)), "0A000", "{statement}");
+    }
+    let url = cluster.create("other");
+    sql(&url, "CREATE EXTENSION pg_trgm");
+    assert_eq!(state(try_sql(&url, "ALTER DATABASE other SET rookery.locale = 'C'")), "0A000");
+}
+
+#[test]
+fn jsonb_is_ordered_by_the_locale_and_an_earlier_formula_keeps_its_meaning() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let creation = "CREATE DATABASE shop LOCALE_PROVIDER icu ICU_LOCALE 'en' TEMPLATE template0";
+    try_sql(&postgres.url("postgres", "postgres"), creation).unwrap();
+    let (url, reference) = (cluster.create("shop"), postgres.url("postgres", "shop"));
+    sql(&url, "CREATE DOMAIN surname AS text CHECK (VALUE = initcap(VALUE))");
+    sql(&url, "ALTER DATABASE shop SET rookery.locale = 'en'");
+    assert_eq!(sql(&url, "SELECT 'O''Neil'::surname || initcap(' o''neil')"), "O'Neil O'neil");
+    for statement in [
+        r#"CREATE TABLE t (j jsonb); CREATE INDEX ON t (j);
+           INSERT INTO t VALUES ('"B"'), ('"a"'), ('["B"]'), ('["a"]'), ('{"B": 1}'), ('{"a": 2}'), ('{"a": "Z"}'), ('1'), ('[]')"#,
+        "TABLE t ORDER BY j",
+        "SELECT j FROM t ORDER BY t DESC",
+        r#"SELECT j FROM t WHERE j > '"a"' AND j <= ANY (ARRAY['["a"]'::jsonb]) ORDER BY j"#,
+        "SELECT jsonb_agg(DISTINCT j) FROM t",
+    ] {
+        assert_eq!(sql(&url, statement), sql(&reference, statement), "{statement}");
+    }
+}
+
+#[test]
 fn a_column_ordered_by_bytes_stays_so_in_rows_and_functions_under_a_locale() {
     let cluster = Cluster::start();
     let url = cluster.run("db create german --size 1GB --tps 1000 --locale de");

@@ -502,3 +502,22 @@ fn a_materialized_view_whose_query_has_changed_its_types_is_not_refreshed() {
     assert_eq!(refusal.code().unwrap().code(), "42804");
     assert_eq!(sql(&url, "REFRESH MATERIALIZED VIEW nets; TABLE prices"), "100");
 }
+
+/// A dump has no way to say what these mean.
+#[test]
+fn two_meanings_change_in_a_dump_as_they_do_in_postgresql() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let schema = "CREATE EXTENSION citext;
+        CREATE VIEW joined AS SELECT count(*) FROM (SELECT 'Ann'::citext AS n) a JOIN (SELECT 'ann'::citext AS n) b USING (n);
+        CREATE FUNCTION f(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE VIEW called AS SELECT f(0);
+        CREATE FUNCTION f(int) RETURNS int RETURN 2";
+    let (probe, archive) =
+        ("SELECT concat(count, f) FROM joined, called", cluster.dir.path().join("archive"));
+    for (url, copy) in [(cluster.create("shop"), "ours"), (postgres.create("shop"), "theirs")] {
+        sql(&url, schema);
+        let copy = postgres.create(copy);
+        success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+        success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+        assert_eq!([sql(&url, probe), sql(&copy, probe)], ["11", "02"]);
+    }
+}

@@ -11,6 +11,8 @@ pub enum Kind {
     /// Cannot be set.
     Fixed,
     Text,
+    /// Cut to the length of a name, with `?` for each byte that is not printable ASCII.
+    Label,
     /// A list of identifiers.
     Names,
     Flag,
@@ -40,6 +42,8 @@ pub enum Kind {
     DateStyle,
 }
 
+const LABEL_BYTES_MAX: usize = 63;
+
 const UNITS_IN_MILLISECONDS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
@@ -62,6 +66,10 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
         }
         Kind::Text | Kind::Names | Kind::Role => Ok(value.to_owned()),
+        Kind::Label => {
+            let bytes = value[..value.floor_char_boundary(LABEL_BYTES_MAX)].bytes();
+            Ok(bytes.map(|it| if (b' '..=b'~').contains(&it) { it.into() } else { '?' }).collect())
+        }
         Kind::Flag => flag(value).map(String::from).ok_or_else(invalid),
         Kind::Always if flag(value).ok_or_else(invalid)? == default => Ok(default.to_owned()),
         Kind::Integer(least, most) => {

@@ -46,7 +46,7 @@ const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Defin
 
 pub const TABLE: &[Definition] = &[
     // What Rookery acts on.
-    setting("application_name", "", Text),
+    setting("application_name", "", Kind::Label),
     setting("check_function_bodies", "on", Flag),
     setting("client_encoding", "UTF8", Encoding),
     setting("client_min_messages", "notice", SEVERITIES),

@@ -431,13 +431,7 @@ impl<'d> Walk<'d, '_> {
                 }
             }
             Path::LikeRegex { text, pattern, flags } => {
-                let lines = [["p", "n"], ["s", "w"]][usize::from(flags.contains('s'))]
-                    [usize::from(flags.contains('m'))];
-                let pattern = Pattern::cached(
-                    pattern,
-                    Flags::parse(&(flags.replace(['s', 'm'], "") + lines))?,
-                    self.effort,
-                )?;
+                let pattern = regex(pattern, flags, self.effort)?;
                 for item in self.operand(text, current, true)? {
                     seen.push(if let Some(text) = as_string(&item) {
                         Some(pattern.is_match(text, self.effort)?)
@@ -512,4 +506,21 @@ fn method(name: &str, item: &Json) -> Result<Json> {
             return Err(Error::new(SqlState::NON_NUMERIC_SQL_JSON_ITEM, message));
         }
     }))
+}
+
+fn regex(pattern: &str, flags: &str, effort: &mut Effort) -> Result<std::rc::Rc<Pattern>> {
+    let lines = [["p", "n"], ["s", "w"]][usize::from(flags.contains('s'))]
+        [usize::from(flags.contains('m'))];
+    Pattern::cached(pattern, Flags::parse(&(flags.replace(['s', 'm'], "") + lines))?, effort)
+}
+
+/// For a `jsonpath` that has just been read: whether its regular expressions are well formed.
+pub fn check_json_path(path: &Value) -> Result<()> {
+    let Some(text) = path.as_str().filter(|it| it.contains("like_regex")) else { return Ok(()) };
+    let mut effort = Effort::default();
+    let patterns = JsonPath::parse(text)?.patterns;
+    // One that is not supported is refused when it is used.
+    let mut faults =
+        patterns.iter().filter_map(|(pattern, flags)| regex(pattern, flags, &mut effort).err());
+    faults.find(|it| it.state != SqlState::FEATURE_NOT_SUPPORTED).map_or(Ok(()), Err)
 }

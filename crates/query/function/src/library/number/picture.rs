@@ -58,10 +58,16 @@ const MARKS: [(&str, Option<Mark>); 20] = [
 pub fn register(r: &mut Registry) {
     r.function("to_char(numeric, text) -> text", pure!(|n: &Numeric, t: &str| exact(n, t)?))
         .stable();
-    r.function("to_char(float8, text) -> text", pure!(|n: f64, t: &str| float(n, f64::DIGITS, t)?))
-        .stable();
-    r.function("to_char(float4, text) -> text", pure!(|n: f64, t: &str| float(n, f32::DIGITS, t)?))
-        .stable();
+    r.function(
+        "to_char(float8, text) -> text",
+        pure!(|n: f64, t: &str| float(n, Type::Float8, t)?),
+    )
+    .stable();
+    r.function(
+        "to_char(float4, text) -> text",
+        pure!(|n: f64, t: &str| float(n, Type::Float4, t)?),
+    )
+    .stable();
     r.function("to_char(int4, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int4, t)?))
         .stable();
     r.function("to_char(int8, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int8, t)?))
@@ -94,10 +100,14 @@ fn exact(number: &Numeric, template: &str) -> Result<String> {
 }
 
 /// A float is rounded as the binary fraction that it is, so 0.125 goes to the even 0.12. It gets no
-/// more decimals than its `exact_digits` leave room for.
-fn float(float: f64, exact_digits: u32, template: &str) -> Result<String> {
+/// more decimals than the exact digits of its type leave room for.
+fn float(float: f64, ty: Type, template: &str) -> Result<String> {
     let mut picture = Picture::parse(template)?;
-    let float = float * 10f64.powi(picture.shift as i32);
+    let factor = 10f64.powi(picture.shift as i32);
+    let (float, exact_digits) = match ty {
+        Type::Float4 => ((float as f32 * factor as f32).into(), f32::DIGITS),
+        _ => (float * factor, f64::DIGITS),
+    };
     let show = |decimals: usize| format!("{float:.decimals$}").replace("inf", "Infinity");
     let room = (exact_digits as usize).saturating_sub(show(0).trim_start_matches('-').len());
     picture.decimals = picture.decimals.min(room);
@@ -180,9 +190,12 @@ impl Picture {
         let (opening, closing) = self.signs(negative, blank);
         let (mut opening, mut after_digit) = (Some(opening), false);
         let mut places = self.places(digits).into_iter();
+        // A float may have fewer decimals than the template has places.
+        let mut unwritten =
+            0..self.whole_places + usize::from(self.has(Mark::Point)) + self.decimals;
         let has_ordinal = !negative && !self.has(Mark::Point) && digits.len() <= self.whole_places;
         let mut text = String::new();
-        for (index, &mark) in self.marks.iter().enumerate() {
+        for &mark in &self.marks {
             match mark {
                 Mark::Nine | Mark::Zero | Mark::Point => {
                     // PostgreSQL's text ends where the digits do.
@@ -192,7 +205,7 @@ impl Picture {
                         None => text += blank,
                     }
                     after_digit = place.is_some_and(|c| c != '.');
-                    if !self.marks[index + 1..].iter().any(|mark| mark.is_place()) {
+                    if unwritten.next_back() == Some(0) {
                         text += closing;
                     }
                 }
@@ -215,7 +228,8 @@ impl Picture {
     fn signs(&self, negative: bool, blank: &'static str) -> (&'static str, &'static str) {
         let pick = |minus, plus| if negative { minus } else { plus };
         let mut whole = self.marks.iter().take_while(|&&mark| mark != Mark::Point);
-        let sign_leads = whole.any(|&mark| mark == Mark::Sign) && whole.any(|mark| mark.is_place());
+        let sign_leads = whole.any(|&mark| mark == Mark::Sign)
+            && (self.shift > 0 || whole.any(|mark| mark.is_place()));
         match () {
             () if sign_leads => (pick("-", "+"), ""),
             () if self.has(Mark::Sign) => ("", pick("-", "+")),
@@ -225,13 +239,19 @@ impl Picture {
         }
     }
 
+    /// Under FM, the text goes on past the decimals that a float lacks, unless they are forced.
+    fn skipped_after(&self, places: usize) -> impl Iterator<Item = Option<char>> {
+        let lacking = self.marks.iter().filter(|mark| mark.is_place()).skip(places);
+        lacking.take_while(|&&mark| self.has(Mark::Compact) && mark == Mark::Nine).map(|_| None)
+    }
+
     /// What to show in each place: a digit, the point, `#` if the number does not fit, or nothing.
     fn places(&self, digits: &str) -> Vec<Option<char>> {
         let (whole, fraction) = digits.split_at(digits.find('.').unwrap_or(digits.len()));
         let Some(spare) = self.whole_places.checked_sub(whole.len()) else {
             let overflow =
                 format!("{}.{}", "#".repeat(self.whole_places), "#".repeat(self.decimals));
-            return overflow.chars().map(Some).collect();
+            return overflow.chars().map(Some).chain(self.skipped_after(overflow.len())).collect();
         };
         let marks: Vec<_> = self.marks.iter().copied().filter(|mark| mark.is_place()).collect();
         let (before, after) = marks.split_at(self.whole_places);
@@ -240,7 +260,8 @@ impl Picture {
         if self.has(Mark::Compact) && !fraction.is_empty() {
             let forced = after.iter().rposition(|&mark| mark == Mark::Zero).map_or(0, |at| at + 1);
             trailing.truncate(forced.max(fraction.trim_end_matches('0').len()));
-            trailing.resize(after.len(), None);
+            trailing.resize(fraction.len(), None);
+            trailing.extend(self.skipped_after(self.whole_places + fraction.len()));
         }
         let shows_decimals = trailing.get(1).is_some_and(Option::is_some);
         let hides_zero = whole == "0" && shows_decimals && !before.contains(&Mark::Zero);

@@ -12,24 +12,35 @@ use rookery_value::{Error, Result, SqlState, Value};
 
 use super::language::{Language, STEPS_PER_BYTE};
 use super::tokens::{Role, each_token};
-use super::{language, matches, operands};
+use super::{language, matches};
 use crate::argument::take;
 use crate::library::invalid_parameter;
 use crate::limit::check_bytes;
 use crate::registry::Registry;
-use crate::{Context, Effort};
+use crate::{Call, Context, Effort};
 
+const CORRECTED: &str = "_pg_headline";
 const OPTION_BYTES_MAX: usize = 32767;
 
 pub fn register(r: &mut Registry) {
+    register_as("ts_headline", 1, r);
+}
+
+/// As in PostgreSQL, this one counts a word once for each operand of the query that means it.
+pub fn register_corrected(r: &mut Registry) {
+    register_as(CORRECTED, 12, r);
+}
+
+fn register_as(name: &str, first_format: u8, r: &mut Registry) {
     for options in ["", ", text"] {
-        r.function(
-            format!("ts_headline(regconfig, text, tsquery{options}) -> text"),
-            |_, v, cx| headline(Language::named(take(v.first())?)?, &v[1..], cx),
-        );
-        r.function(format!("ts_headline(text, tsquery{options}) -> text"), |_, v, cx| {
-            headline(language(&[], cx)?, v, cx)
+        r.function(format!("{name}(regconfig, text, tsquery{options}) -> text"), |call, v, cx| {
+            headline(call, Language::named(take(v.first())?)?, &v[1..], cx)
         })
+        .since(first_format);
+        r.function(format!("{name}(text, tsquery{options}) -> text"), |call, v, cx| {
+            headline(call, language(&[], cx)?, v, cx)
+        })
+        .since(first_format)
         .stable();
     }
 }
@@ -124,8 +135,11 @@ impl Options {
 struct Token<'a> {
     text: &'a str,
     role: Role,
-    /// Its lexeme and its place, if the query mentions it.
-    hit: Option<(String, usize)>,
+    /// The operands of the query that mean it, by their numbers.
+    operands: Vec<usize>,
+    place: usize,
+    /// It stands for the token before it once more, for a further operand. It counts as a word, and is not written.
+    is_repeated: bool,
     /// An excerpt may well end with it.
     is_good_end: bool,
     is_shown: bool,
@@ -133,19 +147,26 @@ struct Token<'a> {
 
 struct Document<'a> {
     tokens: Vec<Token<'a>>,
-    /// The places among `tokens` of those that count as words, and of the hits.
+    /// The places among `tokens` of those that count as words, of those that an operand means, and of the same without the repeated ones.
     words: Vec<usize>,
+    matches: Vec<usize>,
     hits: Vec<usize>,
     options: Options,
 }
 
-fn headline(language: &Language, values: &[Value], context: &mut dyn Context) -> Result<Value> {
+fn headline(
+    call: &Call,
+    language: &Language,
+    values: &[Value],
+    context: &mut dyn Context,
+) -> Result<Value> {
     let (text, mut query): (&str, Query) = (take(values.first())?, take(values.get(1))?);
     let options: Option<&str> = take(values.get(2))?;
     let (options, effort) = (Options::parse(options.unwrap_or_default())?, context.effort());
     effort.spend(text.len() * (STEPS_PER_BYTE + query.size()))?;
-    query.0.iter_mut().for_each(drop_weights);
-    let mut document = Document::new(text, language, &query, options);
+    let mut operands = Vec::new();
+    query.0.iter_mut().for_each(|root| number_operands(root, &mut operands));
+    let mut document = Document::new(text, language, &operands, call.name() == CORRECTED, options);
     let covers = document.covers(&query, effort)?;
     let shown = match document.options {
         Options { fragments: 1.., .. } => document.show_fragments(&covers, effort)?.then_some(0..0),
@@ -156,12 +177,15 @@ fn headline(language: &Language, values: &[Value], context: &mut dyn Context) ->
     document.write()
 }
 
-/// Prose has none.
-fn drop_weights(node: &mut Node) {
+/// Takes them out, from the right, and leaves each one's number as its lexeme.
+fn number_operands(node: &mut Node, operands: &mut Vec<Operand>) {
     match node {
-        Node::Operand(operand) => operand.weights = 0,
-        Node::Not(inner) => drop_weights(inner),
-        Node::Both(_, sides) => sides.iter_mut().for_each(drop_weights),
+        Node::Operand(operand) => {
+            let number = Operand { lexeme: operands.len().to_string(), ..Operand::default() };
+            operands.push(std::mem::replace(operand, number));
+        }
+        Node::Not(inner) => number_operands(inner, operands),
+        Node::Both(_, sides) => sides.iter_mut().rev().for_each(|it| number_operands(it, operands)),
     }
 }
 
@@ -172,31 +196,51 @@ fn within<'a>(places: &'a [usize], range: &Range<usize>) -> &'a [usize] {
 }
 
 impl<'a> Document<'a> {
-    fn new(text: &'a str, language: &Language, query: &Query, options: Options) -> Document<'a> {
-        let (mut tokens, mut words, mut hits, mut place) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        let operands = Vec::from_iter(operands(query));
+    fn new(
+        text: &'a str,
+        language: &Language,
+        operands: &[Operand],
+        repeats: bool,
+        options: Options,
+    ) -> Document<'a> {
+        let (mut tokens, mut words, mut place) = (Vec::new(), Vec::new(), 0);
         each_token(text, |text, role| {
             let lexeme = language.lexeme(text, role).inspect(|_| place += 1);
-            let is_meant = |lexeme: &String| {
-                let means = |it: &&Operand| {
-                    *lexeme == it.lexeme || it.is_prefix && lexeme.starts_with(&it.lexeme)
-                };
-                operands.iter().any(means)
+            let means = |it: &Operand| {
+                let is_meant =
+                    |own: &String| *own == it.lexeme || it.is_prefix && own.starts_with(&it.lexeme);
+                lexeme.as_ref().is_some_and(is_meant)
             };
-            let hit = lexeme.filter(is_meant).map(|it| (it, place));
+            let mut meant = Vec::from_iter((0..operands.len()).filter(|&at| means(&operands[at])));
             let is_number = text.ends_with(|it: char| it.is_ascii_digit())
                 && !text.starts_with(char::is_alphabetic)
                 && text.chars().all(|it| it.is_ascii_digit() || "+-.eE".contains(it));
             let is_long =
                 matches!(role, Role::Plain { .. }) && text.len() as i64 > options.short_word;
-            words.extend(
-                matches!(role, Role::Plain { .. } | Role::Unindexed).then_some(tokens.len()),
-            );
-            hits.extend(hit.is_some().then_some(tokens.len()));
-            let is_good_end = hit.is_some() || is_long && !is_number;
-            tokens.push(Token { text, role, hit, is_good_end, is_shown: false });
+            let further =
+                if repeats && !meant.is_empty() { meant.split_off(1) } else { Vec::new() };
+            let copies = further.into_iter().map(|it| (vec![it], true));
+            for (operands, is_repeated) in [(meant, false)].into_iter().chain(copies) {
+                checkpoint();
+                words.extend(
+                    matches!(role, Role::Plain { .. } | Role::Unindexed).then_some(tokens.len()),
+                );
+                let is_good_end = !operands.is_empty() && !is_repeated || is_long && !is_number;
+                tokens.push(Token {
+                    text,
+                    role,
+                    operands,
+                    place,
+                    is_repeated,
+                    is_good_end,
+                    is_shown: false,
+                });
+            }
         });
-        Document { tokens, words, hits, options }
+        let matches =
+            Vec::from_iter((0..tokens.len()).filter(|&at| !tokens[at].operands.is_empty()));
+        let hits = matches.iter().copied().filter(|&at| !tokens[at].is_repeated).collect();
+        Document { tokens, words, matches, hits, options }
     }
 
     fn length(&self, range: &Range<usize>) -> i64 {
@@ -224,12 +268,15 @@ impl<'a> Document<'a> {
         let Options { max_words, fragments, .. } = self.options;
         let longest = (10 * max_words).max(100).saturating_mul(fragments.max(1)) as usize;
         let (mut covers, size) = (Vec::new(), query.size());
-        for &first in &self.hits {
+        for &first in &self.matches {
             let mut vector = Vector::default();
-            for (count, &last) in within(&self.hits, &(first..first + longest)).iter().enumerate() {
+            for (count, &last) in
+                within(&self.matches, &(first..first + longest)).iter().enumerate()
+            {
                 effort.spend(size * (STEPS_PER_BYTE + count))?;
-                if let Some((lexeme, place)) = &self.tokens[last].hit {
-                    vector.0.entry(lexeme.clone()).or_default().push(Position::new(*place, 0));
+                let Token { operands, place, .. } = &self.tokens[last];
+                for number in operands {
+                    vector.0.entry(number.to_string()).or_default().push(Position::new(*place, 0));
                 }
                 if matches(&vector, query) {
                     covers.push(first..last + 1);
@@ -279,14 +326,15 @@ impl<'a> Document<'a> {
         let (max_words, mut parts) = (self.options.max_words.max(1), Vec::new());
         for cover in covers {
             let mut rest = cover.clone();
-            while let Some(&start) = within(&self.hits, &rest).first() {
+            while !rest.is_empty() {
                 checkpoint();
+                let start = within(&self.hits, &rest).first().copied().unwrap_or(rest.end - 1);
                 let counted = start..self.after(start, max_words).min(cover.end);
                 let reach = start..cover.end.min(counted.end + 1);
-                rest.start = within(&self.hits, &reach).last().map_or(cover.end, |it| it + 1);
+                let last = within(&self.hits, &reach).last().filter(|_| reach.end < cover.end);
+                rest.start = last.map_or(cover.end, |it| it + 1);
                 // It is measured without the token that follows its last allowed word.
-                let dropped =
-                    if reach.end < cover.end { self.length(&(rest.start..reach.end)) } else { 0 };
+                let dropped = last.map_or(0, |_| self.length(&(rest.start..reach.end)));
                 let density =
                     (Reverse(within(&self.hits, &counted).len()), self.length(&counted) - dropped);
                 parts.push((start..rest.start, density));
@@ -315,12 +363,13 @@ impl<'a> Document<'a> {
     }
 
     fn show(&mut self, range: Range<usize>) {
-        self.tokens[range].iter_mut().for_each(|it| it.is_shown = true);
+        self.tokens[range].iter_mut().for_each(|it| it.is_shown = !it.is_repeated);
     }
 
     fn write(&self) -> Result<Value> {
         let Options { marks: [open, close], delimiter, shows_all, .. } = &self.options;
-        let (mut out, runs) = (String::new(), self.tokens.split(|it| !it.is_shown));
+        let tokens = Vec::from_iter(self.tokens.iter().filter(|it| !it.is_repeated));
+        let (mut out, runs) = (String::new(), tokens.split(|it| !it.is_shown));
         for (at, run) in runs.filter(|run| !run.is_empty()).enumerate() {
             out += if at > 0 { delimiter } else { "" };
             for token in run {
@@ -328,7 +377,7 @@ impl<'a> Document<'a> {
                 match token.role {
                     Role::Whole { .. } => {}
                     Role::Tag if !shows_all => out.push(' '),
-                    _ if token.hit.is_some() => out.extend([open, token.text, close]),
+                    _ if !token.operands.is_empty() => out.extend([open, token.text, close]),
                     _ => out += token.text,
                 }
                 check_bytes(out.len())?;

@@ -18,6 +18,7 @@ use super::{fallible_rows, invalid_parameter};
 use crate::Context;
 use crate::argument::{pure, take, with};
 use crate::registry::{Registry, ScalarBody};
+pub use headline::register_corrected;
 use language::Language;
 use matching::matches;
 
@@ -78,6 +79,14 @@ pub fn register(r: &mut Registry) {
     register_for_vectors(r);
     rank::register(r);
     headline::register(r);
+}
+
+/// Whether it cuts prose into lexemes.
+pub fn makes_lexemes(call: &crate::Call) -> bool {
+    match call.name() {
+        "@@" => call.arguments[0] == Type::Text,
+        name => name.ends_with("to_tsquery") || matches!(name, "to_tsvector" | "ts_headline"),
+    }
 }
 
 fn register_for_queries(r: &mut Registry) {

@@ -51,7 +51,7 @@ pub fn register(r: &mut Registry) {
     );
 }
 
-fn fold(text: &str) -> String {
+pub fn fold(text: &str) -> String {
     text.chars().map(to_lower).collect()
 }
 
@@ -59,7 +59,7 @@ fn ascii_ilike(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
     like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase(), effort)
 }
 
-fn like(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
+pub fn like(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
     matches(
         text.as_bytes(),
         pattern.as_bytes(),

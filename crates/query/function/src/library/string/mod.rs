@@ -4,7 +4,7 @@ mod bytes;
 mod edit;
 mod format;
 mod hash;
-mod like;
+pub mod like;
 pub mod pattern;
 mod regexp;
 mod submatch;

@@ -1,0 +1,17 @@
+# Small differences from PostgreSQL 15.20
+
+**How they showed, and their causes.**
+- `to_char` scaled a `real` in double precision, put `S` after the digits of `V`, and lost a closing sign when a float had fewer decimals than the template.
+- `application_name` was kept at any length and with any character.
+- An `ALTER TABLE` that changed nothing, as `ALTER COLUMN TYPE` to the same type, passed a pending check or a cursor. Only changed tables were asked.
+- A column's date beyond the year 294276 got 22008 when compared with a timestamp, since it was cast first. The comparison now has a cast of its own, which saturates.
+- A JSON path's regular expression was checked only when it was used. `pg_opfamily` and `pg_amop` were empty.
+- No `OR` went past a barrier, since an arm that fails tells of the arm before it. So a view compared texts without a collation in rows that PostgreSQL never reaches (`make compare`, seed 23).
+  Now one passes if nothing in it can fail. A later query of that seed then did the same under a random plan, which read one side of a join on `7 NOT IN (p, NULL)`. Such a join now reads neither.
+
+**Test.** `corrected_results.slt`, and the ends of `tables_in_use.slt`, `own_orders.slt` and `rookery/hidden_values.slt`, in `tests/sql`.
+
+**Not followed.** After `ALTER COLUMN TYPE` of a foreign key's column, PostgreSQL drops the checks that were pending at its other end. A transaction that deleted a parent, and then gave the child's column its own type again,
+committed an orphan there. Rookery gives 55006.
+
+**Cost.** A comparison of a date with a timestamp is a call more. Not measured.

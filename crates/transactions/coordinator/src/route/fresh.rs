@@ -19,6 +19,8 @@
 //!          this can replace a row.
 //! FRESH-7. A partition that has a ceiling for the same streak and layout answers with no more than that. Its keys
 //!          above it were fresh, and will not be drawn again.
+//! FRESH-8. A key may be absent because a commit has deleted it. So whoever has found what is absent then hears
+//!          every partition's clock, and a commit that puts the key anew has the greater timestamp (TIME-1).
 //!
 //! A key of random bits is fresh whatever the ceiling. It needs the survey only for KEYS-2. A key that a
 //! client chose is fresh if a `key_map` proves it new.
@@ -30,10 +32,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, Transaction};
-use rookery_layout::{Layout, LayoutVersion};
+use rookery_layout::{Layout, LayoutVersion, PartitionId};
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Moment, SharedEnv};
-use rookery_transaction::{LocalTransaction, Streak};
+use rookery_transaction::{Leader, LocalTransaction, Streak};
 use rookery_value::Value;
 use rookery_value::key::{self, Order};
 use rustc_hash::FxHashMap;
@@ -41,6 +44,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
+use crate::Coordinator;
 use crate::route::key_map::{KeyMaps, MapGeneration};
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Lookup, Op};
@@ -281,6 +285,22 @@ impl CoordinatorState {
     }
 }
 
+impl Coordinator {
+    /// FRESH-8.
+    pub(crate) async fn exchange_clocks(
+        &self,
+        here: &Leader,
+        all: &[PartitionId],
+    ) -> kv::Result<()> {
+        if self.format() >= Format::TWELVE {
+            let request = Request::ExchangeClocks(here.clock());
+            let clocks = try_join_all(all.iter().map(|&it| self.ask(it, &request))).await?;
+            clocks.into_iter().for_each(|it| here.hear_clock(it));
+        }
+        Ok(())
+    }
+}
+
 impl Branches {
     /// Whether the key is known to be absent, and is locked, with no partition asked but the anchor.
     pub async fn claim_fresh(&mut self, lookup: &Lookup, vouchers: &FreshKeys) -> kv::Result<bool> {
@@ -318,6 +338,7 @@ impl Branches {
             let asks = scheme.partitions.iter().map(|&it| coordinator.ask::<Vec<u8>>(it, &request));
             last = try_join_all(asks).await?.into_iter().fold(last, Vec::max);
         }
+        coordinator.exchange_clocks(&site.leader, &scheme.partitions).await?;
         site.ceilings.close(&survey(), now, last);
         Ok(())
     }

@@ -103,6 +103,8 @@ pub(crate) enum Request {
     JoinExport(u128, GlobalTxnId, Account),
     /// These have waited this long for locks at the sender.
     WaitedElsewhere(Vec<GlobalTxnId>, Duration),
+    /// From format 12: the sender's clock. It is answered with this partition's.
+    ExchangeClocks(Timestamp),
 }
 
 impl Request {
@@ -246,6 +248,10 @@ impl Services {
                 reply(Ok(()))
             }
             Request::IsSpared => reply(Ok(leader.is_spared_by(MovePriority::Sparing))),
+            Request::ExchangeClocks(clock) => {
+                leader.hear_clock(clock);
+                reply(Ok(leader.clock()))
+            }
             Request::Sizes => {
                 reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))
             }

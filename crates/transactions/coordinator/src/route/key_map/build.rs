@@ -207,6 +207,10 @@ impl Coordinator {
         for scanned in Vec::from_iter([index].into_iter().chain(under)) {
             try_join_all(all.iter().map(|&it| self.have_scanned(it, generation, scanned))).await?;
         }
+        // FRESH-8. The first time the home hears every clock, and the second all hear the home's.
+        for _ in 0..if proves { 2 } else { 0 } {
+            self.exchange_clocks(&home.leader, all).await?;
+        }
         self.step_each(all, || BuildStep::Complete(generation)).await?;
         home.ceilings.maps.0.lock().last_built = Some((index, proves, self.env.now()));
         Ok(())

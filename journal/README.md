@@ -130,6 +130,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Backups: a tenant's own rows, from one snapshot, with the vault as the only record](backups.md)
 - [A backup stays while it is young](least-age-of-backups.md)
 - [Archiving what commits did, and not how rows moved](archiving-the-log.md)
+- [Reading a tenant's commits in order](reading-commits-in-order.md)
 - [What a restore can know](what-a-restore-can-know.md)
 - [The archive's lists of databases](lists-of-databases.md)
 - [An import runs in the command](importing.md)

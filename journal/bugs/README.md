@@ -209,6 +209,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A flipped bit in the log ended all purging on its node](rot-in-the-log-ended-purging.md)
 - [Short statements multiplied a large value past the node's memory](large-values-were-multiplied-between-checkpoints.md)
 - [Listeners multiplied a large NOTIFY, and were lost in a planned move](listeners-multiply-a-notify.md)
+- [A busy database could not be restored after a split or a merge](busy-database-was-not-restored-after-a-split.md)
+- [A key that was put anew could have a timestamp before its delete](key-was-put-anew-before-its-delete.md)
 - [A restore held the whole log in memory](restore-held-all-unsorted-files.md)
 - [A returning node filled its disk, and stopped all writes](returning-node-filled-its-disk.md)
 - [A carried transaction could leave bytes on the disks for good](carried-transaction-left-bytes-behind.md)

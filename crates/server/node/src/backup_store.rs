@@ -4,6 +4,7 @@
 //! `AWS_ACCESS_KEY_ID` and their kin), so they are never stored or sent.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,15 +82,22 @@ impl BackupStore for ObjectVault {
         })
     }
 
-    fn get_start<'a>(
+    fn get_range<'a>(
         &'a self,
         file: &'a Address,
-        bytes: u64,
+        range: Range<u64>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>> {
         Box::pin(async move {
             let get = async {
                 let (store, path) = self.open(file)?;
-                store.get_range(&path, 0..bytes).await
+                match store.get_range(&path, range.clone()).await {
+                    // A range that begins past the end is refused, in each kind of place's own words.
+                    Err(error) if range.start > 0 => match store.head(&path).await?.size {
+                        size if size <= range.start => Ok(Bytes::new()),
+                        _ => Err(error),
+                    },
+                    bytes => bytes,
+                }
             };
             match get.await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),

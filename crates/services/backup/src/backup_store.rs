@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -21,11 +22,11 @@ pub trait BackupStore: Send + Sync + 'static {
     /// It fails for one of more than [`FILE_BYTES_MAX`].
     fn get<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
-    /// Its first bytes, or as many as it has.
-    fn get_start<'a>(
+    /// These bytes of it, or as many of them as it has.
+    fn get_range<'a>(
         &'a self,
         file: &'a Address,
-        bytes: u64,
+        range: Range<u64>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
     /// Like [`BackupStore::put`], of a file in the same place. Its bytes do not pass through this node.

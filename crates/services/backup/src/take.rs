@@ -5,6 +5,7 @@
 //! the logs of a majority, so if all replicas have applied their whole logs and have that revision,
 //! there has been none since. If any is away or behind, the tenant is woken and its leaders are asked.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,7 +45,7 @@ pub struct Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
-    /// One that has every commit so far, or else is younger than this.
+    /// One that has every commit so far, or else is younger than this and of the present partitions.
     Within(Duration),
     /// One that has every commit so far.
     Current,
@@ -71,11 +72,19 @@ impl Need {
     }
 }
 
+impl Manifest {
+    /// One from before a split or a merge does not meet the schedule, since a replay across that is slow.
+    fn is_of(&self, partitions: impl IntoIterator<Item = PartitionId>) -> bool {
+        BTreeSet::from_iter(partitions) == self.parts.iter().map(|it| it.0).collect()
+    }
+}
+
 impl Backups {
     /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
     pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
         let (_, latest) = self.candidate(order).await?;
-        let latest = latest.filter(|it| !self.lacks_log_start(order, it));
+        let ids = partitions.iter().map(|it| it.0);
+        let latest = latest.filter(|it| !self.lacks_log_start(order, it) && it.is_of(ids));
         Ok(match order.need.not_due(latest.as_ref(), self.now().await) {
             Some(not_due) => not_due,
             None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
@@ -141,7 +150,8 @@ impl Backups {
         self.archiver.policy.refresh().await;
         let (latest_id, latest) = self.candidate(order).await?;
         let taken_at = self.now().await;
-        let whole = latest.as_ref().filter(|it| !self.lacks_log_start(order, it));
+        let ids = home.layout().scheme.partitions.clone();
+        let whole = latest.as_ref().filter(|it| !self.lacks_log_start(order, it) && it.is_of(ids));
         if let Some(not_due) = order.need.not_due(whole, taken_at) {
             return Ok(not_due);
         }

@@ -11,6 +11,7 @@ use std::thread;
 use rookery_runtime::format::Format;
 use tempfile::TempDir;
 
+use crate::budgets::peak_mib;
 use crate::catalog::{assert_same, load, script};
 use crate::cells::{forget_all, nodes_in, through};
 use crate::dumps::{ROWS, contents};
@@ -455,6 +456,41 @@ fn a_rewound_database_that_changes_cells_is_still_reached_through_every_node() {
     for node in 0..6 {
         eventually("a login", || try_sql(&cluster.url_at(&url, node), "SELECT 1").ok());
     }
+}
+
+/// Its commits delete over 1 GiB of floating keys, which are long only so that it is quick.
+#[test]
+fn a_busy_database_is_restored_across_a_split_in_bounded_memory() {
+    let (cluster, place) = (Cluster::start_with("--nodes 1 --node-memory 512MiB"), Place::new());
+    let url = cluster.run("db create shop --size 20GB --tps 2000");
+    let tables = "CREATE TABLE account (id int PRIMARY KEY); INSERT INTO account SELECT generate_series(0, 7);
+        CREATE TABLE job (id int PRIMARY KEY, account int REFERENCES account, link text);";
+    sql(&url, &format!("{tables} {}", "CREATE INDEX ON job (link);".repeat(8)));
+    cluster.run(&format!("fleet backups --to {}", place.address));
+    let backups = |count| {
+        eventually("a backup", || Some(addresses(&cluster, "shop")).filter(|it| it.len() == count))
+    };
+    backups(1);
+    let layout = serde_json::json!({"tables": {
+        "account": {"by": {"columns": ["id"]}}, "job": {"with_parent": "account"}
+    }});
+    cluster.run(&cluster.split_command("shop", &layout));
+    backups(2);
+    for first in (0..20_000).step_by(50) {
+        let work = format!(
+            "INSERT INTO job SELECT n, n % 8, rpad(n::text, 7000, 'x') FROM generate_series({first}, {first} + 49) n"
+        );
+        sql(&url, &work);
+        sql(&url, &format!("DELETE FROM job WHERE id > {first}"));
+    }
+    cluster.run("db split shop --partitions 1 --wait");
+    for later in &backups(3)[..2] {
+        fs::remove_dir_all(place.file(later, "")).unwrap();
+    }
+    let copy = cluster.run("db restore copy --from shop --at latest");
+    assert_eq!(sql(&copy, "SELECT count(*) FROM job WHERE id % 50 = 0"), "400");
+    assert_eq!(sql(&copy, "SELECT count(*) FROM job"), "400");
+    assert!(peak_mib(&cluster, 0) < 768, "{} MiB", peak_mib(&cluster, 0));
 }
 
 #[test]

@@ -142,7 +142,7 @@ impl Backups {
         if bytes < name.head_bytes {
             return Ok(Head::Damaged);
         }
-        let start = self.backup_store.get_start(file, name.head_bytes).await?;
+        let start = self.backup_store.get_range(file, 0..name.head_bytes).await?;
         Ok(start.map_or(Head::Gone, |it| name.head(&it).map_or(Head::Damaged, Head::Sound)))
     }
 

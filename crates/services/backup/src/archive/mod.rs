@@ -26,6 +26,7 @@
 mod attestation;
 mod bodies;
 mod clean_cuts;
+mod deletions;
 mod departure;
 mod directory;
 mod doubts;

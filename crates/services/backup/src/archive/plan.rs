@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use rookery_commits::Epoch;
 use rookery_layout::{Layout, LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Timestamp;
@@ -51,13 +52,6 @@ pub struct Reachable {
     pub ended_at: Option<UnixMicros>,
     /// The latest moment needs its word. Otherwise what is archived will do, once it has long been silent.
     pub must_answer: bool,
-}
-
-/// What a tenant logged under one layout.
-pub(super) struct Epoch {
-    pub layout: Layout,
-    /// For each partition, the entries after the start of a range, up to and including its end.
-    pub entries: Vec<(PartitionId, Range<u64>)>,
 }
 
 pub(super) fn index_of(indexes: &[(PartitionId, u64)], partition: PartitionId) -> Option<u64> {

@@ -5,34 +5,35 @@
 //! and keeps the keys that are its own. No key says where a floating row was moved to, so those indexes are
 //! then hashed, until the tenant is cut again.
 //!
-//! Under one layout a key is written at one partition, and so the logs can be read in any order. But a
-//! floating row may be deleted at A and put at B. At the end at most one has it. So the writes of every
-//! partition that *ends* by deleting the key are passed over, and one delete comes before all the rest.
+//! The commits come from a [`Reader`], whose order follows a floating row from one partition to the next. A backup
+//! has no exact place in the logs, so the first of them are an *overlap*, which it may have in part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rookery_commits::{Commit, DeletionsInMemory, Epoch, Piece, Reader, Span};
 use rookery_kv::{IndexId, Pair, cells};
 use rookery_layout::{Layout, PartitionId, TenantId};
+use rookery_runtime::format::Format;
 use rookery_transaction::{
-    Change, Leader, LogEffect, ReplayBatch, Timestamp, Write, id_after_terms,
+    Change, Leader, ReplayBatch, ReplayKind, Timestamp, Write, id_after_terms,
 };
 
+use super::deletions::OwnDeletions;
 use super::index::Index;
-use super::plan::{Epoch, Replay, archive_of};
-use super::reader::{Commits, damaged};
+use super::plan::{Replay, archive_of};
+use super::reader::{ArchivedLogs, Commits, damaged};
 use crate::restore::COMMIT_BYTES;
 use crate::resume::OWN_LOG;
 use crate::service::Task;
 use crate::{Address, Backups, Error, Manifest, Placed, Result, Source};
 
-/// Of the keys that one partition keeps in memory, as deleted from floating indexes under one layout.
-const DELETED_BYTES_MAX: usize = 1 << 30;
-const KEY_OVERHEAD_BYTES: usize = 64;
-/// Progress is counted in stages, each a chunk or a log, and in the batches of each.
+/// READ-6, for each partition that a node is restoring.
+const READER_BYTES: usize = 32 << 20;
+/// Progress is counted in stages, such as a chunk or all the logs, and in the batches of each.
 const BATCH_BITS: u32 = 32;
 
-type Keys = BTreeSet<(IndexId, Vec<u8>)>;
+type ArchivedCommit<'c, 'a> = Commit<'c, ArchivedLogs<'a>, OwnDeletions<'a>>;
 
 /// All that is read of the backup store before any row is.
 pub(super) struct Outline {
@@ -43,14 +44,22 @@ pub(super) struct Outline {
     layout: Layout,
 }
 
+/// What one new partition takes.
+#[derive(Clone, Copy)]
+pub(super) struct Share<'a> {
+    layout: &'a Layout,
+    /// The old tenant's partition in whose place it stands.
+    own: PartitionId,
+    kind: ReplayKind,
+}
+
 /// One new partition's work.
 struct Loader<'a> {
     backups: &'a Backups,
     leader: &'a Arc<Leader>,
     outline: &'a Outline,
     timestamp: Timestamp,
-    /// The old tenant's partition in whose place it stands.
-    own: PartitionId,
+    share: Share<'a>,
     /// It is written last, once it is known what is temporary.
     catalog: BTreeMap<Vec<u8>, Vec<u8>>,
     batch: ReplayBatch,
@@ -140,26 +149,20 @@ impl Backups {
         part: usize,
     ) -> Result<()> {
         let outline = &self.outline_of(source, self.reopen(source).await?, replay).await?;
+        let Outline { manifest, epochs, layout, .. } = outline;
+        let kind = if epochs.len() > 1 { ReplayKind::AcrossMoves } else { ReplayKind::InPlace };
         let mut loader = Loader {
             backups: self,
             leader,
             outline,
             timestamp: replay.cut.timestamp,
-            own: outline.layout.scheme.partitions[part],
-            catalog: BTreeMap::from_iter(self.catalog(source, &outline.manifest).await?),
+            share: Share { layout, own: layout.scheme.partitions[part], kind },
+            catalog: BTreeMap::from_iter(self.catalog(source, manifest).await?),
             batch: ReplayBatch::default(),
             number: 0,
-            committed: leader.pages_loaded().await?,
+            committed: leader.batches_replayed(kind).await?,
         };
-        for (number, epoch) in outline.epochs.iter().enumerate() {
-            let deleted = loader.find_deleted(epoch).await?;
-            if number == 0 {
-                loader.load_backup(source, &deleted).await?;
-            } else {
-                loader.delete(&deleted).await?;
-            }
-            loader.load_logs(epoch, &deleted).await?;
-        }
+        loader.load_rows(source).await?;
         let catalog = loader.load_catalog().await?;
         if part == 0 {
             loader.advance_sequences(&catalog).await?;
@@ -177,17 +180,16 @@ impl Backups {
     ) -> Result<(Vec<Pair>, u64)> {
         let mut catalog = BTreeMap::from_iter(self.catalog(source, &manifest).await?);
         let outline = self.outline_of(source, manifest, replay).await?;
-        for epoch in &outline.epochs {
-            let (home, entries) = epoch.entries[0].clone();
-            let mut commits =
-                Commits::new(self, outline.index.sections(home), entries, replay.cut.timestamp);
-            while let Some(record) = commits.next().await? {
-                let is_to_catalog = |it: &Write| it.index.without_overflow() == IndexId::CATALOG;
-                record
-                    .writes()?
-                    .into_iter()
-                    .filter(is_to_catalog)
-                    .for_each(|it| amend(&mut catalog, it));
+        let (home, up_to) = (outline.layout.home(), replay.cut.timestamp);
+        let (logs, epochs) =
+            (ArchivedLogs::new(self, &outline.index, up_to), outline.epochs_of(|it| it == home));
+        let (deletions, span) =
+            (DeletionsInMemory::default(), Span { after: Timestamp::ZERO, up_to });
+        let mut reader = Reader::new(logs, deletions, &epochs, span, READER_BYTES);
+        while let Some(mut commit) = reader.next_epoch() {
+            while let Some(Piece { writes, .. }) = commit.next().await? {
+                let writes = writes.into_iter().filter(|it| is_to_catalog(it));
+                writes.for_each(|it| amend(&mut catalog, it));
             }
         }
         Ok((Vec::from_iter(catalog), outline.last_id()))
@@ -195,10 +197,20 @@ impl Backups {
 }
 
 impl Outline {
+    fn epochs_of(&self, is_read: impl Fn(PartitionId) -> bool) -> Vec<Epoch> {
+        let mut epochs = self.epochs.clone();
+        epochs.iter_mut().for_each(|epoch| epoch.entries.retain(|it| is_read(it.0)));
+        epochs
+    }
+
     fn last_id(&self) -> u64 {
         let terms = self.index.sections(self.layout.home()).iter().map(|it| it.0.last.term).max();
         id_after_terms(self.manifest.last_id, terms.unwrap_or(0))
     }
+}
+
+fn is_to_catalog(write: &Write) -> bool {
+    write.index.without_overflow() == IndexId::CATALOG
 }
 
 fn amend(catalog: &mut BTreeMap<Vec<u8>, Vec<u8>>, Write { key, change, .. }: Write) {
@@ -210,80 +222,73 @@ fn amend(catalog: &mut BTreeMap<Vec<u8>, Vec<u8>>, Write { key, change, .. }: Wr
     catalog.extend(new.map(|row| (key.to_vec(), row)));
 }
 
-impl<'a> Loader<'a> {
-    fn has_moved(&self) -> bool {
-        self.outline.epochs.len() > 1
-    }
-
-    fn reads(&self, partition: PartitionId) -> bool {
-        self.has_moved() || partition == self.own
+impl Share<'_> {
+    fn reads(self, partition: PartitionId) -> bool {
+        self.kind == ReplayKind::AcrossMoves || partition == self.own
     }
 
     /// Of a key that comes from a partition which it reads.
-    fn owns(&self, write: &Write) -> bool {
-        let (layout, (index, key)) = (&self.outline.layout, ReplayBatch::row_of(write));
-        !self.has_moved()
+    pub fn has(self, write: &Write) -> bool {
+        let (index, key) = ReplayBatch::row_of(write);
+        self.kind == ReplayKind::InPlace
             || match index < IndexId::FIRST_USER {
-                true => self.own == layout.home(),
-                false => layout.owners_of_key(index, key).contains(&self.own),
+                true => self.own == self.layout.home(),
+                false => self.layout.owners_of_key(index, key).contains(&self.own),
             }
     }
+}
 
-    fn commits(
-        &self,
-        (partition, entries): &(PartitionId, std::ops::Range<u64>),
-        up_to: Timestamp,
-    ) -> Commits<'a> {
-        Commits::new(self.backups, self.outline.index.sections(*partition), entries.clone(), up_to)
-    }
+impl<'a> Loader<'a> {
+    /// The backup's, and the logs'.
+    async fn load_rows(&mut self, source: &Source) -> Result<()> {
+        let (Loader { backups, leader, outline, share, timestamp: up_to, .. }, manifest) =
+            (&*self, &self.outline.manifest);
+        let (up_to, kind, epochs) = (*up_to, share.kind, outline.epochs_of(|it| share.reads(it)));
+        // Before format 12, a floating key could be put anew with a timestamp below that of its delete elsewhere.
+        let is_ordered = manifest.format >= Format::TWELVE;
+        let after = match &manifest.log_start {
+            Some(start) if is_ordered && epochs[0].entries.len() > 1 => start.timestamp,
+            _ => up_to,
+        };
+        let (logs, deletions) =
+            (ArchivedLogs::new(backups, &outline.index, up_to), OwnDeletions::new(leader, *share));
+        let mut reader = Reader::new(logs, deletions, &epochs, Span { after, up_to }, READER_BYTES);
 
-    /// The floating keys of its own that each partition ends by deleting.
-    async fn find_deleted(&self, epoch: &Epoch) -> Result<BTreeMap<PartitionId, Keys>> {
-        let (scheme, mut all, mut bytes) = (&epoch.layout.scheme, BTreeMap::<_, Keys>::new(), 0);
-        if !self.has_moved() || !scheme.placements.values().any(|it| it.floats()) {
-            return Ok(all);
-        }
-        for log in &epoch.entries {
-            let (mut commits, deleted) =
-                (self.commits(log, self.timestamp), all.entry(log.0).or_default());
-            while let Some(record) = commits.next().await? {
-                let floats = |it: &&Write| scheme.placement(it.index.without_overflow()).floats();
-                for write in record.writes()?.iter().filter(floats).filter(|it| self.owns(it)) {
-                    let (key, size) =
-                        ((write.index, write.key.to_vec()), write.key.len() + KEY_OVERHEAD_BYTES);
-                    match write.change {
-                        Change::Delete => bytes += size * usize::from(deleted.insert(key)),
-                        _ => bytes -= size * usize::from(deleted.remove(&key)),
-                    }
-                }
-                if bytes > DELETED_BYTES_MAX {
-                    return Err(Error::Refused(
-                        "too many rows were deleted between the backup and a split that followed; choose a \
-                         moment before that split, or after the next backup"
-                            .into(),
-                    ));
-                }
+        let mut overlap = reader.overlap().await?;
+        if kind == ReplayKind::AcrossMoves {
+            while let Some(piece) = overlap.next_deletes().await? {
+                self.load_piece(piece).await?;
             }
+            self.end_stage().await?;
         }
-        Ok(all)
+        self.load_backup(source, &mut overlap).await?;
+        self.load_commit(overlap).await?;
+        while let Some(commit) = if is_ordered { reader.next().await? } else { reader.next_epoch() }
+        {
+            self.load_commit(commit).await?;
+        }
+        self.end_stage().await
     }
 
     async fn load_backup(
         &mut self,
         source: &Source,
-        deleted: &BTreeMap<PartitionId, Keys>,
+        overlap: &mut ArchivedCommit<'_, 'a>,
     ) -> Result<()> {
         let (backups, manifest) = (self.backups, &self.outline.manifest);
         for (number, chunk) in manifest.chunks.iter().enumerate() {
             let partition = chunk.part.map(|part| manifest.parts[part].0);
             let is_done = self.number >> BATCH_BITS < self.committed >> BATCH_BITS;
-            if !is_done && partition.is_none_or(|it| self.reads(it)) {
+            if !is_done && partition.is_none_or(|it| self.share.reads(it)) {
                 let (pages, _turn) = backups.fetch(&source.address, number, chunk.clone()).await?;
                 for page in pages {
                     let (index, rows) = page.into_rows();
                     for (key, row) in if index == IndexId::CATALOG { &[] } else { &rows[..] } {
                         let write = Write { index, key, change: Change::Put(row) };
-                        self.take(write, partition.and_then(|it| deleted.get(&it))).await?;
+                        match partition {
+                            Some(partition) if overlap.deletes(partition, &write).await? => {}
+                            _ => self.take(write).await?,
+                        }
                     }
                 }
             }
@@ -292,43 +297,23 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
-    async fn delete(&mut self, deleted: &BTreeMap<PartitionId, Keys>) -> Result<()> {
-        for keys in deleted.values() {
-            for (index, key) in keys {
-                self.push(Write { index: *index, key, change: Change::Delete }).await?;
-            }
+    async fn load_commit(&mut self, mut commit: ArchivedCommit<'_, 'a>) -> Result<()> {
+        while let Some(piece) = commit.next().await? {
+            self.load_piece(piece).await?;
         }
-        self.end_stage().await
+        Ok(())
     }
 
-    async fn load_logs(
-        &mut self,
-        epoch: &Epoch,
-        deleted: &BTreeMap<PartitionId, Keys>,
-    ) -> Result<()> {
-        // Every partition logs what is written to a copied index.
-        let copies_from = if self.has_moved() { epoch.layout.home() } else { self.own };
-        for log @ &(partition, _) in &epoch.entries {
-            if !self.reads(partition) {
-                continue;
+    async fn load_piece(&mut self, Piece { writes, discards, .. }: Piece<'_>) -> Result<()> {
+        for write in writes {
+            match is_to_catalog(&write) {
+                true => amend(&mut self.catalog, write),
+                false => self.take(write).await?,
             }
-            let mut commits = self.commits(log, self.timestamp);
-            while let Some(record) = commits.next().await? {
-                for write in record.writes()? {
-                    match write.index.without_overflow() {
-                        index if partition != copies_from && epoch.layout.is_copied(index) => {}
-                        IndexId::CATALOG => amend(&mut self.catalog, write),
-                        _ => self.take(write, deleted.get(&partition)).await?,
-                    }
-                }
-                if let LogEffect::Commit { discards, .. } = record.effect
-                    && !discards.is_empty()
-                {
-                    self.batch.discards = discards;
-                    self.commit().await?;
-                }
-            }
-            self.end_stage().await?;
+        }
+        if !discards.is_empty() {
+            self.batch.discards = discards.to_vec();
+            self.commit().await?;
         }
         Ok(())
     }
@@ -351,12 +336,11 @@ impl<'a> Loader<'a> {
         };
         let rules = rookery_sql::sequence_rules(catalog)
             .map_err(|it| Error::Refused(it.message.to_string()))?;
-        let (mut commits, mut reserved) =
-            (self.commits(&last.entries[0], Timestamp(u64::MAX)), Vec::new());
-        while let Some(record) = commits.next().await? {
-            for write in
-                if record.timestamp() > self.timestamp { record.writes()? } else { Vec::new() }
-            {
+        let ((home, entries), mut reserved) = (last.entries[0].clone(), Vec::new());
+        let sections = self.outline.index.sections(home);
+        let mut commits = Commits::new(self.backups, sections, entries, Timestamp(u64::MAX));
+        while let Some(record) = commits.next_after(self.timestamp).await? {
+            for write in record.writes()? {
                 if let Write { index: IndexId::SEQUENCES, key, change: Change::Put(row) } = write {
                     reserved.push((key.to_vec(), row.to_vec()));
                 }
@@ -365,14 +349,10 @@ impl<'a> Loader<'a> {
         Ok(self.leader.advance_sequences(&rules, &reserved).await?)
     }
 
-    async fn take(&mut self, write: Write<'_>, deleted: Option<&Keys>) -> Result<()> {
-        let is_passed_over =
-            || deleted.is_some_and(|it| it.contains(&(write.index, write.key.to_vec())));
-        if self.owns(&write) && !is_passed_over() { self.push(write).await } else { Ok(()) }
-    }
-
-    async fn push(&mut self, write: Write<'_>) -> Result<()> {
-        self.batch.push(write);
+    async fn take(&mut self, write: Write<'_>) -> Result<()> {
+        if self.share.has(&write) {
+            self.batch.push(write);
+        }
         if self.batch.size_bytes() >= COMMIT_BYTES { self.commit().await } else { Ok(()) }
     }
 
@@ -392,7 +372,7 @@ impl<'a> Loader<'a> {
         }
         let (began, bytes) = (cluster.env().now(), batch.size_bytes());
         self.backups.await_room(self.leader, bytes).await?;
-        self.leader.replay(self.committed..self.number, batch).await?;
+        self.leader.replay(self.share.kind, self.committed..self.number, batch).await?;
         self.committed = self.number;
         cluster.rest_after_copying(began, bytes).await;
         Ok(())

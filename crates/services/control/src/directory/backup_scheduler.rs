@@ -92,10 +92,16 @@ impl ArchiveRequest {
 
 pub struct Calendar {
     /// When each tenant is next due, under the policy that was last seen.
-    due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Moment>)>,
+    due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Due>)>,
     slots: Arc<Semaphore>,
     /// Since when each tenant's scheduled backups have all been interrupted.
     interrupted: Mutex<BTreeMap<TenantId, Moment>>,
+}
+
+/// At this time, or once it has made another move.
+struct Due {
+    at: Moment,
+    moves_done: u64,
 }
 
 impl Default for Calendar {
@@ -465,8 +471,11 @@ impl DirectoryLeader {
         let is_served = |id: &TenantId| tenants.iter().any(|it| it.id == *id);
         self.directory.calendar.interrupted.lock().retain(|id, _| is_served(id));
         let due = &mut self.directory.calendar.due.lock().1;
-        due.retain(|_, at| *at > now);
-        tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());
+        due.retain(|_, it| it.at > now);
+        tenants.retain(|record| {
+            due.get(&record.id).is_none_or(|it| it.moves_done != record.moves_done)
+                && !record.has_chore_to_do()
+        });
         tenants.retain(|record| retries || record.failure().is_none());
         tenants.iter().map(|record| record.name.clone()).collect()
     }
@@ -479,10 +488,8 @@ impl DirectoryLeader {
             && *current == policy
             && let Need::Within(period) = need
         {
-            due.insert(
-                seen.id,
-                began + if let Outcome::NotDue(rest) = *outcome { rest } else { period },
-            );
+            let at = began + if let Outcome::NotDue(rest) = *outcome { rest } else { period };
+            due.insert(seen.id, Due { at, moves_done: seen.moves_done });
         }
         let is_interrupted = matches!(outcome, Err(backup::Error::Interrupted(_)));
         let may_pass = self.directory.calendar.may_pass(seen.id, is_interrupted, began);

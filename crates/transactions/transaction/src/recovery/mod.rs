@@ -3,4 +3,5 @@
 pub mod checksum;
 pub mod replay;
 pub mod restore;
+pub(crate) mod scratch;
 pub mod set_aside;

@@ -55,6 +55,24 @@ pub struct ReplayBatch {
     pub discards: Vec<IndexId>,
 }
 
+/// Each counts its batches in its own way, and so has its own record of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReplayKind {
+    /// The partition takes the rows and the log of one other.
+    InPlace,
+    /// It takes its own keys out of all.
+    AcrossMoves,
+}
+
+impl ReplayKind {
+    fn key(self) -> &'static [u8] {
+        match self {
+            ReplayKind::InPlace => PAGES,
+            ReplayKind::AcrossMoves => b"batches",
+        }
+    }
+}
+
 fn malformed(error: format::FormatError) -> kv::Error {
     kv::Error::Disk(error.to_string())
 }
@@ -120,6 +138,11 @@ impl LogRecord {
         }
     }
 
+    /// Of its writes.
+    pub fn size_bytes(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn writes(&self) -> kv::Result<Vec<Write<'_>>> {
         format::decode(&self.writes).map_err(malformed)
     }
@@ -170,18 +193,27 @@ impl Leader {
         applied.await.map_err(|_| kv::Error::LeaderLost)
     }
 
-    /// Commits a batch, and takes [`Leader::pages_loaded`] from the start of `progress` to its end. The rows may
+    pub async fn batches_replayed(self: &Arc<Self>, kind: ReplayKind) -> kv::Result<u64> {
+        Ok(self.begin(None)?.lock_record(RESTORED, kind.key()).await?.unwrap_or_default())
+    }
+
+    /// Commits a batch, and takes [`Leader::batches_replayed`] from the start of `progress` to its end. The rows may
     /// be later than the batch, so a patch of one that is not there does nothing.
     pub async fn replay(
         self: &Arc<Self>,
+        kind: ReplayKind,
         progress: Range<u64>,
         batch: ReplayBatch,
     ) -> kv::Result<()> {
         let mut transaction = self.begin(None)?;
-        if transaction.lock_record(RESTORED, PAGES).await?.unwrap_or(0) != progress.start {
+        if transaction.lock_record(RESTORED, kind.key()).await?.unwrap_or(0) != progress.start {
             return Err(kv::Error::StaleRead(None));
         }
-        transaction.put_record(RESTORED, PAGES, &progress.end);
+        transaction.put_record(RESTORED, kind.key(), &progress.end);
+        if kind == ReplayKind::AcrossMoves {
+            // Builds before format 12 count other batches there. They cannot read this, and so leave the rest to us.
+            transaction.put_record(RESTORED, PAGES, &());
+        }
         let view = transaction.peek()?;
         let reader = Reader::committed(self, &view);
         for ((index, key), write) in batch.writes {

@@ -1,6 +1,7 @@
 //! A place for backups that never loses a file, takes its time, and may be out of order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -52,7 +53,7 @@ pub struct Files {
     pub closed_place: Mutex<Option<&'static str>>,
     /// The folders that have been listed.
     pub listed: Mutex<BTreeSet<String>>,
-    /// The files that have been read whole.
+    /// The files that have been read beyond their heads.
     pub fetched: Mutex<BTreeSet<String>>,
 }
 
@@ -130,13 +131,17 @@ impl BackupStore for SimulatedVault {
         })
     }
 
-    fn get_start<'a>(
+    fn get_range<'a>(
         &'a self,
         file: &'a Address,
-        bytes: u64,
+        range: Range<u64>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>> {
         Box::pin(async move {
-            Ok(self.fetch(file).await?.map(|it| it.slice(..it.len().min(bytes as usize))))
+            if range.start > 0 {
+                self.1.fetched.lock().insert(file.to_string());
+            }
+            let [start, end] = [range.start, range.end].map(|it| it as usize);
+            Ok(self.fetch(file).await?.map(|it| it.slice(start.min(it.len())..end.min(it.len()))))
         })
     }
 

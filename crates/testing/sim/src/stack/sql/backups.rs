@@ -11,6 +11,7 @@ mod lists;
 mod moments;
 mod old_disks;
 mod reach;
+mod replays;
 mod rewinds;
 
 use std::sync::Arc;

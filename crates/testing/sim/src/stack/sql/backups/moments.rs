@@ -208,7 +208,7 @@ fn each_moment_is_restored_exactly_across_bulk_loads_changes_of_schema_and_moves
         bank.archive().await;
         loader.run_script(&format!("BEGIN; {}", bulk_load(1000))).await.unwrap();
         bank.wait(30).await;
-        bank.back_up_anew().await;
+        let backup = bank.back_up_anew().await;
         loader.run_script("COMMIT").await.unwrap();
         visitor.run_script("CREATE TEMP TABLE more (n int)").await.unwrap();
         let undone = format!("BEGIN; {}; ROLLBACK", bulk_load(10_000));
@@ -236,6 +236,7 @@ fn each_moment_is_restored_exactly_across_bulk_loads_changes_of_schema_and_moves
             ));
             bank.wait(40).await;
         }
+        bank.lose_backups_but(&backup).await;
         for (digest, used_bytes, moment) in moments {
             let copy = bank.restore_at(&moment).await.unwrap();
             assert_eq!(

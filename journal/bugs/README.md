@@ -385,6 +385,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [`greatest` and `least` did not pick the first of equal texts](greatest-did-not-pick-the-first-of-equals.md)
 - [A materialized view could be refreshed under an open cursor](refresh-passed-an-open-cursor.md)
 - [The moment just after a burst lacked an earlier commit](moment-after-a-burst-was-reordered.md)
+- [A moment with no clean cut was ordered by the clocks](missing-cut-counted-as-clocks-in-step.md)
 
 ## Waits that did not end, or ended too late
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)

@@ -8,6 +8,6 @@
 
 **Fix.** It goes back only as far as that clock is behind (`backup/src/archive/timing.rs`).
 
-**Test.** `a_moment_before_a_slow_clocks_first_cut_goes_back_no_further_than_that_clock_is_behind`.
+**Test.** That code has gone, now that [only clean cuts are restored](../clean-cuts.md). `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order` holds each moment to a second.
 
 **Cost.** None.

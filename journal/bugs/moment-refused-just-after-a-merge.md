@@ -6,8 +6,9 @@
 
 **Cause.** A restore waited for the uploads of the present partitions, and not of those that had just been left.
 
-**Fix.** If it falls short just after a handover, it waits two rounds of the archiver and looks again.
+**Fix.** If it falls short just after a handover, it looks again at each round of the archiver, until 9 s after that handover.
+At first it waited two rounds. That was too short if the leader of a partition that was left had crashed, since a follower waits 3.5 s for its turn (seed 72 of the moments).
 
 **Test.** `a_moment_is_restored_just_after_a_merge`.
 
-**Cost.** Such a restore begins 4 s later.
+**Cost.** Such a restore begins some seconds later.

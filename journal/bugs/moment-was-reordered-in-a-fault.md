@@ -18,17 +18,14 @@ Two other ways were weighed:
 - Archive every survey, and refuse a moment that has none. That is exact, but takes every failover's moments from clusters whose clocks agree.
 - Cut just the partitions that answer. The silent one's last commits may have later timestamps than that cut, so it is not clean.
 
-**Still open.** Nothing can be logged before format 11 is in force. Nothing is surveyed while backups have no schedule, though those commits may be archived
-later. And a leader that reaches no other cannot see that a clock has jumped meanwhile. See `tests/known-issues/archive/moment_reorders_sessions_until_the_upgrade.py`.
-Nor does anything record the first commits after a rest, if a leader crashes within the half second before their survey: `crash_reorders_the_first_commits_after_a_rest.py`.
-Only a survey before each such commit is answered would mend that when all leaders crash, and no commit is to wait for the archive.
+**What that left.** Moments before format 11, in a pause of the schedule, or just after a rest were [still ordered by the clocks](missing-cut-counted-as-clocks-in-step.md). Doubts have since been removed.
 
-**Test.** `clean_cuts_outlast_a_restart_while_the_place_is_away`, `while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_differ`.
+**Test.** `clean_cuts_outlast_a_restart_while_the_place_is_away`, `while_a_partition_is_down_a_busy_moment_is_refused_with_the_clean_cuts_on_both_sides`.
 
 **Cost.** Format 11. While clocks differ and a split database commits, up to four small entries a second in its home's log. If a partition is down then, and the
 others go on committing, those moments are refused.
 
 **Found by the simulator in that fix.** A survey that had waited for a partition took the others' older readings for slow clocks, and a moment came out 1.5 s old (seed 9 of the second test). Each reading is now carried forward to the time of the cut.
 
-**Also open.** With clocks within 100 ms, a moment in the midst of a failover can be refused, though those a tenth of a second to each side can be had. So `make crash-points` fails at seed 12 of
+**It also left this.** With clocks within 100 ms, a moment in the midst of a failover could be refused, though those a tenth of a second to each side could be had. So `make crash-points` failed at seed 12 of
 `crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order`. Rounding also where the leader's clock is a little ahead was tried, did not help, and was undone.

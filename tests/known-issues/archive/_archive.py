@@ -1,13 +1,11 @@
 """What the tests of backups and the archive share."""
-import datetime, mmap, struct, sys
+import datetime, sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import *
 
 SMALL = ("--node-cores", 2, "--node-memory", "1GiB")
-GREMLIN = TESTS.parent / "target/quick/librookery_gremlin_preload.so"
-PANEL_BYTES, CLOCK_ERROR_AT = 840 + 256 * 16, 8
 
 
 def moment(seconds=None):
@@ -75,16 +73,6 @@ def snapshot(c, place):
     for index in range(3):
         c.signal(index, signal.SIGCONT)
     return copy
-
-
-def clock_of(c, node):
-    """Restarts the node, and returns a function that puts its clock so many seconds ahead."""
-    with open(c.node(node)["data_dir"] + ".gremlin", "w+b") as file:
-        file.truncate(PANEL_BYTES)
-        panel = mmap.mmap(file.fileno(), 0)
-    c.kill(node), c.env.update(LD_PRELOAD=str(GREMLIN)), c.start(node), c.env.pop("LD_PRELOAD")
-    assert c.all_up() and panel[0]
-    return lambda seconds: struct.pack_into("q", panel, CLOCK_ERROR_AT, seconds)
 
 
 def restart_all(c):

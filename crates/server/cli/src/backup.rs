@@ -36,6 +36,11 @@ pub struct Restore {
     /// As it was at this time, such as 2031-04-01T07:30:00Z, or `latest` for all that is archived
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
+    // Off by default, since clocks that differ put commits out of order. It gains the moments that have no
+    // clean cut: those of older archives, and of failovers. See journal/clean-cuts.md.
+    /// If a split database has no clean cut near that time, trust its leaders' clocks to order its commits
+    #[arg(long, requires = "at")]
+    by_clocks: bool,
     /// How large it may grow [default: as the old one]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
@@ -56,6 +61,11 @@ pub struct Rewind {
     /// A time such as 2031-04-01T07:30:00Z, or `latest` for all that is archived
     #[arg(long, value_name = "TIME")]
     to: String,
+    // Off by default, since clocks that differ put commits out of order. It gains the moments that have no
+    // clean cut: those of older archives, and of failovers. See journal/clean-cuts.md.
+    /// If a split database has no clean cut near that time, trust its leaders' clocks to order its commits
+    #[arg(long)]
+    by_clocks: bool,
     /// Return at once; `rookery db list` shows NAME.rewinding until it is done
     #[arg(long)]
     no_wait: bool,
@@ -127,8 +137,8 @@ pub fn list(client: &Client, place: &str) -> Result<Output> {
 
 impl Restore {
     pub fn run(self, client: &Client) -> Result<Output> {
-        let Restore { name, from, at, size: size_bytes, tps, customer, no_wait } = self;
-        let order = RestoreDatabaseAt { name, from, at, size_bytes, tps, customer };
+        let Restore { name, from, at, by_clocks, size: size_bytes, tps, customer, no_wait } = self;
+        let order = RestoreDatabaseAt { name, from, at, by_clocks, size_bytes, tps, customer };
         await_restore(client, client.call(Method::POST, &["restores"], &order)?, no_wait)
     }
 }
@@ -152,8 +162,8 @@ pub fn await_restore(
 
 impl Rewind {
     pub fn run(self, client: &Client) -> Result<Output> {
-        let Rewind { name, to, no_wait } = self;
-        let order = RewindDatabase { to };
+        let Rewind { name, to, by_clocks, no_wait } = self;
+        let order = RewindDatabase { to, by_clocks };
         let restore: Database =
             client.call(Method::POST, &["databases", &name, "rewind"], &order)?;
         if no_wait {

@@ -50,7 +50,8 @@ use rookery_runtime::{NodeId, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 pub use archive::{
-    ArchivePolicy, Forebear, Incoming, Moment, Origin, Plan, Reach, Reachable, Replay, Rest, Shelf,
+    ArchivePolicy, Forebear, Incoming, Moment, OrderedBy, Origin, Plan, Reach, Reachable, Replay,
+    Rest, Shelf,
 };
 pub use backup_store::{Address, BackupStore, FILE_BYTES_MAX, Listing};
 pub use branch::{Branches, Site, Writer};

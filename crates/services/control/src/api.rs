@@ -159,6 +159,10 @@ pub struct RestoreDatabaseAt {
     pub from: String,
     /// A time such as `2031-04-01T07:30:00Z`, or `latest` for all that is archived. Without it, a backup alone is restored.
     pub at: Option<String>,
+    /// If it was split and has no clean cut near that time, let its leaders' clocks order its commits. If those
+    /// differed, a commit may then come without an earlier one.
+    #[serde(default)]
+    pub by_clocks: bool,
     pub size_bytes: Option<u64>,
     pub tps: Option<u32>,
     /// Who is to own it. A customer's token makes it that customer's.
@@ -196,6 +200,10 @@ pub struct OrderedRestore {
 pub struct RewindDatabase {
     /// A time such as `2031-04-01T07:30:00Z`, or `latest` for all that is archived.
     pub to: String,
+    /// If it was split and has no clean cut near that time, let its leaders' clocks order its commits. If those
+    /// differed, a commit may then come without an earlier one.
+    #[serde(default)]
+    pub by_clocks: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -68,9 +68,15 @@ impl Coordinator {
         self: &Arc<Self>,
         home: &Arc<Leader>,
     ) -> kv::Result<Option<(Timestamp, Range<Moment>)>> {
-        let cell =
-            Branches::new(self.site(home), self.clone(), None, home.anchor(None).await?)?.enrol();
-        cell.branches.lock().await.cut_cleanly().await
+        let cell = Branches::new(self.site(home), self.clone(), None, home.anchor_beside_fence()?)?
+            .enrol();
+        let mut branches = cell.branches.lock().await;
+        let cut = branches.cut_cleanly().await?;
+        // A handover up to that timestamp has been applied by now (SNAPSHOT-3), and may have brought other partitions.
+        match home.layout().version == branches.layout.version {
+            true => Ok(cut),
+            false => Err(kv::Error::StaleLayout),
+        }
     }
 }
 

@@ -1,36 +1,30 @@
-//! Timestamps at which a split tenant can be cut though its leaders' clocks differ.
+//! The timestamps at which a split tenant may be restored.
 //!
-//! Only the clocks order commits that share neither a partition nor a session (TIME-5). So while a split tenant
-//! commits, its home *surveys* the leaders' clocks a few times a second. If they differ by more than a message
-//! takes, it runs the rounds of a snapshot, whose timestamp is a *clean cut*. Those are archived, and a moment
-//! near one is restored as that. All this is from format 10 on. From format 11 on they are in the home's log
-//! too, and so outlast a restart as the commits do.
+//! Only the clocks order commits that share neither a partition nor a session (TIME-5). The timestamp of a snapshot
+//! needs no clock: no commit up to it began after one beyond it was acknowledged (SNAPSHOT-2). That is a *clean cut*.
+//!
+//! CLEAN-1. A leader of a split tenant whose rows have changed asks the home for a cut, until it has had one that
+//!          began after the change. A cut changes no row, so an idle tenant takes none (R8).
+//! CLEAN-2. The home takes those at most once in a [`CUT_PAUSE`], and no commit waits for one that cannot be had.
+//! CLEAN-3. A cut counts once it is in the home's log. So it reaches the archive as the commits do.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select, try_join_all};
-use parking_lot::Mutex;
+use futures::future::try_join_all;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::{self, Format};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_transaction::{Leader, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::doubts::Doubt;
 use super::resolved::Request;
 use crate::service::Task;
 use crate::{Backups, Error, Result};
 
-pub(super) const SURVEY_PAUSE: Duration = Duration::from_millis(250);
-/// A commit is surveyed within this, unless a partition is down.
-pub(super) const UNSURVEYED_MAX: Duration = SURVEY_PAUSE.saturating_mul(2);
-/// With clocks within this, a commit's timestamp says well enough when it was made.
-pub(super) const SMALL_ERROR: Duration = Duration::from_millis(200);
-/// Of those that one node keeps while the place is away.
-const UNSENT_MAX: usize = 1 << 18;
+const CUT_PAUSE: Duration = Duration::from_millis(500);
+/// So often a node looks at the leaders that are awake on it.
+const LOOK_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct CleanCut {
@@ -43,179 +37,151 @@ pub(super) struct CleanCut {
     pub home_index: u64,
 }
 
-/// What a leader has its log keep for the archive. From format 11 on.
+/// What a leader has its log keep for the archive.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Remark {
     CleanCut(CleanCut),
     Doubt(Doubt),
 }
 
-/// Of one leader's clocks, and whether they agree with this node's.
-pub(super) struct Reading {
-    /// When it came in.
-    at: Moment,
+/// Logs and files of format 11 may have these. They are passed over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Doubt {
+    tenant: TenantId,
     partition: PartitionId,
-    wall: UnixMicros,
-    pub logical: Timestamp,
-    pub agrees: bool,
+    index: u64,
+    after: Timestamp,
+    last: Timestamp,
+    reach: Timestamp,
 }
 
+/// The answer to [`Request::Survey`]. Only builds of format 11 look into it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ClockSurvey {
     /// It came after each partition's commits up to these.
     clocks: Vec<(PartitionId, Timestamp)>,
-    /// Unless the clocks agree.
     cut: Option<CleanCut>,
 }
 
-/// What a node knows of one partition's surveys.
+/// When an attempt at a cut began, and how it ended.
+type Attempt = (Moment, Result<CleanCut>);
+
+/// What a node knows of one partition's cuts.
 #[derive(Default)]
-pub(super) struct Surveys {
-    /// The last timestamp that one came after. It is locked while the next is asked for.
-    covered: Arc<tokio::sync::Mutex<Timestamp>>,
-    /// Its clean cut, unless the clocks agreed, and when it was asked for.
-    pub heard_cut: Option<(Timestamp, Moment)>,
-    /// These two are at the home.
-    turn: Arc<tokio::sync::Mutex<()>>,
-    latest: Option<(Moment, ClockSurvey)>,
+pub(super) struct Cutting {
+    /// The last revision that a cut came after. It is locked while the next is asked for.
+    covered: Arc<tokio::sync::Mutex<Option<u64>>>,
+    /// The rest is at the home. This is locked during an attempt.
+    attempt: Arc<tokio::sync::Mutex<Option<Attempt>>>,
+    next_due: Moment,
+    latest: Timestamp,
 }
 
-/// Each node that hears of one archives it, since the home's may crash first.
-#[derive(Default)]
-pub(super) struct UnsentCuts(Mutex<BTreeMap<(TenantId, Timestamp), CleanCut>>);
-
-impl Remark {
-    pub async fn log_at(&self, leader: &Leader) -> Result<()> {
-        Ok(leader.remark(&format::encode_in(Format::ELEVEN, self)).await?)
-    }
-}
-
-impl Surveys {
-    pub fn latest_cut(&self) -> Option<Timestamp> {
-        Some(self.latest.as_ref()?.1.cut?.timestamp)
-    }
-}
-
-impl UnsentCuts {
-    fn add(&self, survey: &ClockSurvey) {
-        let mut all = self.0.lock();
-        if let Some(cut) = survey.cut.filter(|_| all.len() < UNSENT_MAX) {
-            all.insert((cut.tenant, cut.timestamp), cut);
-        }
-    }
-
-    pub fn all(&self) -> Vec<CleanCut> {
-        self.0.lock().values().copied().collect()
-    }
-
-    pub fn note_sent(&self, cuts: &[CleanCut]) {
-        let mut all = self.0.lock();
-        cuts.iter().for_each(|it| _ = all.remove(&(it.tenant, it.timestamp)));
-    }
+fn is_split(leader: &Leader) -> bool {
+    let layout = leader.layout();
+    !layout.is_whole() && layout.may_have_rows_in(leader.partition())
 }
 
 impl Backups {
-    /// Runs for as long as logs are archived.
-    pub(super) async fn keep_surveying(self: Arc<Self>) {
-        let (env, archiver) = (self.cluster.env(), &self.archiver);
+    /// CLEAN-1. Runs for as long as logs are archived.
+    pub(super) async fn keep_cutting(self: Arc<Self>) {
         while self.is_archiving() {
-            for leader in self.cluster.leaders() {
-                let Some(((home, _), true)) = archiver.policy.home_of(leader.partition()) else {
-                    continue;
-                };
-                let covered = self.surveys(&leader, |it| it.covered.clone());
-                if let Ok(mut covered) = covered.try_lock_owned()
-                    && *covered < leader.state().timestamp
-                    && self.needs_surveys(&leader)
-                {
-                    let backups = self.clone();
-                    env.spawn(async move {
-                        let survey = pin!(backups.await_survey(&leader));
-                        let doubts = backups.keep_doubting(&leader, TenantId(home.0), *covered);
-                        if let Either::Left((Some(clock), _)) = select(survey, pin!(doubts)).await {
-                            *covered = clock;
-                        }
-                    });
+            self.cluster.leaders().iter().for_each(|it| self.ask_for_cut_if_changed(it));
+            self.cluster.env().sleep(LOOK_PAUSE).await;
+        }
+    }
+
+    fn ask_for_cut_if_changed(self: &Arc<Self>, leader: &Leader) {
+        if is_split(leader)
+            && let Ok(mut covered) = self.cutting(leader, |it| it.covered.clone()).try_lock_owned()
+            && let revision = Some(leader.state().revision)
+            && *covered != revision
+            && let Some((home, _)) = self.archiver.policy.home_of(leader.partition())
+        {
+            let backups = self.clone();
+            self.cluster.env().spawn(async move {
+                let task = Task::Archive(Request::Survey);
+                if backups.assign::<ClockSurvey>(&home, &task).await.is_ok() {
+                    *covered = revision;
                 }
-            }
-            env.sleep(SURVEY_PAUSE).await;
+            });
         }
     }
 
-    pub(super) fn needs_surveys(&self, leader: &Leader) -> bool {
-        leader.layout().may_have_rows_in(leader.partition()) && !leader.layout().is_whole()
+    fn cutting<T>(&self, of: &Leader, look: impl FnOnce(&mut Cutting) -> T) -> T {
+        look(&mut self.archiver.tracks.lock().entry(of.partition()).or_default().cutting)
     }
 
-    pub(super) fn surveys<T>(&self, of: &Leader, look: impl FnOnce(&mut Surveys) -> T) -> T {
-        look(&mut self.archiver.tracks.lock().entry(of.partition()).or_default().surveys)
+    /// CLEAN-2.
+    pub(super) async fn await_next_cut(&self, home: &Arc<Leader>) -> Result<ClockSurvey> {
+        let (env, asked) = (self.cluster.env(), self.cluster.env().now());
+        env.sleep(self.cutting(home, |it| it.next_due) - asked).await;
+        let cut = self.cut_since(home, asked).await?;
+        let clocks = home.layout().partitions().into_iter().map(|it| (it, cut.timestamp));
+        Ok(ClockSurvey { clocks: clocks.collect(), cut: Some(cut) })
     }
 
-    /// Returns the last of this leader's timestamps that it came after, unless none is needed any more.
-    async fn await_survey(&self, leader: &Leader) -> Option<Timestamp> {
-        while self.is_archiving() && !leader.is_deposed() && self.needs_surveys(leader) {
-            let (home, _) = self.archiver.policy.home_of(leader.partition()).filter(|it| it.1)?;
-            let asked = self.cluster.env().now();
-            if let Ok(survey) = self.assign(&home, &Task::Archive(Request::Survey)).await {
-                self.archiver.unsent_cuts.add(&survey);
-                self.surveys(leader, |it| {
-                    it.heard_cut = survey.cut.map(|cut| (cut.timestamp, asked))
-                });
-                return survey.clocks.iter().find(|it| it.0 == leader.partition()).map(|it| it.1);
-            }
-            self.cluster.env().sleep(SURVEY_PAUSE).await;
+    /// The timestamp of a cut at or beyond `least`, at once. There is none for a whole tenant, or if it cannot be had.
+    pub(super) async fn cut_beyond(
+        &self,
+        home: &Arc<Leader>,
+        least: Timestamp,
+    ) -> Option<Timestamp> {
+        let latest = is_split(home).then(|| self.cutting(home, |it| it.latest))?;
+        if latest >= least {
+            return Some(latest);
         }
-        None
+        home.hear_clock(least);
+        let cut = self.cut_since(home, self.cluster.env().now()).await.ok()?;
+        Some(cut.timestamp).filter(|&it| it >= least)
     }
 
-    /// The tenant's leaders share one that is recent, unless a fresh one is needed.
-    pub(super) async fn survey(&self, home: &Arc<Leader>, is_fresh: bool) -> Result<ClockSurvey> {
-        let _turn = self.surveys(home, |it| it.turn.clone()).lock_owned().await;
-        let now = self.cluster.env().now();
-        let latest = self.surveys(home, |it| it.latest.clone());
-        if let Some((_, survey)) = latest.filter(|it| !is_fresh && now - it.0 < SURVEY_PAUSE) {
-            return Ok(survey);
+    /// All who have asked by the time that an attempt begins share it, so no queue grows while a partition is down.
+    async fn cut_since(&self, home: &Arc<Leader>, asked: Moment) -> Result<CleanCut> {
+        let mut attempt = self.cutting(home, |it| it.attempt.clone()).lock_owned().await;
+        if let Some((_, outcome)) = attempt.as_ref().filter(|it| it.0 >= asked) {
+            return outcome.clone();
         }
-        let survey = self.take_survey(home).await?;
-        self.archiver.unsent_cuts.add(&survey);
-        self.surveys(home, |it| it.latest = Some((now, survey.clone())));
-        Ok(survey)
+        let began = self.cluster.env().now();
+        self.cutting(home, |it| it.next_due = began + CUT_PAUSE);
+        let outcome = self.take_cut(home).await;
+        self.cutting(home, |it| match &outcome {
+            Ok(Some(cut)) => it.latest = cut.timestamp,
+            Ok(None) => {}
+            // A leader or the layout has changed, and the next attempt need not wait.
+            Err(_) => it.next_due = began,
+        });
+        let slow = || Error::Interrupted("its leaders were slow".into());
+        attempt.insert((began, outcome.and_then(|it| it.ok_or_else(slow)))).1.clone()
     }
 
-    pub(super) async fn read_clocks(&self, partition: PartitionId) -> Result<Reading> {
+    async fn take_cut(&self, home: &Arc<Leader>) -> Result<Option<CleanCut>> {
         let env = self.cluster.env();
-        let (before, task) = (env.wall_clock(), Task::Archive(Request::Clocks));
-        let (wall, logical): (UnixMicros, Timestamp) =
-            self.assign(&(partition, Vec::new()), &task).await?;
-        // A logical clock that was taken far ahead only counts commits.
-        let agrees = (before..=env.wall_clock()).contains(&wall)
-            && logical <= Timestamp::from(wall) + SMALL_ERROR;
-        Ok(Reading { at: env.now(), partition, wall, logical, agrees })
-    }
-
-    async fn take_survey(&self, home: &Arc<Leader>) -> Result<ClockSurvey> {
-        let (env, all) = (self.cluster.env(), home.layout().partitions());
-        let readings = try_join_all(all.into_iter().map(|it| self.read_clocks(it))).await?;
-        let clocks = readings.iter().map(|it| (it.partition, it.logical));
-        if readings.iter().all(|it| it.agrees) {
-            return Ok(ClockSurvey { clocks: clocks.collect(), cut: None });
-        }
-        let taken = self.coordinator.cut_cleanly(home).await?;
-        let (timestamp, during) =
-            taken.ok_or_else(|| Error::Interrupted("its leaders were slow".into()))?;
+        // CLEAN-2: this also finds and wakes every leader, before a snapshot holds any commit back.
+        let read = |it| self.read_wall_clock(it);
+        let clocks = try_join_all(home.layout().partitions().into_iter().map(read)).await?;
+        let Some((timestamp, during)) = self.coordinator.cut_cleanly(home).await? else {
+            return Ok(None);
+        };
         let middle = during.start + (during.end - during.start) / 2;
-        // A reading may have waited for long, for another partition's.
-        let then = |it: &Reading| UnixMicros(it.wall.0 + (middle - it.at).as_micros() as i64);
+        let then = |(at, wall): (Moment, UnixMicros)| {
+            UnixMicros(wall.0 + (middle - at).as_micros() as i64)
+        };
         let cut = CleanCut {
             tenant: TenantId(home.partition().0),
             timestamp,
             time: self.now().await - (env.now() - middle),
-            slowest: readings.iter().map(then).min().expect("a tenant has a partition"),
+            slowest: clocks.into_iter().map(then).min().expect("a tenant has a partition"),
             home_index: home.state().applied.index,
         };
-        // If the home is handing over, the cut is still as good, and the nodes' memory has it.
-        _ = Remark::CleanCut(cut).log_at(home).await;
-        // The cut has advanced them itself, which must not call for another.
-        let clocks = clocks.map(|(partition, clock)| (partition, clock.max(timestamp))).collect();
-        Ok(ClockSurvey { clocks, cut: Some(cut) })
+        home.remark(&format::encode_in(Format::ELEVEN, &Remark::CleanCut(cut))).await?; // CLEAN-3
+        Ok(Some(cut))
+    }
+
+    /// That of a partition's leader, and when its answer came.
+    async fn read_wall_clock(&self, partition: PartitionId) -> Result<(Moment, UnixMicros)> {
+        let (at, task) = ((partition, Vec::new()), Task::Archive(Request::Clocks));
+        let (wall, _): (UnixMicros, Timestamp) = self.assign(&at, &task).await?;
+        Ok((self.cluster.env().now(), wall))
     }
 }

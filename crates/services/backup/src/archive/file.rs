@@ -17,8 +17,7 @@ use rookery_runtime::format::{self, Format};
 use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::clean_cuts::CleanCut;
-use super::doubts::Doubt;
+use super::clean_cuts::{CleanCut, Doubt};
 use super::resolved::Cut;
 use crate::manifest::{Checksum, checksum};
 
@@ -30,8 +29,8 @@ pub(super) struct Contents {
     pub resolved: Vec<(TenantId, Cut)>,
     /// From format 10 on.
     pub clean_cuts: Vec<CleanCut>,
-    /// From format 11 on.
-    pub doubts: Vec<Doubt>,
+    /// Only in format 11.
+    doubts: Vec<Doubt>,
 }
 
 /// [`Contents`] that have no doubts.
@@ -185,15 +184,14 @@ impl Draft {
         self.head.sections.is_empty()
             && self.head.resolved.is_empty()
             && self.head.clean_cuts.is_empty()
-            && self.head.doubts.is_empty()
     }
 
     /// Its name, which begins with `numbers`, and its bytes.
     pub fn seal(&self, numbers: &[u64]) -> (String, Bytes) {
         // Earlier builds pass over the last two lists, and would take a later format for damage.
         let mut head = format::encode_in(Format::SIX, &self.head);
-        head.pop_if(|_| self.head.doubts.is_empty());
-        head.pop_if(|_| self.head.doubts.is_empty() && self.head.clean_cuts.is_empty());
+        head.pop();
+        head.pop_if(|_| self.head.clean_cuts.is_empty());
         let fields = numbers.iter().copied().chain([short_checksum(&head), head.len() as u64]);
         let name = Vec::from_iter(fields.map(|it| format!("{it:x}"))).join("-") + SUFFIX;
         (name, [&head[..], &self.bodies].concat().into())

@@ -9,7 +9,6 @@ use rookery_layout::{LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 
 use super::clean_cuts::CleanCut;
-use super::doubts::Doubt;
 use super::file::{Contents, LoggedLayout, Name, Section};
 use super::resolved::Cut;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
@@ -21,7 +20,6 @@ pub(super) struct Index {
     pub resolved: Vec<Cut>,
     /// In order of time.
     pub clean_cuts: Vec<CleanCut>,
-    pub doubts: Vec<Doubt>,
     /// The tenant's files whose heads cannot be read, each with its partition and its last entry.
     pub damaged: Vec<(PartitionId, u64, Address)>,
     /// As in [`Incoming`].
@@ -102,7 +100,6 @@ impl Index {
         }
         self.resolved.extend(earlier.resolved);
         self.clean_cuts.extend(earlier.clean_cuts);
-        self.doubts.extend(earlier.doubts);
         self.arrange();
     }
 
@@ -121,7 +118,6 @@ impl Index {
         self.resolved
             .extend(head.resolved.iter().filter(|it| it.0 == tenant).map(|it| it.1.clone()));
         self.clean_cuts.extend(head.clean_cuts.iter().filter(|it| it.tenant == tenant));
-        self.doubts.extend(head.doubts.iter().filter(|it| it.tenant == tenant));
     }
 }
 

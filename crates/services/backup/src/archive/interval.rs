@@ -9,7 +9,7 @@ use rookery_transaction::Timestamp;
 
 use super::file::Section;
 use super::index::Index;
-use super::plan::{Base, Moment, Plan, index_of, replay_to};
+use super::plan::{Base, Moment, OrderedBy, Plan, index_of, replay_to};
 use super::reader::Commits;
 use super::resolved::Cut;
 use crate::series::Name;
@@ -25,6 +25,7 @@ impl Backups {
         index: Index,
         next: Option<&Base<'_>>,
         time: UnixMicros,
+        order: OrderedBy,
     ) -> Result<Option<Plan>> {
         let Ok(replay) = replay_to(&index, base, Moment::Latest, None) else { return Ok(None) };
         let start = || Cut { timestamp: base.start.timestamp, through: base.start.after.clone() };
@@ -70,7 +71,7 @@ impl Backups {
         if !self.has_commit(&later, &stretches, end.timestamp..moment).await? {
             return Ok(Some(last));
         }
-        let mut replay = replay_to(&later, base, Moment::At(time), None).ok().flatten();
+        let mut replay = self.choose_cut(&later, base, time, order).await?.into_replay(base)?;
         // It may have been idle from its last cut until the backup.
         if replay.is_none()
             && let Ok(Some(latest)) = replay_to(&later, base, Moment::Latest, None)

@@ -16,7 +16,7 @@
 //! ARCHIVE-3. A file's name holds its checksum, so none is ever overwritten with anything else.
 //! ARCHIVE-4. A cut is used only with proof that the archive has every commit up to it. For a split
 //!            tenant that is a `resolved` timestamp. The time of day only chooses among cuts (R1, `timing`).
-//!            While its leaders' clocks differ, it chooses among `clean_cuts`, and where there are none it has `doubts`.
+//!            A split tenant's moment is one of its `clean_cuts`, or is refused.
 //! ARCHIVE-5. Each branch of a cluster has an archive of its own, which continues only that branch's backups.
 //! ARCHIVE-6. A partition's last commits are followed by a *mark* in a later file. So the archive itself shows
 //!            whether it has lost them, or has long lacked a cut for them. `latest` is then refused (`reach`).
@@ -29,7 +29,6 @@ mod clean_cuts;
 mod deletions;
 mod departure;
 mod directory;
-mod doubts;
 mod file;
 mod index;
 mod interval;
@@ -51,7 +50,7 @@ pub use attestation::Rest;
 pub use directory::Shelf;
 pub use index::Incoming;
 pub(crate) use plan::archive_of;
-pub use plan::{Moment, Plan, Reachable, Replay};
+pub use plan::{Moment, OrderedBy, Plan, Reachable, Replay};
 pub use reach::{Origin, Reach};
 pub(crate) use resolved::{Cut, LogStart, Request};
 pub use succession::Forebear;

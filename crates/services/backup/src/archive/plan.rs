@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::index::Index;
 use super::reach::{LOSS_MAX, Shortfall};
 use super::resolved::{Cut, LogStart, behind};
+use super::timing::Choice;
 use super::upload::ROUND;
 use crate::series::Name;
 use crate::verify::Verifier;
@@ -24,11 +25,19 @@ const PRESENT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
-    At(UnixMicros),
+    At(UnixMicros, OrderedBy),
     /// As far as the archive goes, unless that shows that the tenant went further.
     Latest,
     /// As far as it is sound, whatever else it shows. Planning that reads all of it.
     LastWhole,
+}
+
+/// What may put a split tenant's commits on either side of a moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderedBy {
+    CleanCut,
+    /// Its leaders' clocks, if no clean cut will do. If they differed, a commit may come without an earlier one.
+    Clocks,
 }
 
 /// The backup to restore, and what to lay over it.
@@ -120,6 +129,9 @@ impl Index {
         let commits = self.all_sections().map(|it| it.timestamp);
         let end = commits.fold(ended_at.into(), Timestamp::max);
         self.resolved.iter_mut().for_each(|cut| cut.timestamp = cut.timestamp.min(end));
+        for cut in &mut self.clean_cuts {
+            (cut.timestamp, cut.time) = (cut.timestamp.min(end), cut.time.min(ended_at));
+        }
     }
 }
 
@@ -140,7 +152,7 @@ pub(super) struct Base<'a> {
     pub start: &'a LogStart,
     pub archive: Address,
     /// The first moment that it serves.
-    earliest: UnixMicros,
+    pub earliest: UnixMicros,
     named_at: UnixMicros,
 }
 
@@ -175,6 +187,20 @@ impl Base<'_> {
         })
     }
 
+    /// `None` unless the archive has all that this takes.
+    fn replay(&self, index: &Index, cut: Cut) -> Option<Replay> {
+        let partitions =
+            index.epochs(&self.manifest.layout, self.start, &cut)?.pop()?.entries.len();
+        Some(Replay { archive: self.archive.clone(), cut, partitions })
+    }
+
+    /// The same, as far into the logs as the first cut that covers `timestamp`.
+    pub fn replay_at(&self, index: &Index, timestamp: Timestamp) -> Option<Replay> {
+        let cuts = index.cuts(self.manifest.layout.home()).into_iter();
+        cuts.filter(|it| it.timestamp >= timestamp)
+            .find_map(|it| self.replay(index, Cut { timestamp, ..it }))
+    }
+
     fn is_of_same_log(&self, other: &Base) -> bool {
         self.archive == other.archive && self.manifest.layout.home() == other.manifest.layout.home()
     }
@@ -195,7 +221,7 @@ impl Moment {
     fn uncontinued(self, backups: &[Entry]) -> Result<Option<(&Entry, &Manifest)>> {
         let counts =
             |it: &&Entry| !it.is_renamed && (self == Moment::Latest || it.manifest.is_ok());
-        let latest = backups.iter().find(counts).filter(|_| !matches!(self, Moment::At(_)));
+        let latest = backups.iter().find(counts).filter(|_| !matches!(self, Moment::At(..)));
         let Some(entry) = latest else { return Ok(None) };
         let manifest = entry.manifest.as_ref().map_err(Error::clone)?;
         Ok(manifest.log_start.is_none().then_some((entry, manifest)))
@@ -286,48 +312,59 @@ impl Backups {
         tenant: Option<Reachable>,
     ) -> Result<Plan> {
         let (later, base) = choose(bases, moment)?;
-        let home = base.manifest.layout.home();
         let ended_at = tenant.as_ref().and_then(|it| it.ended_at);
         let present = match tenant.filter(|it| it.archive == base.archive) {
             Some(it) if self.is_archiving() => Some(self.present_of(&it, moment).await?),
             _ => None,
         };
-        let attempt = |index: &mut Index| {
-            present.iter().flatten().for_each(|cut| index.add_present(cut, ended_at));
-            replay_to(index, base, moment, present.iter().flatten().next())
-        };
+        let cut = present.iter().flatten().next();
         // Whatever shows that the moment is whole comes long before the backup after the next.
         let bound = later.iter().rev().filter(|it| it.is_of_same_log(base)).nth(1);
-        let bound =
-            bound.filter(|_| matches!(moment, Moment::At(_))).map_or(&[][..], |it| &it.start.after);
-        let is_wanted = |partition, entries: Range<u64>| {
-            base.start.needs(partition, &entries)
-                && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
-        };
-        let mut index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
-        match moment {
-            Moment::At(time) => {
-                self.drop_needless_cuts(&mut index, time, base.start.timestamp).await;
-                index.check_order(time, base.start.timestamp)?;
+        let bound = bound
+            .filter(|_| matches!(moment, Moment::At(..)))
+            .map_or(&[][..], |it| &it.start.after);
+        let mut index = self.index_from(base, bound, cut, ended_at).await?;
+        if moment == Moment::LastWhole {
+            Verifier::new(self).weed(&mut index, |_| true).await?;
+        }
+        if let Moment::At(time, order) = moment
+            && let Some(earlier) = bases.get(later.len() + 1).filter(|it| it.is_of_same_log(base))
+            && let Choice::Uncut([None, _]) =
+                self.choose_cut(&index, base, time, OrderedBy::CleanCut).await?
+        {
+            // The cut before the moment is before this backup too.
+            let index = self.index_from(earlier, bound, cut, ended_at).await?;
+            let choice = self.choose_cut(&index, earlier, time, OrderedBy::CleanCut).await?;
+            if (order == OrderedBy::CleanCut || matches!(choice, Choice::Found(_)))
+                && let Some(replay) = choice.into_replay(earlier)?
+            {
+                return Ok((earlier.entry.address.clone(), Some(replay)));
             }
-            Moment::LastWhole => _ = Verifier::new(self).weed(&mut index, |_| true).await?,
-            Moment::Latest => {}
         }
-        let mut outcome = attempt(&mut index);
-        // Nobody has been asked for the last entries of the partitions that were just left.
-        let is_recent =
-            |at: Timestamp| present.iter().flatten().any(|it| it.timestamp < at + 2 * ROUND);
-        let has_just_moved =
-            index.all_sections().flat_map(|it| &it.handovers).any(|it| is_recent(it.timestamp));
-        if outcome.is_err() && (has_just_moved || !bound.is_empty()) {
-            self.cluster.env().sleep(2 * ROUND * u32::from(has_just_moved)).await;
-            let is_wanted = |partition, entries| base.start.needs(partition, &entries);
-            index = self.read_index(&base.archive, TenantId(home.0), is_wanted).await?;
-            outcome = attempt(&mut index);
+        let mut outcome = self.attempt(&index, base, moment, cut).await?;
+        if outcome.is_err() && !bound.is_empty() {
+            index = self.index_from(base, &[], cut, ended_at).await?;
+            outcome = self.attempt(&index, base, moment, cut).await?;
         }
-        if let (Err((_, None)), Moment::At(time)) = (&outcome, moment)
+        // Nobody has been asked for the last entries of the partitions that were just left. If their leaders
+        // have crashed, those wait for a follower's turn.
+        let moved_at =
+            index.all_sections().flat_map(|it| &it.handovers).map(|it| it.timestamp).max();
+        let mut waited = Duration::ZERO;
+        while outcome.is_err()
+            && cut
+                .zip(moved_at)
+                .is_some_and(|(cut, at)| cut.timestamp.max(at) + waited < at + LOSS_MAX)
+        {
+            self.cluster.env().sleep(ROUND).await;
+            waited += ROUND;
+            index = self.index_from(base, &[], cut, ended_at).await?;
+            outcome = self.attempt(&index, base, moment, cut).await?;
+        }
+        if let (Err((_, None)), Moment::At(time, order)) = (&outcome, moment)
             && let next = later.last().filter(|it| it.archive != base.archive)
-            && let Some(plan) = Box::pin(self.plan_beyond_end(base, index, next, time)).await?
+            && let Some(plan) =
+                Box::pin(self.plan_beyond_end(base, index, next, time, order)).await?
         {
             return Ok(plan);
         }
@@ -338,12 +375,46 @@ impl Backups {
             (Err(reach), _) => Err(out_of_reach(reach, base, later.last())),
         }
     }
+
+    /// What follows `base`, at least up to `bound`.
+    async fn index_from(
+        &self,
+        base: &Base<'_>,
+        bound: &[(PartitionId, u64)],
+        present: Option<&Cut>,
+        ended_at: Option<UnixMicros>,
+    ) -> Result<Index> {
+        let is_wanted = |partition, entries: Range<u64>| {
+            base.start.needs(partition, &entries)
+                && index_of(bound, partition).is_none_or(|bound| entries.start <= bound)
+        };
+        let tenant = TenantId(base.manifest.layout.home().0);
+        let mut index = self.read_index(&base.archive, tenant, is_wanted).await?;
+        present.inspect(|cut| index.add_present(cut, ended_at));
+        Ok(index)
+    }
+
+    async fn attempt(
+        &self,
+        index: &Index,
+        base: &Base<'_>,
+        moment: Moment,
+        present: Option<&Cut>,
+    ) -> Result<std::result::Result<Option<Replay>, Limit>> {
+        if let Moment::At(time, order) = moment
+            && let Some(replay) =
+                self.choose_cut(index, base, time, order).await?.into_replay(base)?
+        {
+            return Ok(Ok(Some(replay)));
+        }
+        Ok(replay_to(index, base, moment, present))
+    }
 }
 
 /// The latest backup from before the moment, after those that are later.
 fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], &'a Base<'a>)> {
     let serves = |it: &Base| match moment {
-        Moment::At(time) => it.earliest <= time,
+        Moment::At(time, _) => it.earliest <= time,
         Moment::Latest | Moment::LastWhole => true,
     };
     if let Some(position) = bases.iter().position(serves) {
@@ -365,6 +436,7 @@ fn choose<'a>(bases: &'a [Base<'a>], moment: Moment) -> Result<(&'a [Base<'a>], 
 /// The last moment that can be reached from a backup, and why no later one can, if the archive shows that.
 pub(super) type Limit = (Timestamp, Option<Shortfall>);
 
+/// To the end of the archive. For a time of day, which lies beyond that, it says where the end is.
 pub(super) fn replay_to(
     index: &Index,
     base: &Base,
@@ -372,19 +444,7 @@ pub(super) fn replay_to(
     present: Option<&Cut>,
 ) -> std::result::Result<Option<Replay>, Limit> {
     let (layout, start) = (&base.manifest.layout, base.start);
-    let replay = |cut: Cut| {
-        let partitions = index.epochs(layout, start, &cut)?.pop()?.entries.len();
-        Some(Replay { archive: base.archive.clone(), cut, partitions })
-    };
-    if let Moment::At(time) = moment {
-        for timestamp in index.timestamps_at(time, start.timestamp) {
-            let mut later =
-                index.cuts(layout.home()).into_iter().filter(|it| it.timestamp >= timestamp);
-            if let Some(replay) = later.find_map(|it| replay(Cut { timestamp, ..it })) {
-                return Ok(Some(replay));
-            }
-        }
-    }
+    let replay = |cut| base.replay(index, cut);
     let last = index.last_cut(layout, start).map(|it| it.0);
     let reached = last.as_ref().map_or(start.timestamp, |it| it.timestamp);
     let shortfall = index.shortfall(layout, start, reached, index.end() - LOSS_MAX);

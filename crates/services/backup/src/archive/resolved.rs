@@ -56,7 +56,7 @@ pub(crate) enum Request {
     End,
     /// `()`, once the archive has the log up to this index.
     AwaitUpload(u64),
-    /// `ClockSurvey`, of a home. From format 10 on, like the next.
+    /// `ClockSurvey`, once a home has logged its next clean cut.
     Survey,
     /// `(UnixMicros, Timestamp)`: its wall clock and its logical one.
     Clocks,
@@ -87,7 +87,7 @@ impl Backups {
                 self.coordinator.attend(leader);
                 format::encode(&leader.close(at).await.map_err(Error::from))
             }
-            Request::Survey => format::encode(&self.survey(leader, false).await),
+            Request::Survey => format::encode(&self.await_next_cut(leader).await),
             Request::Clocks => {
                 format::encode(&Result::Ok((self.cluster.env().wall_clock(), leader.clock())))
             }
@@ -120,9 +120,6 @@ impl Backups {
         let ends: Vec<LogEnd> = self.ask_each(&home.layout().partitions(), Request::End).await?;
         let latest = ends.iter().map(|it| it.timestamp).max().unwrap_or_default();
         let least = home.next_timestamp(latest);
-        if self.needs_surveys(home) {
-            _ = self.survey(home, true).await;
-        }
         let cut = self.resolve_at_home(home, least).await?;
         let await_upload = |(partition, index): (PartitionId, u64)| async move {
             let (at, task) = ((partition, Vec::new()), Task::Archive(Request::AwaitUpload(index)));
@@ -147,9 +144,10 @@ impl Backups {
         if let Some(cut) = latest.as_ref().filter(|it| it.timestamp >= least) {
             return Ok(cut.clone());
         }
+        // `latest` ends at a resolved timestamp, and must not fail for want of a clean one.
+        let clean = self.cut_beyond(home, least).await;
         let layout = home.layout();
         let all = &layout.scheme.partitions;
-        let clean = self.surveys(home, |it| it.latest_cut()).filter(|&it| it >= least);
         let timestamp = clean.unwrap_or_else(|| home.next_timestamp(least));
         self.ask_each::<()>(all, Request::Close(timestamp)).await?;
         let ends: Vec<LogEnd> = self.ask_each(all, Request::End).await?;
@@ -246,6 +244,11 @@ impl Backups {
     ) -> Result<LogStart> {
         let ends: Vec<LogEnd> = self.ask_each(partitions, Request::End).await?;
         let timestamp = ends.iter().map(|it| it.timestamp).max().unwrap_or_default();
-        Ok(LogStart { after, timestamp, time: self.now().await })
+        let time = self.now().await;
+        // No earlier cut can be restored from this backup, and an idle tenant would take no later one.
+        if let Some(home) = self.cluster.leader(partitions[0]) {
+            self.cut_beyond(&home, home.next_timestamp(timestamp)).await;
+        }
+        Ok(LogStart { after, timestamp, time })
     }
 }

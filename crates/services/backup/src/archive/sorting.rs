@@ -46,9 +46,6 @@ fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
         let home = (cut.tenant, PartitionId(cut.tenant.0), false);
         drafts.entry(home).or_default().head.clean_cuts.push(cut);
     }
-    for doubt in head.doubts {
-        drafts.entry((doubt.tenant, doubt.partition, false)).or_default().head.doubts.push(doubt);
-    }
     Some(())
 }
 
@@ -58,8 +55,7 @@ fn numbers_of(partition: PartitionId, draft: &Draft) -> [u64; 3] {
         draft.head.resolved.iter().flat_map(|it| &it.1.through).filter(|it| it.0 == partition);
     let sections = draft.head.sections.iter().flat_map(|it| [it.after, it.last.index]);
     let clean_cuts = draft.head.clean_cuts.iter().map(|it| it.home_index);
-    let doubts = draft.head.doubts.iter().map(|it| it.index);
-    let indexes = sections.chain(cuts.map(|it| it.1)).chain(clean_cuts).chain(doubts);
+    let indexes = sections.chain(cuts.map(|it| it.1)).chain(clean_cuts);
     [partition.0, indexes.clone().min().unwrap_or(0), indexes.max().unwrap_or(0)]
 }
 

@@ -1,145 +1,237 @@
 //! Which timestamp stands for a time of day.
+//!
+//! Any will do while a tenant is whole, since one log orders its commits. While it is split, only the clean cut
+//! before the moment and the one after it will. Clocks choose between those two, or refuse both, and order nothing.
 
-use std::iter::successors;
+use std::ops::Range;
 use std::time::Duration;
 
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Timestamp;
 
-use super::clean_cuts::{CleanCut, SMALL_ERROR, UNSURVEYED_MAX};
 use super::index::Index;
+use super::plan::{Base, OrderedBy, Replay};
 use super::reader::Commits;
-use crate::{Backups, Error};
+use crate::{Backups, Error, Result};
 
-/// A moment is right to a second, and clocks may be 100 ms off.
+/// A moment is right to a second. The rest of that is for clocks that are 100 ms off, and for timestamps that lead them.
 const NEAR: Duration = Duration::from_millis(650);
-/// The search for a timestamp or a moment that is not in doubt goes on by this.
-const STEP: Duration = Duration::from_millis(100);
-const SEARCH_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
-impl CleanCut {
-    fn is_near(&self, time: UnixMicros) -> bool {
-        self.time >= time - NEAR && time >= self.time - NEAR
-    }
+/// A clean cut, or either side of a handover, which is as clean since nothing runs under its fence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Point {
+    time: UnixMicros,
+    timestamp: Timestamp,
+}
 
-    /// What the slowest leader's clock said at `time`. No later commit has a lower timestamp.
-    fn by_slowest(&self, time: UnixMicros) -> Timestamp {
-        UnixMicros(time.0 - (self.time.0 - self.slowest.0)).into()
+pub(super) enum Choice {
+    Found(Replay),
+    /// The archive does not take this backup as far as the moment.
+    OutOfReach,
+    /// The tenant was split, and no cut is that moment's state. These come before it and after it.
+    Uncut([Option<Point>; 2]),
+}
+
+/// The archive of one backup's tenant, around one moment.
+struct Search<'a> {
+    backups: &'a Backups,
+    index: &'a Index,
+    base: &'a Base<'a>,
+    /// How far the slowest leader's clock was behind, at the cuts on both sides.
+    lag: Duration,
+}
+
+impl Choice {
+    pub fn into_replay(self, base: &Base) -> Result<Option<Replay>> {
+        let [before, after] = match self {
+            Choice::Found(replay) => return Ok(Some(replay)),
+            Choice::OutOfReach => return Ok(None),
+            Choice::Uncut(neighbours) => neighbours.map(|it| {
+                jiff::Timestamp::from_microsecond(it?.time.0).ok().map(|it| it.to_string())
+            }),
+        };
+        let after = after.unwrap_or_else(|| "latest".into());
+        let others = match before {
+            Some(before) => format!("{before} or {after}"),
+            None => format!("{after}, or restore {} by itself", base.entry.address),
+        };
+        Err(Error::Refused(format!(
+            "it was split and has no clean cut near that moment, as in a failover or in an older archive, so the \
+             order of its commits is not known; trust its leaders' clocks with --by-clocks, or choose another \
+             moment, such as {others}"
+        )))
     }
 }
 
 impl Index {
-    /// The best comes first. There is none if the moment is in doubt.
-    pub(super) fn timestamps_at(&self, time: UnixMicros, least: Timestamp) -> Vec<Timestamp> {
-        let (before, after) = self.clean_cuts_around(time);
-        let near = before.iter().rev().chain(after).filter(|it| it.is_near(time));
-        let past = self.surely_by(time).max(least);
-        // The commits just after a clean cut have no other if their leaders then crashed.
-        let has_tail = |it: &&CleanCut| {
-            it.timestamp == past && Timestamp::from(time) < it.timestamp + UNSURVEYED_MAX
-        };
-        let own = before.last().filter(has_tail).map_or(past.max(time.into()), |it| it.timestamp);
-        // A timestamp that is ahead of the time of day may be followed by hours of commits within a step.
-        let slack = if own == time.into() { NEAR } else { Duration::ZERO };
-        let soon = (0..).map(|it| STEP * it).take_while(|&it| it <= slack);
-        let own = soon.map(|it| own + it).find(|&it| !self.is_in_doubt(it));
-        // A slow clock gives early timestamps to later commits.
-        let has_later =
-            |it: &CleanCut| it.slowest < it.time - SMALL_ERROR && it.slowest - NEAR <= time;
-        let far = after.first().filter(|it| has_later(it)).map(|it| past.max(it.by_slowest(time)));
-        let plain = match far {
-            Some(far) if self.is_in_doubt(far) => [None; 2],
-            _ => [far, own],
-        };
-        let near = near.map(|it| it.timestamp).filter(|&it| it >= least);
-        near.chain(plain.into_iter().flatten()).collect()
-    }
-
-    /// Fails for a moment that is in doubt, and names one on each side that is not.
-    pub(super) fn check_order(&self, time: UnixMicros, least: Timestamp) -> crate::Result<()> {
-        let is_clear = |it: &UnixMicros| !self.timestamps_at(*it, least).is_empty();
-        if is_clear(&time) {
-            return Ok(());
+    /// Those to which it takes `base`, in order of time.
+    fn points(&self, base: &Base) -> Vec<Point> {
+        let cuts =
+            self.clean_cuts.iter().map(|it| Point { time: it.time, timestamp: it.timestamp });
+        let mut points = Vec::from_iter(cuts.clone());
+        for (section, _) in self.sections(base.manifest.layout.home()) {
+            for at in section.handovers.iter().map(|it| it.timestamp) {
+                // Its timestamp may be from a wrong clock.
+                let earlier =
+                    cuts.clone().filter(|it| it.timestamp < at).max_by_key(|it| it.timestamp);
+                let later =
+                    cuts.clone().filter(|it| it.timestamp >= at).min_by_key(|it| it.timestamp);
+                let time = UnixMicros(at.0 as i64).min(section.applied_by);
+                let time = later.map_or(time, |it| time.min(it.time));
+                let time = earlier.map_or(time, |it| time.max(it.time));
+                let sides = [Timestamp(at.0.saturating_sub(1)), at];
+                points.extend(sides.map(|timestamp| Point { time, timestamp }));
+            }
         }
-        let nearest = |sign: i64| {
-            let distances = successors(Some(STEP), |&it| Some(it + STEP.max(it / 16)));
-            let distances = distances.take_while(|&it| it < SEARCH_MAX);
-            let mut moments = distances.map(|it| UnixMicros(time.0 + sign * it.as_micros() as i64));
-            Some(jiff::Timestamp::from_microsecond(moments.find(is_clear)?.0).ok()?.to_string())
-        };
-        Err(Error::Refused(format!(
-            "the order of its commits at that moment is not known, since its leaders' clocks differed and \
-             not all of them answered; choose another, such as {}",
-            Vec::from_iter([-1, 1].into_iter().filter_map(nearest)).join(" or ")
-        )))
+        let reached = self.last_cut(&base.manifest.layout, base.start).map(|it| it.0.timestamp);
+        points.retain(|it| base.start.timestamp <= it.timestamp && Some(it.timestamp) <= reached);
+        points.iter_mut().for_each(|it| it.time = it.time.max(base.earliest));
+        points.sort();
+        points
     }
 
-    /// No commit up to this began after `time`. A clock that is ahead takes it beyond that.
-    fn surely_by(&self, time: UnixMicros) -> Timestamp {
+    /// The timestamp that the clocks give `time`, within what the archive shows of them.
+    fn by_clocks(&self, time: UnixMicros, [before, after]: [Option<Point>; 2]) -> Timestamp {
+        // A clock that is ahead takes these beyond the time of day.
         let logs = self.logs.values().map(|log| log.sections.iter().map(|it| &it.0));
         let applied = logs.flat_map(|log| log.take_while(|it| it.applied_by <= time));
-        let clean = self.clean_cuts_around(time).0.iter().map(|it| it.timestamp);
-        // Beyond the last commit it would change nothing, and nothing might be resolved.
-        let last = self.all_sections().map(|it| it.timestamp).max();
-        applied.map(|it| it.timestamp).chain(clean).max().min(last).unwrap_or_default()
+        let past = applied.map(|it| it.timestamp).chain(before.map(|it| it.timestamp));
+        let timestamp = past.fold(time.into(), Timestamp::max);
+        after.map_or(timestamp, |it| timestamp.min(it.timestamp))
     }
 
-    fn clean_cuts_around(&self, time: UnixMicros) -> (&[CleanCut], &[CleanCut]) {
-        self.clean_cuts.split_at(self.clean_cuts.partition_point(|it| it.time <= time))
+    fn lag_around(&self, time: UnixMicros) -> Duration {
+        let (before, after) =
+            self.clean_cuts.split_at(self.clean_cuts.partition_point(|it| it.time <= time));
+        let lags =
+            before.last().into_iter().chain(after.first()).map(|it| it.time.0 - it.slowest.0);
+        Duration::from_micros(lags.fold(0, i64::max) as u64)
     }
 }
 
 impl Backups {
-    /// A moment at which the tenant was idle is exact, and must not be taken past the commits that soon followed.
-    pub(super) async fn drop_needless_cuts(
+    pub(super) async fn choose_cut(
         &self,
-        index: &mut Index,
+        index: &Index,
+        base: &Base<'_>,
         time: UnixMicros,
-        least: Timestamp,
-    ) {
-        let (before, after) = index.clean_cuts_around(time);
-        let is_near = |it: Option<&CleanCut>| it.is_some_and(|it| it.is_near(time));
-        if is_near(before.last()) || !is_near(after.first()) {
-            return;
-        }
-        let past = index.surely_by(time).max(least);
-        // Commits that one node has only just archived may have others on both sides of them elsewhere.
-        if past > index.surely_by(time - NEAR).max(least) {
-            return;
-        }
-        for log in index.logs.values() {
-            let Some(first) = log.sections.iter().find(|it| it.0.timestamp > past) else {
-                continue;
-            };
-            let (sections, entries) =
-                (std::slice::from_ref(first), first.0.after..first.0.last.index);
-            if Commits::new(self, sections, entries, time.into()).any_after(past).await != Ok(false)
-            {
-                return;
+        order: OrderedBy,
+    ) -> Result<Choice> {
+        let points = index.points(base);
+        let (earlier, later) = points.split_at(points.partition_point(|it| it.time <= time));
+        // Times are out of the order of timestamps if the cell's time has gone back.
+        let before = earlier.last().copied();
+        let beyond = later.iter().filter(|it| before.is_none_or(|at| at.timestamp <= it.timestamp));
+        let neighbours = [before, beyond.min_by_key(|it| it.timestamp).copied()];
+        let by_clocks =
+            base.replay_at(index, index.by_clocks(time, neighbours).max(base.start.timestamp));
+        if by_clocks.as_ref().is_none_or(|it| it.partitions > 1) {
+            let search = Search { backups: self, index, base, lag: index.lag_around(time) };
+            let point = search.choose(time, neighbours, by_clocks.as_ref()).await?;
+            let replay = point.and_then(|it| base.replay_at(index, it.timestamp));
+            // A whole tenant's moment is not rounded.
+            let is_split = |it: &Replay| by_clocks.is_some() || it.partitions > 1;
+            if let Some(replay) = replay.filter(is_split) {
+                return Ok(Choice::Found(replay));
+            } else if by_clocks.is_some() && order == OrderedBy::CleanCut {
+                return Ok(Choice::Uncut(neighbours));
             }
         }
-        let later = index.clean_cuts.split_off(index.clean_cuts_around(time).0.len());
-        if index.timestamps_at(time, least).is_empty() {
-            index.clean_cuts.extend(later);
-        }
+        Ok(by_clocks.map_or(Choice::OutOfReach, Choice::Found))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use rookery_layout::TenantId;
-
-    use super::*;
-
-    #[test]
-    fn a_moment_before_a_slow_clocks_first_cut_goes_back_no_further_than_that_clock_is_behind() {
-        let millis = |millis: i64| UnixMicros(60_000_000 + millis * 1000);
-        for (cut_at, behind, expected) in [(900, 400, -400), (3000, 2500, -2500), (2000, 400, 0)] {
-            let (time, slowest) = (millis(cut_at), millis(cut_at - behind));
-            let (tenant, timestamp) = (TenantId(1), time.into());
-            let cut = CleanCut { tenant, timestamp, time, slowest, home_index: 1 };
-            let index = Index { clean_cuts: vec![cut], ..Index::default() };
-            assert_eq!(index.timestamps_at(millis(0), Timestamp::ZERO)[0], millis(expected).into());
+impl Search<'_> {
+    /// An exact state comes first, and then an early one, since a moment is mostly chosen to lie before a mistake.
+    /// `reach` has every commit up to the moment, if the archive does.
+    async fn choose(
+        &self,
+        time: UnixMicros,
+        [before, after]: [Option<Point>; 2],
+        reach: Option<&Replay>,
+    ) -> Result<Option<Point>> {
+        // The moment that a refusal has named is that very cut.
+        if let Some(after) = after.filter(|_| before.is_none_or(|it| it.time < time))
+            && self.is_all_made_by(time, before, after).await?
+        {
+            return Ok(Some(after));
         }
+        if let Some(before) = before
+            && (before.time >= time - NEAR
+                || self.has_all_made_by(time - NEAR, before, reach).await?)
+        {
+            return Ok(Some(before));
+        }
+        let (Some(after), soon) = (after, UnixMicros(time.0 + NEAR.as_micros() as i64)) else {
+            return Ok(None);
+        };
+        Ok((after.time <= soon || self.is_all_made_by(soon, before, after).await?).then_some(after))
+    }
+
+    /// A commit with at most this timestamp was made by `time`, since none is behind its leader's clock.
+    fn surely_by(&self, time: UnixMicros) -> Timestamp {
+        (time - self.lag).into()
+    }
+
+    /// Whether no commit beyond `point` shows that it was made by `time`.
+    async fn has_all_made_by(
+        &self,
+        time: UnixMicros,
+        point: Point,
+        reach: Option<&Replay>,
+    ) -> Result<bool> {
+        let Some(reach) = reach else { return Ok(false) };
+        let mut beyond = self.index.all_sections().filter(|it| it.timestamp > point.timestamp);
+        let older = point.timestamp..self.surely_by(time).min(reach.cut.timestamp);
+        Ok(beyond.all(|it| it.applied_by > time) && !self.has_commit(reach, older, None).await?)
+    }
+
+    /// Whether every commit up to `point` shows that it was made by `time`. Those up to `before` do.
+    async fn is_all_made_by(
+        &self,
+        time: UnixMicros,
+        before: Option<Point>,
+        point: Point,
+    ) -> Result<bool> {
+        let (start, sure) = (self.base.start, self.surely_by(time));
+        let backed_up = (start.time <= time || start.timestamp <= sure).then_some(start.timestamp);
+        let (Some(known), Some(replay)) = (
+            before.map(|it| it.timestamp).or(backed_up),
+            self.base.replay_at(self.index, point.timestamp),
+        ) else {
+            return Ok(false);
+        };
+        match self.has_commit(&replay, known.max(sure)..point.timestamp, Some(time)).await {
+            Ok(has_later) => Ok(!has_later),
+            // Damage there need not keep the earlier cut from being restored.
+            Err(Error::Refused(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// After the start of `timestamps`, up to and including its end. It passes over what was `applied_by` a time.
+    async fn has_commit(
+        &self,
+        within: &Replay,
+        timestamps: Range<Timestamp>,
+        applied_by: Option<UnixMicros>,
+    ) -> Result<bool> {
+        let epochs = self.index.epochs(&self.base.manifest.layout, self.base.start, &within.cut);
+        let epochs = epochs.expect("the archive has what a replay needs");
+        for (partition, entries) in Vec::from_iter(epochs.into_iter().flat_map(|it| it.entries)) {
+            let sections = self.index.sections(partition);
+            let all = || sections.iter().map(|it| &it.0);
+            let Some(first) = all().find(|it| it.timestamp > timestamps.start) else { continue };
+            let applied = all().filter(|it| Some(it.applied_by) <= applied_by);
+            let after = applied.map(|it| it.last.index).fold(first.after, u64::max);
+            let entries = entries.start.max(after)..entries.end;
+            if !entries.is_empty() && !timestamps.is_empty() {
+                let commits = Commits::new(self.backups, sections, entries, timestamps.end);
+                if commits.any_after(timestamps.start).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }

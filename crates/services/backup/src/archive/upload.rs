@@ -24,7 +24,7 @@ use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
-use super::clean_cuts::{Remark, Surveys, UnsentCuts};
+use super::clean_cuts::{Cutting, Remark};
 use super::file::{Draft, LoggedLayout, Section, pack};
 use super::reach::LOSS_MAX;
 use super::resolved::Cut;
@@ -63,7 +63,6 @@ pub(crate) struct Archiver {
     /// A file that has been sorted, and could not be removed.
     pub(super) unremoved: Mutex<Option<Address>>,
     pub(super) unsorted_at_start: Unsorted,
-    pub(super) unsent_cuts: UnsentCuts,
     behind_since: Mutex<Option<Moment>>,
     backlog_slots: Semaphore,
 }
@@ -77,12 +76,12 @@ pub(super) struct Track {
     /// At a home: the tenant's latest resolved timestamp.
     pub resolved: Arc<tokio::sync::Mutex<Option<Cut>>>,
     pub testimony: Testimony,
-    pub surveys: Surveys,
+    pub cutting: Cutting,
     /// The latest stretch that another node has archived, if it does not join `archived` yet.
     heard: Range<u64>,
     /// An entry that is not archived, and since when it has been applied.
     waiting: Option<(u64, Moment)>,
-    /// A commit that this node has archived, and that no resolved timestamp of its own covers.
+    /// A commit or a clean cut that this node has archived, and that no resolved timestamp of its own covers.
     unresolved: Option<Timestamp>,
     has_gap: bool,
     /// The end of the last commits that this node has uploaded, and when it did, until it has marked them.
@@ -113,7 +112,6 @@ impl Archiver {
             uploaded,
             unremoved: Mutex::default(),
             unsorted_at_start: Unsorted::default(),
-            unsent_cuts: UnsentCuts::default(),
             behind_since,
             backlog_slots: Semaphore::new(BACKLOGS_AT_ONCE),
         }
@@ -197,7 +195,7 @@ impl Due {
                     .map_err(|it| rookery_kv::Error::Disk(it.to_string()))?
                 {
                     Remark::CleanCut(cut) => draft.head.clean_cuts.push(cut),
-                    Remark::Doubt(doubt) => draft.head.doubts.push(doubt),
+                    Remark::Doubt(_) => {}
                 }
             }
             records.extend(LogRecord::outcome_of(entry)?);
@@ -267,20 +265,20 @@ impl Backups {
     pub(crate) async fn keep_archiving(self: Arc<Self>) {
         let (env, archiver, mut folder) = (self.cluster.env(), &self.archiver, None);
         let (mut began, mut unread) = (env.now(), None::<Vec<PartitionId>>);
-        let surveyor = Arc::new(tokio::sync::Mutex::new(()));
+        let cutter = Arc::new(tokio::sync::Mutex::new(()));
         loop {
             if !archiver.policy.is_on() {
                 (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
                 self.cluster.archive_awaited().await;
+            }
+            if let Ok(turn) = cutter.clone().try_lock_owned() {
+                env.spawn(self.clone().keep_cutting().map(|()| drop(turn)));
             }
             _ = env.timeout(began + ROUND - env.now(), self.cluster.archive_awaited()).await;
             env.sleep(began + ROUND_MIN - env.now()).await;
             began = env.now();
             if !self.is_archiving() {
                 continue;
-            }
-            if let Ok(turn) = surveyor.clone().try_lock_owned() {
-                env.spawn(self.clone().keep_surveying().map(|()| drop(turn)));
             }
             archiver.behind_since.lock().get_or_insert(began);
             let Some(present) = archiver.policy.folder().await else { continue };
@@ -308,15 +306,14 @@ impl Backups {
         self.settle_inherited(&logs).await;
         let (members, mut due, mut unmarked) =
             (members_of(&logs), self.choose_due(logs), self.marks_due());
-        let mut clean = self.archiver.unsent_cuts.all();
-        while !(due.is_empty() && resolved.is_empty() && unmarked.is_empty() && clean.is_empty()) {
-            let (log, applied_by) = (self.cluster.log(), self.now().await);
+        let applied_by = self.now().await;
+        while !(due.is_empty() && resolved.is_empty() && unmarked.is_empty()) {
+            let log = self.cluster.log();
             let read = move || draft_round(&mut due, &*log, applied_by).map(|it| (it, due));
             let (mut draft, backlogs);
             ((draft, backlogs), due) = self.cluster.env().offload(read).await?;
             backlogs.into_iter().for_each(|it| self.start_backlog(folder, it, applied_by));
             draft.head.resolved = std::mem::take(&mut resolved);
-            draft.head.clean_cuts.append(&mut clean);
             for (tenant, partition, last) in unmarked.drain(..) {
                 let (mark, body) = Section::mark(tenant, partition, last, applied_by);
                 draft.push(mark, &body);
@@ -457,7 +454,10 @@ impl Backups {
 
     fn note_uploaded(&self, draft: &Draft, members: &BTreeMap<PartitionId, Vec<NodeId>>) {
         let (mut tracks, policy) = (self.archiver.tracks.lock(), &self.archiver.policy);
-        self.archiver.unsent_cuts.note_sent(&draft.head.clean_cuts);
+        for cut in &draft.head.clean_cuts {
+            let home = tracks.entry(PartitionId(cut.tenant.0)).or_default();
+            home.unresolved = home.unresolved.max(Some(cut.timestamp));
+        }
         for (_, cut) in &draft.head.resolved {
             for (partition, _) in &cut.through {
                 let Some(track) = tracks.get_mut(partition) else { continue };

@@ -226,7 +226,8 @@ impl Control {
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
         let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
-        let order = RestoreDatabaseAt { name, from, at: None, size_bytes, tps, customer };
+        let order =
+            RestoreDatabaseAt { name, from, at: None, by_clocks: false, size_bytes, tps, customer };
         self.restore_database_at(scope, order, request_key).await
     }
 
@@ -237,8 +238,8 @@ impl Control {
         order: RestoreDatabaseAt,
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
-        let RestoreDatabaseAt { name, from, at, size_bytes, tps, customer } = order;
-        let moment = at.as_deref().map(parse_moment).transpose()?;
+        let RestoreDatabaseAt { name, from, at, by_clocks, size_bytes, tps, customer } = order;
+        let moment = at.as_deref().map(|it| parse_moment(it, by_clocks)).transpose()?;
         let customer = scope.owner(customer)?;
         check_name("database", &name)?;
         self.learn_branch().await?;

@@ -1,7 +1,7 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Entry, Moment, Need, Order, Plan, Reachable, lineage_id};
+use rookery_backup::{Address, Entry, Moment, Need, Order, OrderedBy, Plan, Reachable, lineage_id};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 
@@ -12,12 +12,13 @@ use crate::directory::{Archive, NewTenant, Request, Restore, rewinding_name};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
 
-pub(super) fn parse_moment(text: &str) -> Result<Moment> {
+pub(super) fn parse_moment(text: &str, by_clocks: bool) -> Result<Moment> {
     if text == "latest" {
         return Ok(Moment::Latest);
     }
+    let order = if by_clocks { OrderedBy::Clocks } else { OrderedBy::CleanCut };
     let fault = match (text.parse::<Timestamp>(), text.parse::<jiff::civil::DateTime>()) {
-        (Ok(time), _) => return Ok(Moment::At(UnixMicros(time.as_microsecond()))),
+        (Ok(time), _) => return Ok(Moment::At(UnixMicros(time.as_microsecond()), order)),
         (_, Ok(time)) => format!(
             "{text:?} has no time zone; for UTC write {time}Z, or add an offset such as +02:00"
         ),
@@ -46,7 +47,7 @@ impl Control {
     ) -> Result<Plan> {
         self.mirror.catch_up(super::CHANGE_PATIENCE).await?;
         let now = self.agent.cell_time().await.max(self.cluster.env().wall_clock());
-        if matches!(moment, Moment::At(time) if time > now) {
+        if matches!(moment, Moment::At(time, _) if time > now) {
             let now = Timestamp::from_second(now.0 / 1_000_000).unwrap_or(Timestamp::MAX);
             return Err(Error::Invalid(format!("that moment is yet to come; it is {now} now")));
         }
@@ -124,7 +125,7 @@ impl Control {
         {
             return Ok(own);
         }
-        if let Moment::At(time) = moment {
+        if let Moment::At(time, _) = moment {
             self.backups.check_had_name(&backups, time).await?;
         }
         Ok(backups)
@@ -187,7 +188,9 @@ impl Control {
         order: RewindDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<Database> {
-        let moment = (order.to != "present").then(|| parse_moment(&order.to)).transpose()?;
+        let moment = (order.to != "present")
+            .then(|| parse_moment(&order.to, order.by_clocks))
+            .transpose()?;
         self.learn_branch().await?;
         let record = self.current_in(scope, name).await?;
         if let Some(done) = self.rewound_by(&record, request_key) {

@@ -211,6 +211,13 @@ impl Leader {
         Ok((transaction, anchor_guard))
     }
 
+    /// Like [`Leader::anchor`], for one that will touch no row. It waits for no fence, and none waits for it.
+    pub fn anchor_beside_fence(self: &Arc<Self>) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        let transaction = self.begin(None)?;
+        let anchor_guard = AnchorGuard::new(self, transaction.owner(), self.layout());
+        Ok((transaction, anchor_guard))
+    }
+
     /// FENCE-2 and FENCE-3, for a writer that is no longer young. If it spans partitions, only its
     /// coordinator knows whether it can give way, which it `may_yet` do.
     fn fence_off(&self, shared: &mut Shared, owner: GlobalTxnId, may_yet: bool) {

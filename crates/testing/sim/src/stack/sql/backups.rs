@@ -10,6 +10,7 @@ mod former_lives;
 mod lists;
 mod moments;
 mod old_disks;
+mod prefixes;
 mod reach;
 mod replays;
 mod rewinds;

@@ -1,12 +1,11 @@
 //! The moments of a split database whose leaders' clocks differ, through faults and in idleness.
 
 use super::super::voters_of;
-use super::moments::written;
+use super::moments::{SECOND_MICROS, written};
 use super::*;
 use crate::stack::Stack;
 
 const ROWS: usize = 24;
-const SECOND_MICROS: i64 = 1_000_000;
 
 impl Bank {
     /// Returns the machines that hold each partition.
@@ -45,12 +44,33 @@ impl Bank {
 
     /// The last turn that the moment has. It must have all before that.
     async fn last_turn_at(&self, moment: &str, ids: &[usize]) -> Result<usize, String> {
-        let query = format!("SELECT min(n), max(n) FROM turn WHERE id = ANY (ARRAY{ids:?})");
-        let row = self.read(self.restore_at(moment).await?, &query).await.remove(0);
-        let [first, last] = [0, 1].map(|it| row[it].parse::<usize>().unwrap());
-        assert_eq!(first, last.saturating_sub(ids.len() - 1), "up to turn {last}, at {moment}");
-        Ok(last)
+        Ok(self.last_turn_in(self.restore_at(moment).await?, ids).await)
     }
+
+    async fn last_turn_in(&self, copy: usize, ids: &[usize]) -> usize {
+        let query = format!("SELECT min(n), max(n) FROM turn WHERE id = ANY (ARRAY{ids:?})");
+        let row = self.read(copy, &query).await.remove(0);
+        let [first, last] = [0, 1].map(|it| row[it].parse::<usize>().unwrap());
+        assert_eq!(first, last.saturating_sub(ids.len() - 1), "up to turn {last}");
+        last
+    }
+
+    /// The first machine leads the home, and the second the other partition.
+    async fn open_on_two_leaders(&self) {
+        self.open_for_turns(2).await;
+        for place in 0..2 {
+            self.lead_from(place, place).await;
+        }
+        self.archive().await;
+    }
+}
+
+/// The two moments that a refusal for want of a clean cut offers.
+pub(super) fn neighbours_in(refusal: &str) -> [i64; 2] {
+    assert!(refusal.contains("no clean cut"), "{refusal}");
+    let offered = refusal.split_once("such as ").unwrap().1;
+    let offered: [&str; 2] = offered.split_once(" or ").unwrap().into();
+    offered.map(|it| it.parse::<jiff::Timestamp>().expect(refusal).as_microsecond())
 }
 
 /// What has committed a second before a moment is in it, and nothing from a second after.
@@ -67,11 +87,7 @@ fn assert_is_timely(last_turn: usize, moment: i64, times: &[i64]) {
 fn clean_cuts_outlast_a_restart_while_the_place_is_away() {
     let story = async |bank: Arc<Bank>| {
         let ids = Vec::from_iter(1..=ROWS);
-        bank.open_for_turns(2).await;
-        for place in 0..2 {
-            bank.lead_from(place, place).await;
-        }
-        bank.archive().await;
+        bank.open_on_two_leaders().await;
         *bank.stack.listing.files.closed_place.lock() = Some("/vault/");
         bank.fleet.set_clock_error(1, SECOND_MICROS);
         let times = bank.take_turns(&ids, 250).await;
@@ -93,7 +109,7 @@ fn clean_cuts_outlast_a_restart_while_the_place_is_away() {
 }
 
 #[test]
-fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_differ() {
+fn while_a_partition_is_down_a_busy_moment_is_refused_with_the_clean_cuts_on_both_sides() {
     let story = async |bank: Arc<Bank>, skew_micros: i64| {
         let holders = bank.open_for_turns(3).await;
         // Most of one partition, but not of the others, nor of the directory.
@@ -131,17 +147,13 @@ fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_
         doomed.iter().for_each(|&it| bank.fleet.start(it));
         bank.wait(20).await;
         for &time in times[75..].iter().step_by(60) {
-            match bank.last_turn_at(&written(time), &ids).await {
-                // To a second, it is right only with clocks within 100 ms.
-                Ok(_) if skew_micros.abs() == SECOND_MICROS => {}
-                Ok(last) => assert_is_timely(last, time, &times),
-                Err(refusal) => {
-                    assert_ne!(skew_micros, 0, "{refusal}");
-                    let (before, after) =
-                        refusal.split_once("such as ").unwrap().1.split_once(" or ").unwrap();
-                    bank.last_turn_at(before, &ids).await.unwrap();
-                    bank.last_turn_at(after, &ids).await.unwrap();
-                }
+            let refusal = bank.restore_at(&written(time)).await.unwrap_err();
+            for (neighbour, turns) in neighbours_in(&refusal).into_iter().zip([0, 250]) {
+                assert_eq!(bank.last_turn_at(&written(neighbour), &ids).await, Ok(turns));
+            }
+            if skew_micros == 0 {
+                let copy = bank.restore_ordered(&written(time), true).await.unwrap();
+                assert_is_timely(bank.last_turn_in(copy, &ids).await, time, &times);
             }
         }
         for moment in [bank.quiet_moment().await, "latest".into()] {
@@ -159,11 +171,7 @@ fn while_a_partition_is_down_a_moment_is_in_order_or_is_refused_for_clocks_that_
 fn a_slow_clock_that_is_put_right_in_a_crash_leaves_no_later_moment_in_doubt() {
     let story = async |bank: Arc<Bank>| {
         let ids = Vec::from_iter(1..=ROWS);
-        bank.open_for_turns(2).await;
-        for place in 0..2 {
-            bank.lead_from(place, place).await;
-        }
-        bank.archive().await;
+        bank.open_on_two_leaders().await;
         bank.fleet.set_clock_error(1, -600 * SECOND_MICROS);
         let upset = async {
             bank.wait(3).await;
@@ -184,11 +192,7 @@ fn a_slow_clock_that_is_put_right_in_a_crash_leaves_no_later_moment_in_doubt() {
 #[test]
 fn the_moment_after_a_burst_is_in_order_though_only_one_node_has_archived_that() {
     let story = async |bank: Arc<Bank>| {
-        bank.open_for_turns(2).await;
-        for place in 0..2 {
-            bank.lead_from(place, place).await;
-        }
-        bank.archive().await;
+        bank.open_on_two_leaders().await;
         bank.fleet.set_clock_error(1, SECOND_MICROS);
         let (start, mut moments) = (bank.time(), Vec::new());
         for burst in 1..=20 {
@@ -230,6 +234,108 @@ fn an_idle_database_takes_no_clean_cuts_though_its_leaders_clocks_differ() {
         let mut new = bank.files();
         new.retain(|it| it.contains("/incoming/") && !before.contains(it));
         assert_eq!(new, [""; 0]);
+    };
+    play(0, story, |_, _| {});
+}
+
+/// The leaders crash before any has asked for a cut.
+#[test]
+fn the_first_commits_after_a_rest_are_in_order_though_all_leaders_crash() {
+    let story = async |bank: Arc<Bank>, skew_micros: i64| {
+        bank.open_on_two_leaders().await;
+        bank.fleet.set_clock_error(1, skew_micros);
+        let mut sessions = Vec::from_iter((0..12).map(|_| bank.session(0)));
+        for session in &mut sessions {
+            session.run_script("SELECT").await.unwrap();
+        }
+        bank.wait(7).await;
+        let began = bank.time();
+        for (n, session) in (1..).zip(&mut sessions) {
+            session.run_script(&format!("INSERT INTO turn VALUES (-{n}, {n})")).await.unwrap();
+        }
+        bank.crash(bank.fleet.machines().collect());
+        bank.wait(20).await;
+        let state = async |moment| {
+            let query = "SELECT count(*), coalesce(max(n), 0) FROM turn WHERE n > 0";
+            let [count, last] =
+                &bank.read(bank.restore_at(&written(moment)).await?, query).await[0][..]
+            else {
+                unreachable!()
+            };
+            assert_eq!(count, last, "at {moment}");
+            Ok::<usize, String>(count.parse().unwrap())
+        };
+        assert_eq!(state(began - 2 * SECOND_MICROS).await, Ok(0));
+        for halves in 0..8 {
+            if let Err(refusal) = state(began + halves * SECOND_MICROS / 2).await {
+                assert_ne!(skew_micros, 0, "{refusal}");
+                let [before, after] = neighbours_in(&refusal);
+                assert!(state(before).await.unwrap() < state(after).await.unwrap());
+            }
+        }
+        assert_eq!(state(began + 10 * SECOND_MICROS).await, Ok(12));
+    };
+    for seconds in [0, 3, -3] {
+        play(0, |bank| story(bank, seconds * SECOND_MICROS), |_, _| {});
+    }
+}
+
+/// Backups fall among the commits, and a rest lies between two runs of them.
+#[test]
+fn without_a_fault_each_moment_is_right_to_a_second_however_one_leaders_clock_jumps() {
+    let story = async |bank: Arc<Bank>, machine: usize, seconds: i64| {
+        let ids = Vec::from_iter(1..=ROWS);
+        bank.open_on_two_leaders().await;
+        let upset = async {
+            for error in [seconds, 0, -seconds] {
+                bank.fleet.set_clock_error(machine, error * SECOND_MICROS);
+                bank.wait(2).await;
+                bank.back_up_anew().await;
+            }
+        };
+        let times = join(bank.take_turns(&ids, 400), upset).await.0;
+        bank.wait(20).await;
+        let rest = bank.quiet_moment().await;
+        bank.run("UPDATE turn SET n = 0 WHERE id = 1").await;
+        bank.wait(5).await;
+        for &time in times[5..].iter().step_by(30) {
+            assert_is_timely(bank.last_turn_at(&written(time), &ids).await.unwrap(), time, &times);
+        }
+        assert_eq!(bank.last_turn_at(&rest, &ids).await, Ok(400));
+    };
+    for (machine, seconds) in [(0, 3600), (1, 3600), (0, -5), (1, -5)] {
+        play(0, |bank| story(bank, machine, seconds), |_, _| {});
+    }
+}
+
+/// Long transactions overlap, so the last fence is forced, and stays up while they commit one by one.
+#[test]
+fn no_moment_is_refused_while_a_split_waits_behind_its_fence() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_on_two_leaders().await;
+        let is_moving = AtomicBool::new(true);
+        let linger = async |id: usize| {
+            bank.wait(id as u64).await;
+            while is_moving.load(Relaxed) {
+                let mut session = bank.session(0);
+                _ = session
+                    .run_script(&format!("BEGIN; UPDATE turn SET n = n + 1 WHERE id = {id}"))
+                    .await;
+                bank.wait(4).await;
+                _ = session.run_script("COMMIT").await;
+            }
+        };
+        let split = async {
+            bank.wait(5).await;
+            bank.split(3).await;
+            bank.settle(0).await;
+            is_moving.store(false, Relaxed);
+            bank.time()
+        };
+        let ended = join(split, join_all([1, 3].map(linger))).await.0;
+        for halves in 0..10 {
+            bank.restore_at(&written(ended - halves * SECOND_MICROS / 2)).await.unwrap();
+        }
     };
     play(0, story, |_, _| {});
 }

@@ -1,16 +1,13 @@
 //! The archive of the log: restoring to a moment, rewinding, the witness, and a cluster that is lost.
 
-use std::collections::BTreeSet;
-
 use jiff::Timestamp;
-use parking_lot::Mutex;
 use rookery_control::api::{RestoreDatabaseAt, RestoreFleet, RewindDatabase};
 use rookery_layout::{Declaration, DeclaredPlacement};
 
 use super::*;
 
 pub(super) const DAY_SECONDS: u64 = 24 * 3600;
-const SECOND_MICROS: i64 = 1_000_000;
+pub(super) const SECOND_MICROS: i64 = 1_000_000;
 /// Its rows float, so that no key says where they are.
 const SHOP: &str = "CREATE TABLE buyer (id int PRIMARY KEY, region int, note text);
     CREATE TABLE purchase (id serial PRIMARY KEY, buyer int REFERENCES buyer, price int);
@@ -91,11 +88,22 @@ impl Bank {
 
     /// Returns the new tenant once it is served, or why there is none.
     pub(super) async fn restore_at(&self, at: &str) -> Result<usize, String> {
+        self.restore_ordered(at, false).await
+    }
+
+    pub(super) async fn restore_ordered(&self, at: &str, by_clocks: bool) -> Result<usize, String> {
         let tenant = self.stack.listing.tenants.lock().len();
         let restore = |it: Arc<Control>| {
             let (name, from, at) = (name(tenant), name(0), Some(at.to_owned()));
-            let order =
-                RestoreDatabaseAt { name, from, at, size_bytes: None, tps: None, customer: None };
+            let order = RestoreDatabaseAt {
+                name,
+                from,
+                at,
+                by_clocks,
+                size_bytes: None,
+                tps: None,
+                customer: None,
+            };
             async move {
                 match it
                     .restore_database_at(&Operator, order, Some(b"key"))
@@ -132,7 +140,7 @@ impl Bank {
 
     pub(super) async fn switch_to(&self, to: &str) {
         let rewind = |it: Arc<Control>| {
-            let order = RewindDatabase { to: to.to_owned() };
+            let order = RewindDatabase { to: to.to_owned(), by_clocks: false };
             async move { it.rewind_database(&Operator, &name(0), order, None).await }
         };
         let id = &self.stack.control(&self.fleet, rewind).await.unwrap().unwrap().id;
@@ -163,28 +171,6 @@ impl Bank {
         };
         self.call("split", split).await;
         self.settle(0).await;
-    }
-
-    /// `commits` gets the times at which each began and ended.
-    async fn serve_noting(
-        &self,
-        teller: usize,
-        is_open: &AtomicBool,
-        commits: &Mutex<Vec<(i64, i64)>>,
-    ) {
-        let dice = self.fleet.dice();
-        while is_open.load(Relaxed) {
-            let (began, other) = (self.time(), TELLERS + 1 + dice.below(ACCOUNTS - TELLERS));
-            let transfer = format!(
-                    "UPDATE account SET balance = balance - 1 WHERE id = {teller};
-                     UPDATE account SET balance = balance + 1 WHERE id = {other};
-                     INSERT INTO entry (teller, began, seen)
-                         SELECT {teller}, {began}, balance FROM account WHERE id = 1 + {teller} % {TELLERS}"
-                );
-            let is_done = self.session(0).run_script(&transfer).await.is_ok();
-            commits.lock().extend(is_done.then(|| (began, self.time())));
-            self.fleet.outside.sleep(PROBE_PAUSE * (1 + dice.below(30) as u32)).await;
-        }
     }
 
     /// The sorted ones, the earliest of each partition first.
@@ -294,100 +280,6 @@ fn a_moment_has_no_commit_without_those_that_were_acknowledged_before_it_began()
     {
         play(0, |bank| story(bank, sessions, skew_micros), |_, _| {});
     }
-}
-
-/// The first of the two moments that a refusal offers, which must lie closely around it.
-fn offered_before(moment: i64, refusal: &str) -> &str {
-    let offered = refusal.split_once("such as ").unwrap().1;
-    let offered: [&str; 2] = offered.split_once(" or ").unwrap().into();
-    let [before, after] = offered.map(|it| it.parse::<Timestamp>().unwrap().as_microsecond());
-    // The most that the clocks differ, and a round of the faults.
-    let is_near = after - before < 30 * SECOND_MICROS;
-    assert!(before < moment && moment < after && is_near, "{moment}: {refusal}");
-    offered[0]
-}
-
-#[test]
-fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
-    let (seeds, draws) = if is_thorough() { (100, 20) } else { (4, 5) };
-    (0..seeds).for_each(|seed| restore_moments_among_crashes(seed, draws));
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "clocks differed")]
-fn no_moment_of_a_failover_is_refused_while_clocks_are_within_100_ms() {
-    restore_moments_among_crashes(12, 20);
-}
-
-/// Each commit notes how far another teller had come, which it only reads, mostly at another partition.
-fn restore_moments_among_crashes(seed: u64, draws: usize) {
-    let story = async |bank: Arc<Bank>, jumps: bool, draws: usize| {
-        let (dice, commits) = (bank.fleet.dice(), Mutex::new(Vec::new()));
-        bank.open(1 + dice.below(3)).await;
-        bank.run("UPDATE account SET note = ''; ALTER TABLE entry ADD seen int, ADD began bigint")
-            .await;
-        let skew = |most: usize| {
-            bank.fleet
-                .machines()
-                .for_each(|it| bank.fleet.set_clock_error(it, dice.below(most) as i64))
-        };
-        skew(100_000);
-        bank.archive().await;
-        let (start, is_open) = (bank.time() + SECOND_MICROS, AtomicBool::new(true));
-        let serve = |teller| bank.serve_noting(teller, &is_open, &commits);
-        let upset = async {
-            for round in 0..3 {
-                bank.split(1 + dice.below(4)).await;
-                bank.wait(dice.below(3) as u64).await;
-                let leader = vec![bank.home_leader().map_or(0, |it| it.0)];
-                bank.crash(if round == 1 { bank.fleet.machines().collect() } else { leader });
-                skew(if jumps { 20_000_000 } else { 100_000 });
-                bank.wait(5).await;
-                bank.settle(0).await;
-            }
-            is_open.store(false, Relaxed);
-        };
-        join(upset, join_all((1..=TELLERS).map(serve))).await;
-        let span = (bank.time() - start) as usize;
-        bank.crashes_left.store(3, Relaxed);
-        let mut refused = 0;
-        for _ in 0..draws {
-            let moment = start + dice.below(span) as i64;
-            let copy = match bank.restore_at(&written(moment)).await {
-                // With clocks that are seconds apart, no order is known while a partition is down.
-                Err(refusal) if jumps && refusal.contains("clocks differed") => {
-                    refused += 1;
-                    assert!(2 * refused <= draws, "most moments are refused");
-                    bank.restore_at(offered_before(moment, &refusal)).await.unwrap()
-                }
-                copy => copy.unwrap(),
-            };
-            bank.audit(copy, 0, 0).await;
-            let ahead = format!(
-                "SELECT e.id FROM entry e JOIN account a ON a.id = 1 + teller % {TELLERS} WHERE seen < balance"
-            );
-            assert_eq!(bank.read(copy, &ahead).await, [[""; 0]; 0]);
-            let rows = bank.read(copy, "SELECT began FROM entry").await;
-            let kept = BTreeSet::from_iter(rows.iter().map(|it| it[0].parse::<i64>().unwrap()));
-            let is_right = |&(began, ended): &(i64, i64)| match kept.contains(&began) {
-                true => began < moment + SECOND_MICROS,
-                false => ended > moment - SECOND_MICROS,
-            };
-            assert!(jumps || commits.lock().iter().all(is_right), "at {moment}");
-        }
-    };
-    println!("seed {seed}");
-    play(
-        seed,
-        |bank| story(bank, seed % 2 == 1, draws),
-        |bank, machine| {
-            if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
-                bank.crashes_left.fetch_sub(1, Relaxed);
-                bank.crash(vec![machine]);
-            }
-        },
-    );
 }
 
 #[test]

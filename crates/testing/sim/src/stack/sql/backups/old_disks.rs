@@ -40,7 +40,7 @@ impl Bank {
     /// Begins to go on with the old disks' history, and calls that off once they are backed up.
     async fn back_up_old_disks(&self) {
         self.stack.listing.files.withholds_rows.store(true, Relaxed);
-        let order = RewindDatabase { to: "present".into() };
+        let order = RewindDatabase { to: "present".into(), by_clocks: false };
         let rewind =
             async |it: Arc<Control>| it.rewind_database(&Operator, &name(0), order, None).await;
         let restore = self.call_at(0, rewind).await.unwrap().name;

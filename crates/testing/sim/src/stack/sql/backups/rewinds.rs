@@ -31,7 +31,7 @@ impl Bank {
     /// It gets no rows until `withholds_rows` is cleared.
     async fn order_slow_rewind(&self) {
         self.stack.listing.files.withholds_rows.store(true, Relaxed);
-        let order = RewindDatabase { to: "latest".into() };
+        let order = RewindDatabase { to: "latest".into(), by_clocks: false };
         let rewind =
             async |it: Arc<Control>| it.rewind_database(&Operator, &name(0), order, None).await;
         self.call_at(0, rewind).await.unwrap();
@@ -122,7 +122,7 @@ fn an_order_to_rewind_that_is_repeated_late_is_answered_as_at_first_and_undoes_n
         bank.archive().await;
         let empty = bank.quiet_moment().await;
         let rewind = |it: Arc<Control>| {
-            let order = RewindDatabase { to: empty.clone() };
+            let order = RewindDatabase { to: empty.clone(), by_clocks: false };
             async move { it.rewind_database(&Operator, &name(0), order, Some(b"key")).await }
         };
         let first = bank.call("rewind", rewind).await;

@@ -617,13 +617,11 @@ fn the_fleet_comes_back_with_the_roots_tokens_though_a_cell_that_missed_a_revoca
         };
         tokens.iter().all(|&(token, should)| works(token) == should).then_some(())
     };
-    let saved_at = || {
-        let lists = place
-            .lists()
-            .into_iter()
-            .filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("2-"));
-        lists.filter_map(|it| it.metadata().ok()?.modified().ok()).max()
+    let far_lists = || {
+        let is_far = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("2-");
+        place.lists().into_iter().filter(is_far)
     };
+    let saved_at = || far_lists().filter_map(|it| it.metadata().ok()?.modified().ok()).max();
     eventually("the far cell's list", saved_at);
     far.iter().for_each(|&node| cluster.kill(node));
     let before = saved_at();
@@ -632,6 +630,8 @@ fn the_fleet_comes_back_with_the_roots_tokens_though_a_cell_that_missed_a_revoca
     let tokens = [(&*leaked, false), (&*fresh, true)];
     eventually("the revocation to be archived", || restores(&tokens));
     rest.iter().for_each(|&node| cluster.kill(node));
+    // It saves none that the place has already.
+    far_lists().for_each(|it| fs::remove_file(it).unwrap());
     far.iter().for_each(|&node| cluster.restart(node));
     eventually("the far cell to save its list again", || (saved_at() > before).then_some(()));
     far.iter().for_each(|&node| cluster.kill(node));

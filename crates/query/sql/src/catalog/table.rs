@@ -627,7 +627,16 @@ impl Formula {
 
     /// The function that it is a call of, as far as its text shows.
     pub fn function_name(&self) -> Option<&str> {
-        let (name, _) = self.sql.strip_suffix(')')?.split_once('(')?;
+        let (name, arguments) = self.sql.strip_suffix(')')?.split_once('(')?;
+        // Those of `f(a) + g(b)` are no one call's.
+        let mut unquoted = arguments.split('\'').step_by(2).flat_map(str::chars);
+        unquoted.try_fold(0u32, |depth, it| {
+            (depth + u32::from(it == '(')).checked_sub((it == ')').into())
+        })?;
+        let name = match name.strip_prefix(super::Routine::PINNED_SCHEMA) {
+            Some(pinned) => pinned.split_once('.')?.1,
+            None => name,
+        };
         let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
         Some(name).filter(|_| is_name && !name.is_empty())
     }

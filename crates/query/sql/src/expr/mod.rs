@@ -303,15 +303,14 @@ impl Expr {
     pub fn is_leakproof(&self, slots: &SlotSet) -> bool {
         self.as_apply().is_none_or(|(op, operands)| match op {
             _ if !self.reads_any(slots) => true,
-            Op::And | Op::Or | Op::In => self.cannot_fail(),
+            _ if op.only_chooses() => self.cannot_fail(),
             _ => op.is_leakproof() && operands.iter().all(|it| it.is_leakproof(slots)),
         })
     }
 
     fn cannot_fail(&self) -> bool {
         self.as_apply().is_none_or(|(op, operands)| {
-            (op.is_leakproof() || matches!(op, Op::And | Op::Or | Op::In))
-                && operands.iter().all(Expr::cannot_fail)
+            (op.is_leakproof() || op.only_chooses()) && operands.iter().all(Expr::cannot_fail)
         })
     }
 

@@ -153,17 +153,29 @@ impl Op {
         }
     }
 
-    /// AND, OR and IN are not, by themselves: whether a later operand is computed, and so can fail, tells of an earlier one.
+    /// It cannot fail itself, but whether it computes a later operand, which can, tells of an earlier one.
+    pub(super) fn only_chooses(&self) -> bool {
+        matches!(self, Op::And | Op::Or | Op::In | Op::Case | Op::Coalesce)
+    }
+
     pub(super) fn is_leakproof(&self) -> bool {
         match self {
-            Op::Distinct(test) | Op::Quantified { test, .. } => test.is_leakproof(),
+            Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
+                test.is_leakproof()
+            }
             Op::Cast { from, to } => {
                 from.is_integer() && matches!(to, Type::Int8 | Type::Numeric)
                     || from.is_string() && *to == Type::Text
             }
             _ => matches!(
                 self,
-                Op::Compare(_) | Op::Not | Op::IsNull | Op::IsNotNull | Op::InSorted { .. }
+                Op::Compare(_)
+                    | Op::Not
+                    | Op::IsNull
+                    | Op::IsNotNull
+                    | Op::InSorted { .. }
+                    | Op::Greatest
+                    | Op::Least
             ),
         }
     }

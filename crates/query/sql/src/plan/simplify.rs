@@ -11,7 +11,7 @@ use rookery_value::{Type, Value, key};
 
 use super::path::{Choice, Restriction, is_implied, restriction};
 use super::ranking::limited_by_rank;
-use super::{Grouping, JoinKind, Planner, Relation, Stage};
+use super::{Grouping, JoinKind, Plan, Planner, Relation, Stage, Step};
 use crate::expr::{Comparison, Expr, Kind, Op, SlotSet, Subquery, Volatility, Yield};
 
 /// Each costs every run of the statement its computation.
@@ -132,14 +132,8 @@ impl Planner<'_> {
             (Some(true), _) => Vec::new(),
             (Some(false), _) => vec![never()],
             _ if condition.is_volatile() => vec![condition.clone()],
-            _ if is_null(condition, &SlotSet::new()) => vec![never()],
+            _ if self.cannot_hold(condition) => vec![never()],
             (_, Some((Op::And, terms))) => terms.iter().flat_map(|it| self.terms(it)).collect(),
-            (_, Some((Op::Not, [test])))
-                if let Some((Op::In, operands)) = test.as_apply()
-                    && operands.iter().any(|it| is_null(it, &SlotSet::new())) =>
-            {
-                vec![never()]
-            }
             (_, Some((Op::Not, [test])))
                 if let opposite = test.opposite()
                     && opposite != *condition =>
@@ -164,6 +158,32 @@ impl Planner<'_> {
                 }
             }
             _ => vec![condition.clone()],
+        }
+    }
+
+    /// Whether some part of it keeps it from being true, whatever the row.
+    fn cannot_hold(&self, condition: &Expr) -> bool {
+        let is_null = |it: &Expr| is_null(it, &SlotSet::new());
+        match condition.as_apply() {
+            _ if is_null(condition) => true,
+            Some((Op::Not, [test])) if let Some((Op::In, all)) = test.as_apply() => {
+                all.iter().any(is_null)
+            }
+            Some((Op::FieldsAre { null: true }, [row]))
+                if let Some((Op::Row { .. }, fields)) = row.as_apply() =>
+            {
+                let is_given = |it: &Expr| {
+                    self.truth(&Expr::apply(Op::IsNotNull, vec![it.clone()], Type::Bool))
+                };
+                fields.iter().any(|it| is_given(it) == Some(true))
+            }
+            Some((Op::Subquery(it), _)) => matches!(it.yields, Yield::Exists) && is_empty(&it.plan),
+            Some((Op::InSorted { .. }, [_, set]))
+                if let Some((Op::Subquery(it), _)) = set.as_apply() =>
+            {
+                matches!(it.yields, Yield::Set { .. }) && is_empty(&it.plan)
+            }
+            _ => false,
         }
     }
 
@@ -214,6 +234,17 @@ pub(super) fn is_refuted(relation: &Relation) -> bool {
             on.iter().any(is_never) || is_refuted(left) || is_refuted(right)
         }
         Relation::Join { kind: JoinKind::Left, left, .. } => is_refuted(left),
+        _ => false,
+    }
+}
+
+fn is_empty(plan: &Plan) -> bool {
+    match &plan.step {
+        Step::Values(values) => values.rows.is_empty(),
+        Step::Filter(it) | Step::Distinct(it) => is_empty(&it.input),
+        Step::Compute(it) => is_empty(&it.input),
+        Step::Sort(it) => is_empty(&it.input),
+        Step::Limit(it) => is_empty(&it.input),
         _ => false,
     }
 }

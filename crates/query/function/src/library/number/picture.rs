@@ -1,11 +1,11 @@
-//! `to_char` for numbers, in the C locale: a template is a picture of the digits and signs.
+//! `to_char` for numbers: a template is a picture of the digits and signs.
 //!
 //! Roman numerals (`RN`) and exponents (`EEEE`) are left out.
 
-use rookery_value::{Error, Numeric, Result, SqlState, Type};
+use rookery_value::{Error, Numeric, Result, SqlState, Type, Value};
 
 use super::fit;
-use crate::argument::pure;
+use crate::argument::take;
 use crate::registry::Registry;
 
 const TEMPLATE_BYTES_MAX: usize = 1000;
@@ -28,6 +28,7 @@ enum Mark {
         upper: bool,
     },
     Compact,
+    Currency,
     Ignored,
     Literal(char),
 }
@@ -48,7 +49,7 @@ const MARKS: [(&str, Option<Mark>); 20] = [
     ("PR", Some(Mark::Brackets)),
     ("TH", Some(Mark::Ordinal { upper: true })),
     ("FM", Some(Mark::Compact)),
-    ("L", Some(Mark::Literal(' '))),
+    ("L", Some(Mark::Currency)),
     ("B", Some(Mark::Ignored)),
     ("C", Some(Mark::Ignored)),
     ("RN", None),
@@ -56,22 +57,20 @@ const MARKS: [(&str, Option<Mark>); 20] = [
 ];
 
 pub fn register(r: &mut Registry) {
-    r.function("to_char(numeric, text) -> text", pure!(|n: &Numeric, t: &str| exact(n, t)?))
+    for ty in ["numeric", "float8", "float4", "int4", "int8"] {
+        r.function(format!("to_char({ty}, text) -> text"), |call, values, context| {
+            let (number, ty) = (values.first(), call.arguments[0]);
+            let mut picture = Picture::parse(take(values.get(1))?)?;
+            picture.has_dollar = picture.has(Mark::Currency)
+                && context.setting("lc_monetary").is_some_and(|it| it.starts_with("en_US"));
+            Ok(Value::from(match ty {
+                Type::Numeric => exact(take(number)?, &picture)?,
+                Type::Float4 | Type::Float8 => float(take(number)?, ty, picture),
+                _ => whole(take(number)?, ty, &picture)?,
+            }))
+        })
         .stable();
-    r.function(
-        "to_char(float8, text) -> text",
-        pure!(|n: f64, t: &str| float(n, Type::Float8, t)?),
-    )
-    .stable();
-    r.function(
-        "to_char(float4, text) -> text",
-        pure!(|n: f64, t: &str| float(n, Type::Float4, t)?),
-    )
-    .stable();
-    r.function("to_char(int4, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int4, t)?))
-        .stable();
-    r.function("to_char(int8, text) -> text", pure!(|n: i64, t: &str| whole(n, Type::Int8, t)?))
-        .stable();
+    }
 }
 
 /// What follows these digits in English: 1st, 12th.
@@ -86,23 +85,21 @@ pub fn ordinal_suffix(digits: &str) -> &'static str {
 }
 
 /// An integer is shifted within its own type, which both the factor and the product must fit.
-fn whole(int: i64, ty: Type, template: &str) -> Result<String> {
-    let factor = 10i64.checked_pow(Picture::parse(template)?.shift as u32);
+fn whole(int: i64, ty: Type, picture: &Picture) -> Result<String> {
+    let factor = 10i64.checked_pow(picture.shift as u32);
     fit(factor, ty)?;
     fit(factor.and_then(|factor| int.checked_mul(factor)), ty)?;
-    exact(&int.into(), template)
+    exact(&int.into(), picture)
 }
 
-fn exact(number: &Numeric, template: &str) -> Result<String> {
-    let picture = Picture::parse(template)?;
+fn exact(number: &Numeric, picture: &Picture) -> Result<String> {
     let shifted = number.mul(&Numeric::from_parts(1.into(), -(picture.shift as i64))?)?;
     Ok(picture.write(&shifted.round(picture.decimals as i32)?.to_string()))
 }
 
 /// A float is rounded as the binary fraction that it is, so 0.125 goes to the even 0.12. It gets no
 /// more decimals than the exact digits of its type leave room for.
-fn float(float: f64, ty: Type, template: &str) -> Result<String> {
-    let mut picture = Picture::parse(template)?;
+fn float(float: f64, ty: Type, mut picture: Picture) -> String {
     let factor = 10f64.powi(picture.shift as i32);
     let (float, exact_digits) = match ty {
         Type::Float4 => ((float as f32 * factor as f32).into(), f32::DIGITS),
@@ -111,7 +108,7 @@ fn float(float: f64, ty: Type, template: &str) -> Result<String> {
     let show = |decimals: usize| format!("{float:.decimals$}").replace("inf", "Infinity");
     let room = (exact_digits as usize).saturating_sub(show(0).trim_start_matches('-').len());
     picture.decimals = picture.decimals.min(room);
-    Ok(picture.write(&show(picture.decimals)))
+    picture.write(&show(picture.decimals))
 }
 
 #[derive(Default)]
@@ -121,6 +118,8 @@ struct Picture {
     whole_places: usize,
     decimals: usize,
     shift: usize,
+    /// Of the locales that a session can have, only en_US has a currency.
+    has_dollar: bool,
 }
 
 impl Picture {
@@ -217,6 +216,7 @@ impl Picture {
                     text += &ordinal_suffix(digits).to_ascii_uppercase();
                 }
                 Mark::Ordinal { .. } if has_ordinal => text += ordinal_suffix(digits),
+                Mark::Currency => text.push(if self.has_dollar { '$' } else { ' ' }),
                 Mark::Literal(c) => text.push(c),
                 _ => {}
             }

@@ -14,14 +14,26 @@ const IS_OWN_SCHEMA: &str = "nspname !~ '^pg_' AND nspname <> 'information_schem
 const IS_POLICED_OTHERWISE: &str = "c.relrowsecurity AND c.relforcerowsecurity <>
     (NOT (r.rolsuper OR r.rolbypassrls) AND (c.relforcerowsecurity OR NOT pg_has_role(r.oid, c.relowner, 'USAGE')))";
 
+/// Those from `PUBLIC` of which `pg_dump` says nothing, each with a key, a title and a reason.
+const UNDUMPED_REVOCATIONS: &str = "SELECT name::text, title, 'it is revoked from PUBLIC, and here it cannot be'
+    FROM (SELECT lanname, 'language sql', lanacl FROM pg_language WHERE lanname = 'sql'
+        UNION ALL SELECT nspname, 'schema ' || nspname, nspacl FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema')
+        UNION ALL SELECT relname, 'relation ' || oid::regclass, relacl FROM pg_class
+            WHERE relnamespace = to_regnamespace('information_schema')
+        UNION ALL SELECT typname, 'the row type of ' || c.oid::regclass, typacl FROM pg_type JOIN pg_class c ON c.oid = typrelid
+            WHERE relkind <> 'c'
+    ) objects (name, title, acl)
+    WHERE acl IS NOT NULL AND 0 NOT IN (SELECT grantee FROM aclexplode(nullif(acl, '{}')))";
+
 /// For a line that `pg_dump` has written under a title such as `acl public.FUNCTION total(a integer)`.
-pub fn of_public(title: &str, statement: &str) -> Option<Rule> {
+pub fn of_public(title: &str, statement: &str, of_extensions: &[String]) -> Option<Rule> {
     let statement = statement.strip_suffix(';')?;
     let name = title.split('(').next()?.rsplit(' ').next()?;
     let is_grant = statement.ends_with(" TO PUBLIC");
     let rule = Rule::new(name.trim_matches('"'), statement.into(), Ok(statement.into()));
-    // What is built in here is open to all.
-    let is_dispensable = is_grant && title.starts_with("acl pg_catalog.");
+    // What is built in here is open to all. And nobody can call the many inner functions of an extension, which Rookery lacks.
+    let is_dispensable = is_grant && title.starts_with("acl pg_catalog.")
+        || statement.contains(" ON FUNCTION ") && of_extensions.contains(&rule.key);
     (is_grant || statement.ends_with(" FROM PUBLIC")).then_some(Rule { is_dispensable, ..rule })
 }
 
@@ -32,12 +44,21 @@ impl Source<'_> {
         for statement in [self.of_database(database)?, self.defaults()?].concat() {
             rules.push(Rule::new("privileges", statement.clone(), Ok(statement)));
         }
-        for query in [revocations_from_owners(), code_of_other_roles()] {
+        for query in [revocations_from_owners(), code_of_other_roles(), UNDUMPED_REVOCATIONS.into()]
+        {
             let rows = self.client.query(&query, &[])?;
             rules.extend(rows.iter().map(|it| Rule::new(it.get(0), it.get(1), Err(it.get(2)))));
         }
         rules.extend(self.other_roles()?);
         Ok(rules)
+    }
+
+    /// Their names.
+    pub fn functions_of_extensions(&mut self) -> Result<Vec<String>> {
+        self.texts(
+            "SELECT DISTINCT proname::text FROM pg_proc p JOIN pg_depend ON (classid, objid) = (p.tableoid, p.oid)
+             WHERE deptype = 'e' AND pronamespace <> 'pg_catalog'::regnamespace",
+        )
     }
 
     /// Of the database itself, and of the schema `public`, whose default depends on the version.
@@ -79,7 +100,8 @@ impl Source<'_> {
              WHERE datname = current_database() AND rolname <> session_user AND (
                  r.oid IN (SELECT setrole FROM pg_db_role_setting WHERE setdatabase = d.oid)
                  OR r.oid IN (SELECT refobjid FROM pg_shdepend
-                     WHERE deptype = 'a' AND (dbid = d.oid OR (classid, objid) = (d.tableoid, d.oid))))
+                     WHERE (deptype = 'a' OR refobjid IN (SELECT setrole FROM pg_db_role_setting WHERE setdatabase = 0))
+                         AND (dbid = d.oid OR (classid, objid) = (d.tableoid, d.oid))))
              ORDER BY 1",
         )?;
         let title = format!("what is granted to or set for {}", names.join(", "));

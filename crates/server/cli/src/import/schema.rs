@@ -237,10 +237,12 @@ impl Schema {
         let mut objects = objects.context("cannot follow what pg_dump wrote")?;
         // Default privileges are read from the catalog, which says whose they are.
         objects.retain(|it| !it.title.starts_with("default acl "));
-        let mut rules = Vec::new();
+        let (mut rules, of_extensions) = (Vec::new(), source.functions_of_extensions()?);
         for Object { title, sql, .. } in objects.extract_if(.., |it| it.title.starts_with("acl ")) {
             let statements = sql.lines().map(|it| it.replace(QUOTED_BREAK, "\n"));
-            rules.extend(statements.filter_map(|it| privileges::of_public(&title, &it)));
+            rules.extend(
+                statements.filter_map(|it| privileges::of_public(&title, &it, &of_extensions)),
+            );
         }
         objects.extend(Vec::from_iter(objects.iter().filter_map(Object::filling)));
         objects.sort_by_key(|it| it.stage);

@@ -113,7 +113,7 @@ fn initial(client: &mut Client, schema: &str) -> Result<Vec<(String, String, boo
     let query = format!(
         "SELECT lower(name), reset_val, CASE name WHEN 'TimeZone' THEN reset_val IN ('UTC', 'Etc/UTC')
                  WHEN 'default_text_search_config' THEN reset_val IN ('english', 'pg_catalog.english')
-                 ELSE reset_val = coalesce(boot_val, 'Default') END
+                 ELSE reset_val = coalesce(boot_val, 'Default') OR name ~ '^lc_' AND reset_val ~ '^C[.]' END
              FROM pg_settings WHERE lower(name) = ANY ($2) AND name <> 'client_encoding' OR name ~ '^(pg_trgm|plpgsql)[.]'
          UNION ALL SELECT name, current_setting(name, true), false
              FROM ({MENTIONED} UNION SELECT 'plpgsql.variable_conflict' {in_files}) dotted (name)

@@ -49,7 +49,7 @@ fn a_role_may_do_what_everybody_could_at_the_source_and_no_more() {
          ALTER DEFAULT PRIVILEGES IN SCHEMA open GRANT SELECT ON TABLES TO PUBLIC",
     );
     let root = postgres.url("postgres", "old");
-    sql(&root, "REVOKE ALL ON FUNCTION digest(text, text) FROM PUBLIC");
+    sql(&root, "REVOKE ALL ON FUNCTION digest(text, text), pgp_key_id FROM PUBLIC");
     follow_once(&cluster, &import);
     sql(&old, "REVOKE ALL ON FUNCTION late FROM PUBLIC; GRANT ALL ON FUNCTION freed TO PUBLIC");
     let new = cluster.run(&format!("{import} --finish"));
@@ -74,12 +74,15 @@ fn what_cannot_be_brought_is_refused_by_name_unless_it_is_given_up() {
     sql(
         &root,
         "CREATE ROLE lowly; GRANT SELECT ON audit TO lowly; ALTER FUNCTION lent OWNER TO lowly;
-         ALTER VIEW shown OWNER TO lowly; REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC",
+         ALTER VIEW shown OWNER TO lowly; REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC; REVOKE ALL ON LANGUAGE sql FROM PUBLIC;
+         REVOKE ALL ON information_schema.tables FROM PUBLIC; ALTER ROLE lowly SET TimeZone = 'Iran'",
     );
-    let (said, names) =
-        (failure(&cluster, &import), ["audit", "array_nulls", "lent", "shown", "pg_sleep"]);
+    let (said, names) = (
+        failure(&cluster, &import),
+        ["audit", "array_nulls", "lent", "shown", "pg_sleep", "sql", "tables"],
+    );
     let without = names.map(|name| format!(" --without {name}"));
-    assert!(without.iter().all(|it| said.contains(it)) && said.contains(" 5 thing"), "{said}");
+    assert!(without.iter().all(|it| said.contains(it)) && said.contains(" 7 thing"), "{said}");
     assert_eq!((sql(&old, LEFT_BEHIND), cluster.run("db list --json")), ("0".into(), "[]".into()));
 
     let import = import + &without.concat();

@@ -86,6 +86,10 @@ impl Leader {
         self.stand_ins.0.lock().contains_key(&owner)
     }
 
+    pub fn has_stand_ins(&self) -> bool {
+        !self.stand_ins.0.lock().is_empty()
+    }
+
     pub(crate) fn admit_carried(
         self: &Arc<Self>,
         shared: &mut Shared,

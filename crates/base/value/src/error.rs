@@ -6,11 +6,7 @@ use std::ops::{Deref, DerefMut};
 use rookery_budget::Stop;
 use serde::{Deserialize, Serialize};
 
-use crate::{Abort, AbortCause, SqlState};
-
-/// The routine of an error that comes of how Rookery runs a statement, and not of what that says.
-/// PostgreSQL would have raised none, so no handler may act on it.
-pub const UNCATCHABLE: &str = "execution_limit";
+use crate::{Abort, AbortCause, ErrorKind, SqlState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -23,7 +19,7 @@ impl Error {
     pub fn masked(mut self) -> Error {
         if self.state != SqlState::RAISE_EXCEPTION {
             self.message = format!("{}{}", self.state, self.message);
-            self.state = SqlState::MASKED;
+            (self.state, self.kind) = (SqlState::MASKED, None);
         }
         self
     }
@@ -57,6 +53,9 @@ pub struct Report {
     pub constraint: Option<String>,
     /// The function that PostgreSQL would have failed in. Drivers tell one error by it.
     pub routine: Option<String>,
+    /// One that is not sent. Ask [`Error::kind`].
+    #[serde(skip)]
+    pub kind: Option<ErrorKind>,
 }
 
 macro_rules! builders {
@@ -85,6 +84,7 @@ impl Error {
                 column: None,
                 constraint: None,
                 routine: None,
+                kind: None,
             },
             None,
         )))
@@ -101,6 +101,23 @@ impl Error {
     pub fn with_abort(mut self, abort: Abort) -> Self {
         self.0.1 = Some(abort);
         self
+    }
+
+    #[must_use]
+    pub fn with_kind(mut self, kind: ErrorKind) -> Self {
+        match kind.routine() {
+            Some(routine) => self.routine = Some(routine.into()),
+            None => self.kind = Some(kind),
+        }
+        self
+    }
+
+    pub fn kind(&self) -> Option<ErrorKind> {
+        self.kind.or_else(|| ErrorKind::of_routine(self.routine.as_deref()?))
+    }
+
+    pub fn is(&self, kind: ErrorKind) -> bool {
+        self.kind() == Some(kind)
     }
 
     pub fn abort_cause(&self) -> Option<AbortCause> {

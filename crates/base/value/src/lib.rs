@@ -20,6 +20,7 @@ pub mod text;
 mod datetime;
 mod encoding;
 mod error;
+mod error_kind;
 mod json;
 mod network;
 mod numeric;
@@ -37,7 +38,8 @@ pub use datetime::{
     MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,
 };
 pub use encoding::Encoding;
-pub use error::{Error, Notice, Report, Result, Severity, UNCATCHABLE};
+pub use error::{Error, Notice, Report, Result, Severity};
+pub use error_kind::ErrorKind;
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;

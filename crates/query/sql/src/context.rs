@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
-use rookery_value::{AbortCause, Error, Result, SqlState};
+use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState};
 use smallvec::SmallVec;
 
 use crate::bind::Binder;
@@ -32,8 +32,10 @@ use crate::{AdvisoryLock, Cache, Session};
 /// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
 const DEFINITION: Access = Access::read(ColumnSet::of(ColumnId(0)));
 
-pub(crate) const OVERTAKEN: &str =
-    "could not serialize access due to a concurrent change of the schema";
+pub(crate) fn overtaken() -> Error {
+    let message = "could not serialize access due to a concurrent change of the schema";
+    Error::aborted(AbortCause::SchemaChange, message).with_kind(ErrorKind::SchemaOvertaken)
+}
 
 /// All that one request works with.
 pub struct Context<'a> {
@@ -385,7 +387,7 @@ impl Context<'_> {
         }
         Box::pin(self.rely_on_both(&[], &reads)).await?;
         if !reads.are_of(self.catalog()) {
-            return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
+            return Err(overtaken());
         }
         Ok(())
     }

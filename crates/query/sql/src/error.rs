@@ -2,10 +2,8 @@
 
 use rookery_kv as kv;
 use rookery_memory::Shortage;
-pub use rookery_value::UNCATCHABLE;
-use rookery_value::{Abort, AbortCause, Error, Result, SqlState};
+use rookery_value::{Abort, AbortCause, Error, ErrorKind, Result, SqlState};
 
-pub(crate) const SEARCH_HELD_UP: &str = "search_held_up";
 const DEPENDENCIES: &str =
     "could not serialize access due to read/write dependencies among transactions";
 
@@ -27,7 +25,7 @@ pub fn kv_error(error: kv::Error) -> Error {
         }
         kv::Error::SearchHeldUp => {
             return conflict(IdleTransaction, &error.to_string(), None)
-                .with_routine(SEARCH_HELD_UP);
+                .with_kind(ErrorKind::SearchHeldUp);
         }
         kv::Error::LeaderLost => return Error::aborted(Failover, error.to_string()),
         kv::Error::Interrupted => return Error::aborted(Cancellation, error.to_string()),
@@ -51,8 +49,7 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
         kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
         kv::Error::ReadOnly => {
-            return Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, error.to_string())
-                .with_routine(UNCATCHABLE);
+            return Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, error.to_string()).with_kind(ErrorKind::Uncatchable);
         }
         kv::Error::Panicked => SqlState::INTERNAL_ERROR,
         kv::Error::Evicted => SqlState::OUT_OF_MEMORY,
@@ -66,7 +63,7 @@ pub fn kv_error(error: kv::Error) -> Error {
 /// For a call that only reads, where it is no row of the client's that is too large.
 pub(crate) fn read_error(error: kv::Error) -> Error {
     match error {
-        kv::Error::TooLarge(_) => kv_error(error).with_routine(UNCATCHABLE),
+        kv::Error::TooLarge(_) => kv_error(error).with_kind(ErrorKind::Uncatchable),
         _ => kv_error(error),
     }
 }
@@ -80,7 +77,7 @@ pub fn memory_error(shortage: Shortage) -> Error {
     match shortage {
         Shortage::ForNow => kv_error(kv::Error::Overloaded(
             "its statements are using all of its share of the node's memory".into(),
-        )),
+        )).with_kind(ErrorKind::ShortOfMemory),
         Shortage::ForGood { bytes_max } => Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
             .with_detail(format!("A statement may hold {} MiB of rows.", bytes_max >> 20))
             .with_hint("Sort, group or join fewer rows at a time, or add an index."),

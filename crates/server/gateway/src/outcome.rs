@@ -28,22 +28,22 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::protocol::{
     Action, Backlog, HeldLock, Need, Progress, Reply, Request, Step, StepId, Then, TxnOutcome,
-    Verdict, Work, are_locks_lost,
+    Verdict, Work,
 };
 use rookery_backend::replay_log::ReplayedStep;
-use rookery_backend::resend::{asks_to_requeue, asks_to_send_once, seems_lasting};
+use rookery_backend::resend::seems_lasting;
 use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{MESSAGE_BYTES_MAX, Moment, NodeId, ServiceId, format};
 use rookery_transaction::{CommitToken, GlobalTxnId, Timestamp};
-use rookery_value::{AbortCause, Error, Result, SqlState};
+use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState};
 
 use crate::Gateway;
 use crate::lanes::{WritingQueries, seems_to_write};
 use crate::route_cache::Route;
-use crate::watch::{Watch, is_timeout};
+use crate::watch::Watch;
 use crate::wire::client::Client;
 
 /// How long a first step is tried again, from its first failure.
@@ -305,11 +305,12 @@ impl RemoteTransaction {
             let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
             self.exporter = None;
             self.learn(step, &mut reply);
+            let kind = reply.result.as_ref().err().and_then(Error::kind);
             let may_retry = transaction.is_none()
                 && !reply.effects.refused
                 && fatal_panics == self.gateway.registry.fatal_panics();
             if may_retry
-                && reply.result.as_ref().is_err_and(are_locks_lost)
+                && kind == Some(ErrorKind::LocksLost)
                 && Box::pin(self.follow_locks(step.session.pid)).await
             {
                 continue;
@@ -321,10 +322,10 @@ impl RemoteTransaction {
             // After any other failure the home is the one partition that is sure to exist.
             let better = if let TxnOutcome::Elsewhere(it) = reply.fate { Some(it) } else { None };
             let next = better.or(self.locks_at);
-            step.is_sent_once |= reply.result.as_ref().is_err_and(asks_to_send_once);
+            step.is_sent_once |= kind == Some(ErrorKind::SendOnce);
             self.anchor = next.unwrap_or(self.tenant.home);
             step.loose = next.is_none() && !step.is_sent_once;
-            give_up.take_if(|_| reply.result.as_ref().is_err_and(asks_to_requeue));
+            give_up.take_if(|_| kind == Some(ErrorKind::Requeue));
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) || self.is_cut_off() {
                 return Ok(reply);
@@ -614,7 +615,7 @@ impl RemoteTransaction {
         client: Option<&mut Client>,
         was_withdrawn: &mut bool,
     ) -> Infallible {
-        if is_timeout(alarm) {
+        if alarm.is(ErrorKind::StatementTimeout) {
             let rest = Watch { deadline: self.transaction_deadline, ..watch };
             *alarm = tokio::select! {
                 biased;

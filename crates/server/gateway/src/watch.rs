@@ -10,7 +10,7 @@ use futures::future::{pending, poll_fn};
 use futures::task::AtomicWaker;
 use rookery_budget::Budget;
 use rookery_runtime::{Env, Moment};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use crate::authentication::login::CheckState;
 use crate::wire::client::Client;
@@ -154,11 +154,7 @@ impl Watch<'_> {
 }
 
 fn timed_out() -> Error {
-    cancelled("statement timeout")
-}
-
-pub fn is_timeout(alarm: &Error) -> bool {
-    alarm.message == timed_out().message
+    cancelled("statement timeout").with_kind(ErrorKind::StatementTimeout)
 }
 
 fn cancelled(cause: &str) -> Error {

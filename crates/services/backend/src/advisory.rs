@@ -27,14 +27,13 @@ use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
 use rookery_transaction::{GlobalTxnId, Leader, LeadershipPin};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::Backend;
 use crate::owners::Listed;
 use crate::resend::Repetition;
 
-const LOCKS_LOST: &str = "advisory_locks_lost";
 const KEYS_PER_SESSION_MAX: usize = 1024;
 
 /// The locks of one session.
@@ -356,9 +355,5 @@ async fn reconfirm(holder: &Holder) -> kv::Result<()> {
 fn lost() -> Error {
     let message =
         "terminating connection because its advisory locks were lost in a failover or a move";
-    Error::new(SqlState::ADMIN_SHUTDOWN, message).with_routine(LOCKS_LOST)
-}
-
-pub fn are_locks_lost(error: &Error) -> bool {
-    error.routine.as_deref() == Some(LOCKS_LOST)
+    Error::new(SqlState::ADMIN_SHUTDOWN, message).with_kind(ErrorKind::LocksLost)
 }

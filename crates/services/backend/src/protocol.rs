@@ -13,11 +13,11 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::{DdlContinuation, Drawn};
 use rookery_transaction::{CommitToken, PasswordId, Revocation, Timestamp};
-use rookery_value::{Error, Notice, Result, SqlState, Text, Type};
+use rookery_value::{Error, ErrorKind, Notice, Result, SqlState, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use crate::advisory::{HeldLock, are_locks_lost};
+pub use crate::advisory::HeldLock;
 use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
 use crate::settings::Settings;
@@ -512,14 +512,12 @@ impl From<Error> for Reply {
     }
 }
 
-pub(crate) const CHANGE_OF_SHAPE: &str = "RevalidateCachedQuery";
-
 /// Begins the context of an error in the value of a parameter.
 pub(crate) const IN_PARAMETER: &str = "parameter $";
 
 /// PostgreSQL would have said so in answer to Bind.
 pub fn is_fault_of_bind(error: &Error) -> bool {
-    error.routine.as_deref() == Some(CHANGE_OF_SHAPE)
+    error.is(ErrorKind::ChangeOfShape)
         || error.context.as_ref().is_some_and(|it| it.starts_with(IN_PARAMETER))
 }
 
@@ -531,18 +529,14 @@ pub fn explain_withdrawal(withdrawal: Revocation) -> &'static str {
     }
 }
 
-const WITHDRAWN: &str = "CheckLogin";
-
 /// B6.
 pub(crate) fn withdrawn(withdrawal: Revocation) -> Error {
     let message = format!("terminating connection {}", explain_withdrawal(withdrawal));
-    let mut error = Error::new(SqlState::ADMIN_SHUTDOWN, message);
-    error.routine = Some(WITHDRAWN.into());
-    error
+    Error::new(SqlState::ADMIN_SHUTDOWN, message).with_kind(ErrorKind::LoginWithdrawn)
 }
 
 pub fn withdrawal_in(error: &Error) -> Option<Revocation> {
-    error.routine.as_deref().filter(|&routine| routine == WITHDRAWN)?;
+    error.is(ErrorKind::LoginWithdrawn).then_some(())?;
     let mut all = [Revocation::Retirement, Revocation::Suspension].into_iter();
     all.find(|&it| error.message.ends_with(explain_withdrawal(it)))
 }

@@ -12,13 +12,11 @@ use std::time::Duration;
 
 use rookery_budget::{Budget, Stop};
 use rookery_runtime::Env;
-use rookery_value::{AbortCause, Error};
+use rookery_value::{AbortCause, Error, ErrorKind};
 
 use crate::protocol::{Arguments, Work};
 
 const LASTING_FUNCTIONS: [&str; 3] = ["setval", "pg_cancel_backend", "pg_terminate_backend"];
-const REQUEUE: &str = "requeue";
-const SEND_ONCE: &str = "send_once";
 
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of holding a thread. Waiting for locks or the disk is free.
@@ -69,7 +67,7 @@ impl Repetition {
     pub fn bar(&mut self) -> Result<(), Error> {
         if *self == Repetition::Unasked {
             let message = "the statement was not run, since it could have been run twice";
-            return Err(Error::aborted(AbortCause::Failover, message).with_routine(SEND_ONCE));
+            return Err(Error::aborted(AbortCause::Failover, message).with_kind(ErrorKind::SendOnce));
         }
         *self = Repetition::Barred;
         Ok(())
@@ -94,23 +92,11 @@ pub fn seems_lasting(work: &Work<'_>) -> bool {
     names(query.text) || matches!(query.arguments.bare(), Arguments::Selected(text) if names(text))
 }
 
-/// Whether the step failed only because it was not one to be sent once.
-pub fn asks_to_send_once(error: &Error) -> bool {
-    error.routine.as_deref() == Some(SEND_ONCE)
-}
-
 /// For a step that its leader has given up while it waited.
 pub(crate) fn lost(error: rookery_kv::Error) -> Error {
-    let has_moved =
-        matches!(error, rookery_kv::Error::LeaderMoved | rookery_kv::Error::StaleLayout);
     let error = rookery_sql::kv_error(error);
-    if has_moved { error.with_routine(REQUEUE) } else { error }
-}
-
-/// Whether the step was ended only so that it queues at its leader's successor, or behind a fence. That is no failure,
-/// however often it happens.
-pub fn asks_to_requeue(error: &Error) -> bool {
-    error.routine.as_deref() == Some(REQUEUE)
+    let has_moved = error.abort_cause() == Some(AbortCause::Move);
+    if has_moved { error.with_kind(ErrorKind::Requeue) } else { error }
 }
 
 pub(crate) fn too_large() -> Error {

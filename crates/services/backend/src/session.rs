@@ -354,7 +354,7 @@ impl rookery_sql::Session for Session<'_, '_> {
         if self.is_reading_ahead {
             return Err(Error::unsupported("a side effect of a cursor's row that is read before its FETCH")
                 .with_hint("Declare the cursor without SCROLL or WITH HOLD, or fetch its rows before the transaction writes.")
-                .with_routine(rookery_sql::UNCATCHABLE));
+                .with_kind(rookery_value::ErrorKind::Uncatchable));
         }
         Ok(())
     }

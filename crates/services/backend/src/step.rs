@@ -12,12 +12,11 @@ use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
-use rookery_memory::Shortage;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
 use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{AdvisoryLocks, Prolonged};
@@ -465,7 +464,7 @@ impl Backend {
             return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
         }
         match result {
-            Err(error) if begins && is_short_of_memory(&error) => {
+            Err(error) if begins && error.is(ErrorKind::ShortOfMemory) => {
                 Box::pin(self.make_room(step.id, open)).await?;
                 Err(error.into())
             }
@@ -692,10 +691,6 @@ fn failure(error: Error, refused: bool) -> Failure {
 
 fn is_deadlock(error: &Error) -> bool {
     error.state == SqlState::DEADLOCK_DETECTED
-}
-
-fn is_short_of_memory(error: &Error) -> bool {
-    error.abort_cause().is_some() && error.message == sql::memory_error(Shortage::ForNow).message
 }
 
 /// B4. The ticket of a commit that had begun tells the gateway whether this error is true.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rookery_layout::LayoutVersion;
 use rookery_runtime::NodeId;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
-use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
+use rookery_value::{self as value, Error, ErrorKind, Result, SqlState, Type, Value};
 
 use crate::hint::{Hint, Recipe};
 use crate::protocol::{
@@ -541,7 +541,7 @@ fn preface(
     if shape.is_some_and(|shape| shape != protocol::shape(columns.unwrap_or_default())) {
         let message = "cached plan must not change result type";
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_routine(protocol::CHANGE_OF_SHAPE));
+            .with_kind(ErrorKind::ChangeOfShape));
     }
     if let Some(columns) = columns {
         output.formats.check(columns.len(), "columns")?;

@@ -54,7 +54,7 @@ pub fn disagreement(feature: &str) -> Error {
     .with_detail(
         "Earlier releases gave another result than PostgreSQL does, and that may be stored.",
     )
-    .with_routine(rookery_value::UNCATCHABLE)
+    .with_kind(rookery_value::ErrorKind::Uncatchable)
 }
 
 /// Words are Unicode's, but that for ICU a colon ends one.

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use rookery_budget::checkpoint;
 use rookery_kv::{IndexId, Pair, cells};
 use rookery_runtime::format::{self, Format};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use collation::{BYTE_COLLATIONS, DefinedCollation};
@@ -81,7 +81,7 @@ impl Oid {
 /// Ids are reserved this many at a time.
 pub(crate) const BLOCK_IDS: u32 = 16;
 /// Never reaches a client unless a statement cannot be started over.
-pub(crate) const OUT_OF_IDS: &str = "the statement creates too many objects at once";
+const OUT_OF_IDS: &str = "the statement creates too many objects at once";
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -323,7 +323,7 @@ impl Catalog {
 
     pub(crate) fn new_oid(&mut self) -> Result<Oid> {
         if self.next_id.is_multiple_of(BLOCK_IDS) {
-            let out = || Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS);
+            let out = || Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS).with_kind(ErrorKind::OutOfIds);
             self.next_id = self.id_blocks.pop_front().ok_or_else(out)?;
         }
         self.next_id += 1;

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
 use rookery_syntax::ast;
-use rookery_value::{AbortCause, Error, Notice, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Notice, Result, SqlState};
 
 use super::dependency::computing_with;
 use super::job::Job;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, OUT_OF_IDS, Oid, Relation, Table};
-use crate::context::{OVERTAKEN, may_show_catalog};
+use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Table};
+use crate::context::{may_show_catalog, overtaken};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
 
@@ -105,12 +105,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         if !self.has_written && may_show_catalog(&error) {
             error = self.secure(&BTreeSet::new()).await.err().unwrap_or(error);
         }
-        // RAISE can give any message, but neither of these states.
-        let signals = [
-            (SqlState::SERIALIZATION_FAILURE, OVERTAKEN),
-            (SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS),
-        ];
-        if self.has_written || !signals.contains(&(error.state, &*error.message)) {
+        let is_signal = error.is(ErrorKind::SchemaOvertaken) || error.is(ErrorKind::OutOfIds);
+        if self.has_written || !is_signal {
             return Err(error);
         }
         self.context.refresh().await?;
@@ -118,7 +114,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.rebase();
         (self.sources, self.jobs, self.permitted, self.conformed) = Default::default();
         self.role = self.context.try_role()?;
-        let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
+        let doublings = if error.is(ErrorKind::OutOfIds) { attempt.min(16) + 1 } else { 0 };
         self.reserve_ids(BLOCK_IDS << doublings).await
     }
 
@@ -185,7 +181,7 @@ impl<'a, 'c> Editor<'a, 'c> {
                 || newer.any(interferes)
                 || !computing_with(now, edited, changed).is_subset(&held))
         {
-            return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
+            return Err(overtaken());
         }
         self.catalog = now.overlaid(edited, changed);
         Ok(())

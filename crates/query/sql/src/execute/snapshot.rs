@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rookery_kv::{
     self as kv, Access, ColumnId, Direction, IndexId, KeyRange, Pair, Sees, Transaction, cells,
 };
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use super::SpillQueue;
 use crate::catalog::Oid;
@@ -445,7 +445,7 @@ impl Snapshot {
             let message =
                 "an active query cannot use an index that was built after its table had changed";
             return Err(
-                Error::new(SqlState::OBJECT_IN_USE, message).with_routine(crate::UNCATCHABLE)
+                Error::new(SqlState::OBJECT_IN_USE, message).with_kind(ErrorKind::Uncatchable)
             );
         }
         let mut rows = BTreeMap::from_iter(present);

@@ -1,12 +1,11 @@
 //! Raising errors, catching them, and saying where they were.
 
 use rookery_syntax::plpgsql::{self, Action, Block, Diagnostic, Raise, Source, Sql, Target};
-use rookery_value::{Error, Notice, Report, Result, Severity, SqlState, Type, Value};
+use rookery_value::{Error, ErrorKind, Notice, Report, Result, Severity, SqlState, Type, Value};
 
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
 use crate::catalog::{Language, Oid};
-use crate::error::UNCATCHABLE;
 
 /// The routine of an error that RAISE gave, as in PostgreSQL.
 const RAISED: &str = "exec_stmt_raise";
@@ -68,7 +67,7 @@ impl<'a> Interpreter<'a, '_> {
     /// A conflict, a fault, a cancellation or the end of a budget ends the whole statement.
     fn can_go_on_after(&self, error: &Error) -> bool {
         let is_fatal = error.abort_cause().is_some()
-            || error.routine.as_deref() == Some(UNCATCHABLE)
+            || error.is(ErrorKind::Uncatchable)
             || matches!(error.state.class(), "08" | "40" | "53" | "57" | "58" | "RK" | "XX")
             || error.state == SqlState::LOCK_NOT_AVAILABLE
                 && self.context.state.nesting.is_read_only;

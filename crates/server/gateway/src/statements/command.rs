@@ -15,7 +15,7 @@ use rookery_backend::protocol::{
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece, TransactionControl};
 use rookery_transaction::NOTE_BYTES_MAX;
-use rookery_value::{AbortCause, Error, Result, SqlState, Type};
+use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState, Type};
 
 use crate::authentication::login::Login;
 use crate::blockers::Blockers;
@@ -187,7 +187,7 @@ impl Session {
         }
         let mut confirmed = Box::pin(self.step(Work::Nothing, Ending::AsFound)).await;
         // They may outlast the transaction, whose next statement says that it is lost.
-        if !confirmed.as_ref().is_err_and(protocol::are_locks_lost)
+        if !confirmed.as_ref().is_err_and(|it| it.is(ErrorKind::LocksLost))
             && let Some(lost) = self.remote.set_lost_aside()
         {
             confirmed = Box::pin(self.step(Work::Nothing, Ending::AsFound)).await;

@@ -10,11 +10,11 @@
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, ColumnSet, Pair, Wait};
-use rookery_value::{Error, Result, Value};
+use rookery_value::{Error, ErrorKind, Result, Value};
 
 use super::Scanning;
 use crate::context::Context;
-use crate::error::{KvResult, SEARCH_HELD_UP};
+use crate::error::KvResult;
 use crate::execute::{Appetite, Frame, Operator};
 use crate::plan::{AtIdleWriter, Scan};
 
@@ -67,7 +67,7 @@ impl Scanning {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<()> {
-        if error.routine.as_deref() != Some(SEARCH_HELD_UP) {
+        if !error.is(ErrorKind::SearchHeldUp) {
             return Err(error);
         }
         self.batch = Vec::from_iter(entry.into_iter().chain(&mut self.batch)).into_iter();

@@ -36,7 +36,7 @@ the 7th seed and `stand_in_keeps_its_view` at the 209th.
 | gap | cause | remedy |
 | --- | --- | --- |
 | `pg_locks` showed a carried transaction's locks without a pid | a node named sessions only for partitions that it led | it names all that it has |
-| listeners were cut off | the hub is in the leader's memory | the hub goes in the same log entry as the locks (CARRY-5), and so does the predictor's model |
+| listeners were cut off | the hub is in the leader's memory | the hub goes in the same log entry as the locks (CARRY-6), and so does the predictor's model |
 | a deadlock through a session's lock | the edge between a session's transactions was at the former leader, and the waits at the successor | the former leader reports its edges |
 | over 524,288 locks | one log entry | lock escalation: neighbours become a range wherever nobody else is in between |
 | a snapshot's reader that has only an id | its anchor logs the commit, and was not listed | it is listed |

@@ -71,7 +71,10 @@ impl Lanes {
         let ticket =
             CommitToken { gateway: self.gateway, lane, sequence: state.sequence, issued: now };
         let consent = if needs_consent { Consent::Needed } else { Consent::Needless };
-        rookery_budget::uncharged(|| state.unsettled.insert(lane, (ticket, consent)));
+        let rival = rookery_budget::uncharged(|| state.unsettled.insert(lane, (ticket, consent)));
+        // Under the lock, a breach would end the node.
+        drop(state);
+        assert!(rival.is_none(), "O3: a lane is used while its last outcome is open");
         ticket
     }
 

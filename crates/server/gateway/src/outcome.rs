@@ -319,6 +319,7 @@ impl RemoteTransaction {
                 self.extend_prelude(step, &reply);
                 return Ok(reply);
             }
+            assert_repeatable(step, &reply);
             // After any other failure the home is the one partition that is sure to exist.
             let better = if let TxnOutcome::Elsewhere(it) = reply.fate { Some(it) } else { None };
             let next = better.or(self.locks_at);
@@ -411,7 +412,7 @@ impl RemoteTransaction {
             return Ok(None);
         }
         // Its first reads have lost their locks, so no savepoint may take it further.
-        if matches!(reply.fate, TxnOutcome::RolledBack | TxnOutcome::Elsewhere(_)) {
+        if is_undone(&reply) {
             self.state = State::Lost;
         }
         self.roll_back_later(node, former_anchor, transaction);
@@ -518,6 +519,7 @@ impl RemoteTransaction {
         if let Err(error) = &mut reply.result {
             explain(error, alarm, watch);
         }
+        assert_truthful(&reply, ending, ticket);
         if reply.fate == TxnOutcome::Committed && self.tenant.replicas.len() == 1 {
             self.gateway
                 .connections
@@ -813,6 +815,31 @@ impl RemoteTransaction {
     fn dropped(&self) -> Error {
         let message = format!("database \"{}\" has been dropped", self.tenant.name);
         Error::new(SqlState::DATABASE_DROPPED, message)
+    }
+}
+
+fn is_undone(reply: &Reply) -> bool {
+    matches!(reply.fate, TxnOutcome::RolledBack | TxnOutcome::Elsewhere(_))
+}
+
+fn assert_repeatable(step: &Step<'_>, reply: &Reply) {
+    assert!(step.transaction.is_none(), "O5: a later step is run again");
+    assert!(is_undone(reply), "O2, O5: a step that may have taken effect is run again");
+}
+
+/// For a reply that the session is about to act on.
+fn assert_truthful(reply: &Reply, ending: Ending, ticket: Option<CommitToken>) {
+    match reply.fate {
+        TxnOutcome::Committed => {
+            assert!(ending == Ending::Commit, "O1: a step has committed unasked");
+            assert!(reply.result.is_ok(), "O2: a commit is reported as a failure");
+        }
+        TxnOutcome::Unknown => {
+            assert!(ticket.is_some(), "O4: a step without a ticket is in doubt");
+            let says_so = |it: &Error| it.state == SqlState::STATEMENT_COMPLETION_UNKNOWN;
+            assert!(reply.result.as_ref().is_err_and(says_so), "O3: a doubt is kept quiet");
+        }
+        TxnOutcome::Open | TxnOutcome::RolledBack | TxnOutcome::Elsewhere(_) => {}
     }
 }
 

@@ -606,7 +606,7 @@ impl Backend {
         receipt: Option<CommitRecord>,
     ) -> Result<(), Failure> {
         let open = &mut *open;
-        assert_eq!(receipt.is_some(), open.kv.has_writes(), "B2");
+        assert_eq!(receipt.is_some(), open.kv.has_writes(), "B2, O1: writes need a receipt");
         let may_prepare = receipt.is_some() && open.kv.is_split();
         let (permit, writes, began) =
             (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());

@@ -3,15 +3,15 @@
 //! A *pass* covers all of a partition's rows, one *slice* after another. For each slice the leader logs
 //! an entry, every replica keeps its view at that entry, and each voter hashes the same stretch of it.
 //!
-//! CHECK-1. Only checksums of the same entry are compared. A voter that does not answer holds the pass
-//!          up, and is no difference.
-//! CHECK-2. A difference is recorded in the partition itself, and nothing else is done about it. It stays
-//!          until a pass that an operator ordered has found none.
-//! CHECK-3. A view is held for one slice, so it pins little. Where the pass goes on is recorded too, so
-//!          it outlasts any number of leaders.
-//! CHECK-4. A routine slice is taken only at a leader that is awake, and whose tenant has done something
-//!          since the last (R8). All of a node's together take a hundredth of one thread's time,
-//!          and its ordered slices a tenth. Waiting for the disk or for a thread counts as time.
+//! CHECKSUM-1. Only checksums of the same entry are compared. A voter that does not answer holds the pass
+//!             up, and is no difference.
+//! CHECKSUM-2. A difference is recorded in the partition itself, and nothing else is done about it. It stays
+//!             until a pass that an operator ordered has found none.
+//! CHECKSUM-3. A view is held for one slice, so it pins little. Where the pass goes on is recorded too, so
+//!             it outlasts any number of leaders.
+//! CHECKSUM-4. A routine slice is taken only at a leader that is awake, and whose tenant has done something
+//!             since the last (R8). All of a node's together take a hundredth of one thread's time,
+//!             and its ordered slices a tenth. Waiting for the disk or for a thread counts as time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -50,7 +50,7 @@ const ORDERED_TURN: Duration = Duration::from_secs(2);
 const VIEW_WAIT_MAX: Duration = Duration::from_secs(5);
 const VIEWS_MAX: usize = 1024;
 
-/// CHECK-4.
+/// CHECKSUM-4.
 struct Effort {
     /// Replicas must agree on it, so it belongs to the format.
     slice_bytes: usize,
@@ -143,7 +143,7 @@ impl Cluster {
         format::decode::<kv::Result<_>>(&reply).ok().and_then(Result::ok).ok_or(RouteError::Lost)
     }
 
-    /// Begins a pass over each partition that this node leads, `interval` after its last ended (CHECK-4).
+    /// Begins a pass over each partition that this node leads, `interval` after its last ended (CHECKSUM-4).
     pub async fn verify_routinely(self: Arc<Self>, interval: Duration) {
         self.env.sleep(FIRST_LOOK_AFTER.min(interval)).await;
         loop {
@@ -259,7 +259,7 @@ impl Cluster {
         let Some((_, own)) = answers.iter().find(|it| it.0 == self.network.me()).cloned() else {
             return Err(kv::Error::LeaderLost);
         };
-        answers.retain(|(_, checksum)| checksum.at == own.at); // CHECK-1
+        answers.retain(|(_, checksum)| checksum.at == own.at); // CHECKSUM-1
         progress.silent = voters
             .iter()
             .copied()
@@ -286,7 +286,7 @@ impl Cluster {
                 latest.pass = own.next.map(|next| Pass { next, ..pass });
                 if latest.pass.is_none() {
                     latest.ended_at = now;
-                    latest.differences.retain(|_| !pass.is_ordered); // CHECK-2
+                    latest.differences.retain(|_| !pass.is_ordered); // CHECKSUM-2
                 }
             }
         };

@@ -70,7 +70,7 @@ impl Verification {
         let limit = Some(batch_rows(failures));
         let (direction, sees) = (Direction::Forward, Sees::Everything);
         let mut scan = Scan { index, range, direction, access, sees, limit };
-        // ENTRY-3, in `crate::write`.
+        // REMOVAL-3, in `crate::write`.
         let batch = match own.index.has_terms && matches!(self.step, Entries(_)) {
             true => Vec::new(),
             false => context.kv.scan(&mut scan).await.sql()?,

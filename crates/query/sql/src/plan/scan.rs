@@ -115,7 +115,7 @@ impl Planner<'_> {
         let unsettled = conditions.filter(|it| is_unlocked || !is_settled(it));
         let mut filter = Vec::from_iter(unsettled.map(|(_, condition)| condition));
         let mut used = demand.needed;
-        // ENTRY-3, in `crate::write`.
+        // REMOVAL-3, in `crate::write`.
         let has_terms = !candidate.path.terms.is_empty();
         if let Some(shape) = shape.filter(|it| it.is_in_doubt || has_terms) {
             let lacking = shape.predicate.iter().filter(|it| !filter.contains(it));

@@ -3,9 +3,9 @@
 //! They are found by computing them again. A formula is *fickle* if that can give another answer than it did: it calls one of the
 //! tenant's functions, which is only said to be immutable, or it makes text in a way that a setting decides.
 //!
-//! ENTRY-1. No entry is removed that points to another row, and no formula's error keeps a row from going.
-//! ENTRY-2. An ordered index keeps no entry of a row's former values. One that is not where it should be is searched for.
-//! ENTRY-3. An inverted index with a fickle formula may keep such entries. Whoever reads it fetches each row and tests it again.
+//! REMOVAL-1. No entry is removed that points to another row, and no formula's error keeps a row from going.
+//! REMOVAL-2. An ordered index keeps no entry of a row's former values. One that is not where it should be is searched for.
+//! REMOVAL-3. An inverted index with a fickle formula may keep such entries. Whoever reads it fetches each row and tests it again.
 
 use rookery_kv::{
     Access, ColumnSet, Direction, IndexId, KEY_BYTES_MAX, KeyRange, Read, Scan, Sees, cells,
@@ -70,7 +70,7 @@ impl IndexWriter {
         Ok(found.map(|it| *key = it).is_some())
     }
 
-    /// ENTRY-2.
+    /// REMOVAL-2.
     async fn search(
         &self,
         context: &mut Context<'_>,

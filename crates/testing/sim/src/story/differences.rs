@@ -68,7 +68,7 @@ async fn restart_all(fleet: &Arc<Fleet>) {
     crate::run::start(fleet).await;
 }
 
-/// CHECK-2.
+/// CHECKSUM-2.
 #[test]
 fn a_replica_that_differs_is_named_until_it_is_replaced() {
     once((Workload::Kv, 0), async |fleet| {
@@ -110,7 +110,7 @@ fn the_alert_of_a_difference_outlasts_a_crash() {
     }
 }
 
-/// CHECK-3, CHECK-4. The row that differs lies in the third slice.
+/// CHECKSUM-3, CHECKSUM-4. The row that differs lies in the third slice.
 #[test]
 fn a_routine_pass_goes_on_under_the_next_leader_but_only_while_its_tenant_is_used() {
     once((Workload::Kv, 0), async |fleet| {

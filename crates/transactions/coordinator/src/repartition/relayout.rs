@@ -32,7 +32,7 @@
 //!         may then be destroyed, and a commit that was only prepared there would be rolled back.
 //! MOVE-10. Once a round is short, the shadows are compared with their sources (`comparison`), and so is
 //!          any that is filled again. No fence is up for that. A move in which they differ never hands
-//!          over: it is called off, and the home records the difference for an alert (CHECK-2).
+//!          over: it is called off, and the home records the difference for an alert (CHECKSUM-2).
 //! MOVE-11. A move begins only when its partitions have folded the last (OVERLAY-4), and is done when they
 //!          have folded this one. One that a build before format 6 began starts again.
 //!

@@ -1,6 +1,6 @@
 //! What the services at a leader keep in memory, and pass on when it hands over (`succession`).
 //!
-//! CARRY-5. A service's state is exported when the locks are listed, and is logged with them. The successor
+//! CARRY-6. A service's state is exported when the locks are listed, and is logged with them. The successor
 //!          keeps it until that service asks, and otherwise passes it on in turn.
 
 use std::collections::BTreeMap;

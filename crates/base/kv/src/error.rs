@@ -70,6 +70,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the leader that was asked has failed, or has handed over.
+    pub fn is_leader_gone(&self) -> bool {
+        matches!(self, Error::LeaderLost | Error::LeaderMoved)
+    }
+
     /// Whether running the same transaction again may well succeed.
     pub fn is_retryable(&self) -> bool {
         matches!(

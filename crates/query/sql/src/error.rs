@@ -49,7 +49,8 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
         kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
         kv::Error::ReadOnly => {
-            return Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, error.to_string()).with_kind(ErrorKind::Uncatchable);
+            return Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, error.to_string())
+                .with_kind(ErrorKind::Uncatchable);
         }
         kv::Error::Panicked => SqlState::INTERNAL_ERROR,
         kv::Error::Evicted => SqlState::OUT_OF_MEMORY,
@@ -77,7 +78,8 @@ pub fn memory_error(shortage: Shortage) -> Error {
     match shortage {
         Shortage::ForNow => kv_error(kv::Error::Overloaded(
             "its statements are using all of its share of the node's memory".into(),
-        )).with_kind(ErrorKind::ShortOfMemory),
+        ))
+        .with_kind(ErrorKind::ShortOfMemory),
         Shortage::ForGood { bytes_max } => Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
             .with_detail(format!("A statement may hold {} MiB of rows.", bytes_max >> 20))
             .with_hint("Sort, group or join fewer rows at a time, or add an index."),

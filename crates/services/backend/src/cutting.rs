@@ -82,7 +82,7 @@ impl Backend {
     ) -> Result<Cut, String> {
         let cutter = self.cutter.lock().await;
         let rows = read_catalog(leader, account).await.map_err(|error| match error {
-            kv::Error::LeaderLost | kv::Error::LeaderMoved => NOT_ANSWERING.into(),
+            error if error.is_leader_gone() => NOT_ANSWERING.into(),
             error => kv_error(error).message.clone(),
         })?;
         let mut schema = trace::outline(&Catalog::decode(&rows).map_err(|it| it.message.clone())?);

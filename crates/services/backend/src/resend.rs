@@ -67,7 +67,9 @@ impl Repetition {
     pub fn bar(&mut self) -> Result<(), Error> {
         if *self == Repetition::Unasked {
             let message = "the statement was not run, since it could have been run twice";
-            return Err(Error::aborted(AbortCause::Failover, message).with_kind(ErrorKind::SendOnce));
+            return Err(
+                Error::aborted(AbortCause::Failover, message).with_kind(ErrorKind::SendOnce)
+            );
         }
         *self = Repetition::Barred;
         Ok(())

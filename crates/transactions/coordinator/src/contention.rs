@@ -175,15 +175,15 @@ impl SerialLock {
         scope: SerialScope,
         indexes: Vec<IndexId>,
     ) -> kv::Result<SoftWait> {
-        let mut here = Err(kv::Error::LeaderMoved);
+        let mut here = None;
         if let Home::Here(leader, _) = &self.home {
-            here = leader.take_serial_lock(applicant, scope, &indexes).await;
+            here = Some(leader.take_serial_lock(applicant, scope, &indexes).await);
         }
-        if here.is_err() {
+        if here.as_ref().is_some_and(Result::is_err) {
             self.home.follow();
         }
         let wait = match &self.home {
-            Home::Here(..) => here,
+            Home::Here(..) => here.expect("it was here before"),
             Home::Elsewhere { coordinator, partition, .. } => {
                 let ask = Ask::TakeScopedSerialLock(applicant, scope, indexes);
                 Box::pin(

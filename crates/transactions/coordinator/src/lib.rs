@@ -42,7 +42,7 @@ use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
-use rookery_transaction::GlobalTxnId;
+use rookery_transaction::{GlobalTxnId, unless_moved};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -140,9 +140,8 @@ impl Coordinator {
                 .cluster
                 .call(partition, hints, ServiceId::Participant, request, patience)
                 .await?;
-            match decode_reply(&reply)? {
-                Err(kv::Error::LeaderMoved) => {}
-                answer => return Ok((node, answer)),
+            if let Some(answer) = unless_moved(decode_reply(&reply)?).transpose() {
+                return Ok((node, answer));
             }
         }
         Err(RouteError::Unavailable)

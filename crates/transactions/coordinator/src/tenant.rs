@@ -67,14 +67,7 @@ impl Coordinator {
         asker: Option<GlobalTxnId>,
     ) -> kv::Result<TenantTransaction> {
         self.attend(leader);
-        let anchored = match leader.anchor_for(Some(account), asker).await {
-            Err(kv::Error::LeaderMoved) => {
-                let anchored = leader.anchor_after_move(account)?;
-                anchored.1.rejoin().await?;
-                anchored
-            }
-            anchored => anchored?,
-        };
+        let anchored = leader.anchor_holder(account, asker).await?;
         let begun = self.begin_with(leader, anchored, account, false);
         let Begun::Here(mut holder) = begun? else { return Err(kv::Error::StaleLayout) };
         holder.kv().intend_to_write().await?;
@@ -301,8 +294,7 @@ impl TenantTransaction {
     /// Call it before a statement is planned, which reads the catalog without locks.
     pub async fn open_statement(&mut self) -> kv::Result<()> {
         match &mut self.0 {
-            Kind::Whole(whole) if whole.leader().is_deposed() => Box::pin(whole.catch_up()).await,
-            Kind::Whole(_) => Ok(()),
+            Kind::Whole(whole) => whole.catch_up().await,
             Kind::Split(split) => split.await_schema().await,
         }
     }

@@ -144,14 +144,6 @@ pub(crate) struct Shared {
     pub moving: crate::repartition::shadow::MoveMemory,
 }
 
-/// `None` if the leader has handed over, so that its successor is to be asked.
-pub(crate) fn unless_moved<T>(result: kv::Result<T>) -> kv::Result<Option<T>> {
-    match result {
-        Err(kv::Error::LeaderMoved) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 /// Asserts a rule before anything has been changed. The mutex is let go first, so that a breach ends
 /// one transaction and not the node.
 #[track_caller]
@@ -319,11 +311,6 @@ impl Leader {
         if shared.deposed { Err(shared.refusal()) } else { Ok(shared) }
     }
 
-    /// `None` if it has handed over.
-    pub(crate) fn lock_unless_moved(&self) -> kv::Result<Option<MutexGuard<'_, Shared>>> {
-        unless_moved(self.lock())
-    }
-
     /// Like [`Leader::lock`], but a transaction that reads one view gets in to the end.
     pub(crate) fn lock_for(&self, owner: GlobalTxnId) -> kv::Result<MutexGuard<'_, Shared>> {
         let shared = self.shared();
@@ -474,10 +461,5 @@ impl Shared {
             throttle: Default::default(),
             moving: Default::default(),
         }
-    }
-
-    /// Why a leader that is deposed does nothing.
-    pub fn refusal(&self) -> kv::Error {
-        if self.succession.is_some() { kv::Error::LeaderMoved } else { kv::Error::LeaderLost }
     }
 }

@@ -71,6 +71,7 @@ pub use transfer::forwarded::{Forwarded, Returned};
 pub use transfer::forwarding::Until;
 pub use transfer::handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};
 pub use transfer::service_state::{ServiceKind, ServiceState};
+pub use transfer::venue::unless_moved;
 pub use usage::counters::Counters;
 pub use usage::latency::{Latencies, LatencyCounter};
 pub use usage::meter::{Meter, Usage};

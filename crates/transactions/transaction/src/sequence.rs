@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::commit::outcome::decode;
 use crate::reading::read::Reader;
+use crate::transfer::venue::{HANDED_OVER, unless_moved};
 use crate::{Leader, LocalTransaction};
 
 pub(crate) const SEQUENCES: IndexId = IndexId::SEQUENCES;
@@ -141,11 +142,7 @@ impl Leader {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<(i64, Streak)>> {
-        let here = if self.has_moved() {
-            Err(kv::Error::LeaderMoved)
-        } else {
-            self.draw_here(id, rule).await
-        };
+        let here = if self.has_moved() { Err(HANDED_OVER) } else { self.draw_here(id, rule).await };
         match self.successors_after(&here) {
             Some(leaders) => Ok(leaders
                 .sequence_draw(self.partition(), id, *rule)
@@ -287,10 +284,9 @@ impl Leader {
         let mut transaction = self.begin(None)?;
         transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?;
         transaction.put_record(SEQUENCES, &key(id), &state);
-        transaction.commit(None).await.map_err(|error| match error {
-            kv::Error::LeaderMoved => error,
-            _ => kv::Error::LeaderLost,
-        })
+        unless_moved(transaction.commit(None).await)
+            .map_err(|_| kv::Error::LeaderLost)?
+            .ok_or(HANDED_OVER)
     }
 
     /// About once a second. `may_be_evicted` says that this leader could be gone a minute after its last use.

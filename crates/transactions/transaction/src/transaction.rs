@@ -38,12 +38,13 @@ use crate::commit::prepared::STUCK_AFTER;
 use crate::contention::conditional::Conditional;
 use crate::contention::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::contention::soft_locks::{self, SoftLockRequest};
-use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, unless_moved, uphold};
+use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
 use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
 use crate::reading::ahead::ReadAhead;
 use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
-use crate::transfer::forwarded::{ForwardedAnswer, ForwardedCall, LockManner};
+use crate::transfer::forwarded::{ForwardedCall, LockManner};
 use crate::transfer::forwarding::{Until, is_remote};
+use crate::transfer::venue::{HANDED_OVER, Venue, unless_moved};
 use crate::usage::waits::WaitKind;
 use crate::writing::buffer::{Buffer, Pending};
 use crate::writing::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
@@ -232,10 +233,7 @@ impl LocalTransaction {
     /// to, and while it has only read, a long wait for a lock ends in [`kv::Error::LockTimeout`].
     pub fn enlist(&mut self, nudge: YieldRequest) -> kv::Result<()> {
         let mut shared = self.leader.shared();
-        // One that was carried before it got here has a stand-in that would give way by itself.
-        if shared.deposed && !shared.forwarder(self.owner).is_some_and(|it| it.is_enlisted) {
-            return Err(shared.refusal());
-        }
+        shared.check_enlistable(self.owner)?;
         // GIVE-WAY-4. A fence or a drain may have come by since it was opened.
         if shared.readers.viewers.contains(&self.owner) {
             return Err(kv::Error::StaleLayout);
@@ -279,7 +277,7 @@ impl LocalTransaction {
     pub fn keep_view(&mut self) -> kv::Result<()> {
         let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
         // After a handover the table still says what it had read by then, and it has read nothing since.
-        let mut shared = self.leader.lock_unless_moved()?.unwrap_or_else(|| self.leader.shared());
+        let mut shared = self.leader.lock_unless_lost()?;
         shared.post(self.owner, ForwardedCall::ReleaseLocks);
         shared.check_unwounded(self.owner)?;
         assert!(self.enlisted && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
@@ -349,12 +347,10 @@ impl LocalTransaction {
     /// OVERTAKE-2. Call it once all other locks are held, at every partition that was written.
     pub async fn certify(&mut self) -> kv::Result<()> {
         loop {
-            let barred =
-                self.leader.lock_for(self.owner).map(|mut it| it.locks.bar_overtaking(self.owner));
-            match unless_moved(barred)? {
-                Some(Ok(())) => return Ok(()),
-                Some(Err(marker)) => drop(self.take(marker).await?),
-                None => return self.forward(ForwardedCall::Certify).await.map(drop),
+            match self.try_here_unless_aborted(|it| it.locks.bar_overtaking(self.owner))? {
+                Venue::Here(Ok(())) => return Ok(()),
+                Venue::Here(Err(marker)) => drop(self.take(marker).await?),
+                Venue::StandIn(stand_in) => return stand_in.certify().await,
             }
         }
     }
@@ -405,8 +401,7 @@ impl LocalTransaction {
             self.confirmed = self.leader.confirm_since(self.began_at_round).await.is_ok();
         }
         if !self.confirmed
-            && unless_moved(self.leader.lock_for(self.owner))?
-                .is_none_or(|it| it.log.confirmed_round <= self.began_at_round)
+            && !matches!(self.try_here_unless_aborted(|it| it.log.confirmed_round)?, Venue::Here(round) if round > self.began_at_round)
         {
             self.reconfirm().await?;
         }
@@ -443,11 +438,11 @@ impl LocalTransaction {
         let confirmed = self.leader.confirm().await;
         self.take_up_last_view();
         let stands = confirmed.and_then(|()| self.leader.lock()?.check_unwounded(self.owner));
-        if unless_moved(stands)?.is_none() {
+        if let Venue::StandIn(stand_in) = self.venue_after(stands)? {
             Box::pin(self.leader.handed_over()).await?;
             let has_locks = self.leader.shared().readers.lock_holders.contains(&self.owner);
             if is_remote(&*self.peek()?) || has_locks {
-                self.forward(ForwardedCall::Reconfirm).await?;
+                Box::pin(stand_in.reconfirm()).await?;
             }
         }
         self.confirmed = true;
@@ -501,14 +496,22 @@ impl LocalTransaction {
             return Ok(());
         }
         self.check_not_fenced_off()?;
-        if !self.leader.is_deposed()
-            && let Some(applied) =
-                unless_moved(self.propose_commit(&mut receipt, &mut tally, timestamp).await)?
-        {
-            self.buffer.layers.clear();
-            return applied.await.map_err(|_| kv::Error::OutcomeUnknown);
+        let venue = match self.venue() {
+            Venue::Here(()) => {
+                let tried = self.propose_commit(&mut receipt, &mut tally, timestamp).await;
+                self.venue_after(tried)?
+            }
+            Venue::StandIn(stand_in) => Venue::StandIn(stand_in),
+        };
+        match venue {
+            Venue::Here(applied) => {
+                self.buffer.layers.clear();
+                applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+            }
+            Venue::StandIn(stand_in) => {
+                Box::pin(self.forward_commit(stand_in, None, receipt, tally, timestamp)).await
+            }
         }
-        Box::pin(self.forward_commit(None, receipt, tally, timestamp)).await
     }
 
     async fn propose_commit(
@@ -601,10 +604,10 @@ impl LocalTransaction {
         self.conditional.keep();
         let mut left = Some(usize::MAX);
         while let Some(count) = left {
-            let mut shared = self.leader.shared();
-            if shared.deposed {
-                return shared.post(self.owner, ForwardedCall::UndoLocks(savepoint));
-            }
+            let mut shared = match self.leader.locked_venue(self.owner) {
+                Venue::Here(shared) => shared,
+                Venue::StandIn(stand_in) => return stand_in.undo_locks(savepoint),
+            };
             left = shared.locks.undo_some(self.owner, savepoint, count);
             if left.is_none() {
                 // The next rollback need not look at these again.
@@ -637,8 +640,7 @@ impl LocalTransaction {
         }
         let only_looks = matches!(self.mode, Mode::ReadOnly(_)) && claim.access.writes().is_empty();
         if only_looks || claim.access == Access::UNLOCKED {
-            let view = self.peek()?;
-            return if is_remote(&view) { Box::pin(self.look()).await } else { Ok(view) };
+            return self.look().await;
         }
         if !claim.access.writes().is_empty() {
             self.intend_to_write().await?;
@@ -652,10 +654,13 @@ impl LocalTransaction {
         self.lists_writes |= claim.is_search_to_write();
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
         let (is_search, mut is_noted) = (claim.is_search(&self.advice), false);
-        loop {
+        let stand_in = loop {
             let (sender, verdict);
             {
-                let Some(mut shared) = unless_moved(self.enter(&leader))? else { break };
+                let mut shared = match self.enter(&leader)? {
+                    Venue::Here(shared) => shared,
+                    Venue::StandIn(stand_in) => break stand_in,
+                };
                 if let Some(view) = self.kept_view(&mut shared) {
                     to_write.iter().try_for_each(|_| self.check_not_fenced_off())?;
                     assert!(to_write.is_none(), "a write needs its lock");
@@ -690,9 +695,10 @@ impl LocalTransaction {
             if self.account.is_some() {
                 leader.note_lock_wait(self.owner, leader.env.now() - began);
             }
+            // A handover ends the wait, and the next round finds the stand-in.
             unless_moved(waited)?;
-        }
-        Box::pin(self.take_at_stand_in(claim, is_noted)).await
+        };
+        Box::pin(self.take_at(stand_in, claim, is_noted)).await
     }
 
     /// Inserts rows that nobody can be looking for until this transaction has committed.
@@ -749,9 +755,12 @@ impl LocalTransaction {
             self.intend_to_write().await?;
         }
         self.conditional.keep();
-        match unless_moved(self.lock_if_free_here(claim.clone()))? {
-            Some(is_granted) => Ok(is_granted),
-            None => Box::pin(self.forward_lock(claim, LockManner::IfFree)).await,
+        let tried = self.lock_if_free_here(claim.clone());
+        match self.venue_after(tried)? {
+            Venue::Here(is_granted) => Ok(is_granted),
+            Venue::StandIn(stand_in) => {
+                Box::pin(self.lock_at(stand_in, claim, LockManner::IfFree)).await
+            }
         }
     }
 
@@ -774,9 +783,12 @@ impl LocalTransaction {
     async fn lock_unless_taken(&mut self, claim: LockRequest) -> kv::Result<bool> {
         self.intend_to_write().await?;
         self.note_claim(&claim, false).await?;
-        match unless_moved(self.lock_unless_taken_here(claim.clone()).await)? {
-            Some(is_granted) => Ok(is_granted),
-            None => Box::pin(self.forward_lock(claim, LockManner::UnlessTaken)).await,
+        let tried = self.lock_unless_taken_here(claim.clone()).await;
+        match self.venue_after(tried)? {
+            Venue::Here(is_granted) => Ok(is_granted),
+            Venue::StandIn(stand_in) => {
+                Box::pin(self.lock_at(stand_in, claim, LockManner::UnlessTaken)).await
+            }
         }
     }
 
@@ -913,11 +925,11 @@ impl LocalTransaction {
             return Ok(view.clone());
         }
         let leader = self.leader.clone();
-        let Some(mut shared) = unless_moved(self.enter(&leader))? else {
-            let view =
-                leader.shared().forwarder(self.owner).ok_or(kv::Error::LeaderMoved)?.view.clone();
-            self.state = view.state.clone();
-            return Ok(view);
+        let mut shared = match self.enter(&leader)? {
+            Venue::Here(shared) => shared,
+            Venue::StandIn(stand_in) => {
+                return stand_in.view().inspect(|view| self.state = view.state.clone());
+            }
         };
         if let Some(view) = self.kept_view(&mut shared) {
             return Ok(view);
@@ -993,11 +1005,9 @@ impl LocalTransaction {
         let covers =
             |last: &LockRequest| last.is_key(index, key) && last.access.covers(claim.access);
         let to_list = (self.lists_writes && index >= IndexId::FIRST_USER).then(|| claim.clone());
-        // STAND-IN-3.
-        let is_scanned = growth.rows <= 0
-            && self.leader.is_deposed()
-            && self.last_claim.as_ref().is_some_and(|it| it.spans(&claim));
-        if !is_scanned && !self.last_claim.take().is_some_and(|last| covers(&last)) {
+        if !self.may_write_unasked(&claim, growth)
+            && !self.last_claim.take().is_some_and(|last| covers(&last))
+        {
             self.take(claim).await?;
         }
         if let Some(write) = to_list.filter(|it| it.access != Access::UNLOCKED) {
@@ -1120,10 +1130,7 @@ impl Transaction for LocalTransaction {
     fn intend_to_write(&mut self) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move {
             match self.mode {
-                Mode::Writing if self.leader.is_deposed() => {
-                    return Box::pin(self.stock_ids()).await;
-                }
-                Mode::Writing => return Ok(()),
+                Mode::Writing => return self.stock_ids().await,
                 Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
                 Mode::Reading | Mode::GaveWay(_) => self.check_not_fenced_off()?,
             }
@@ -1131,9 +1138,9 @@ impl Transaction for LocalTransaction {
             if let Some(began) = self.began_in_move.filter(|_| self.anchor_guard.is_some()) {
                 Box::pin(self.leader.await_throttle(self.owner, began, self.lock_timeout)).await?;
             }
-            let has_moved = {
+            let venue = {
                 let leader = self.leader.clone();
-                let mut shared = leader.lock_unless_moved()?.unwrap_or_else(|| leader.shared());
+                let mut shared = leader.lock_unless_lost()?;
                 shared.check_unwounded(self.owner)?;
                 self.kept_view(&mut shared);
                 shared.readers.viewers.remove(&self.owner);
@@ -1141,24 +1148,26 @@ impl Transaction for LocalTransaction {
                 if self.account.is_some() {
                     shared.locks.allow_overtaking(self.owner);
                 }
-                shared.deposed
+                self.venue()
             };
             // Its stand-in may have given way, and so may fail to write, and go on reading.
-            if has_moved && !self.reads_one_view() {
-                self.forward(ForwardedCall::IntendToWrite).await?;
+            if let Venue::StandIn(stand_in) = &venue
+                && !self.reads_one_view()
+            {
+                Box::pin(stand_in.intend_to_write()).await?;
             }
             let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
-                return if has_moved { Box::pin(self.stock_ids()).await } else { Ok(()) };
+                return self.stock_ids().await;
             };
             let mut relocking = Relocking { transaction: self, kept: Some(kept) };
-            if has_moved {
-                relocking.transaction.forward(ForwardedCall::IntendToWrite).await?;
+            if let Venue::StandIn(stand_in) = &venue {
+                Box::pin(stand_in.intend_to_write()).await?;
             }
             let kept =
                 relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
             relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
             relocking.kept = None;
-            Box::pin(relocking.transaction.stock_ids()).await
+            relocking.transaction.stock_ids().await
         })
     }
 
@@ -1282,12 +1291,9 @@ impl Transaction for LocalTransaction {
         delay: Duration,
     ) -> BoxFuture<'a, kv::Result<Vec<(KeyRange, Access)>>> {
         Box::pin(async move {
-            if let Some(claims) = unless_moved(self.claims_here(index, range, delay))? {
-                return Ok(claims);
-            }
-            match self.forward(ForwardedCall::Claims(index, range.clone(), delay)).await? {
-                ForwardedAnswer::Ranges(claims) => Ok(claims),
-                _ => unreachable!("they were asked for"),
+            match self.venue_after(self.claims_here(index, range, delay))? {
+                Venue::Here(claims) => Ok(claims),
+                Venue::StandIn(stand_in) => stand_in.claims(index, range, delay).await,
             }
         })
     }
@@ -1485,12 +1491,11 @@ impl Transaction for LocalTransaction {
         state: SequenceState,
     ) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move {
-            match (self.leader.sequence_set(id, state).await, self.leader.present_leaders()) {
-                (Err(kv::Error::LeaderMoved), Some(leaders)) => {
-                    leaders.sequence_set(self.leader.partition(), id, state).await
-                }
-                (set, _) => set,
+            if unless_moved(self.leader.sequence_set(id, state).await)?.is_none() {
+                let leaders = self.leader.present_leaders().ok_or(HANDED_OVER)?;
+                leaders.sequence_set(self.leader.partition(), id, state).await?;
             }
+            Ok(())
         })
     }
 
@@ -1516,12 +1521,9 @@ impl Transaction for LocalTransaction {
                 shared.transactions.running.insert(id, self.owner);
                 Ok(id)
             });
-            let id = match unless_moved(here)? {
-                Some(id) => id,
-                None => match self.forward(ForwardedCall::Id).await? {
-                    ForwardedAnswer::Id(id) => id,
-                    _ => unreachable!("it was asked for"),
-                },
+            let id = match self.venue_after(here)? {
+                Venue::Here(id) => id,
+                Venue::StandIn(stand_in) => stand_in.id().await?,
             };
             self.hold = Some(Hold { owner: self.owner, id: Some(id) });
             Ok(id)
@@ -1550,8 +1552,8 @@ impl Transaction for LocalTransaction {
             let here = self.leader.status_of(id).await;
             let leaders = self.leaders_for_a_viewer().or(self.leader.successors_after(&here));
             match (here, leaders) {
-                (Err(kv::Error::LeaderLost | kv::Error::LeaderMoved), Some(leaders))
-                    if self.leader.is_deposed() =>
+                (Err(error), Some(leaders))
+                    if error.is_leader_gone() && self.leader.is_deposed() =>
                 {
                     leaders.status_of(self.leader.partition(), id).await
                 }

@@ -323,7 +323,10 @@ impl Catalog {
 
     pub(crate) fn new_oid(&mut self) -> Result<Oid> {
         if self.next_id.is_multiple_of(BLOCK_IDS) {
-            let out = || Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS).with_kind(ErrorKind::OutOfIds);
+            let out = || {
+                Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS)
+                    .with_kind(ErrorKind::OutOfIds)
+            };
             self.next_id = self.id_blocks.pop_front().ok_or_else(out)?;
         }
         self.next_id += 1;

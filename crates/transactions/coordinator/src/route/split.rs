@@ -13,7 +13,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, Owners, PartitionId, Placement};
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId};
+use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, unless_moved};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
@@ -219,13 +219,11 @@ impl SplitTransaction {
         if is_in_snapshot {
             return Ok(());
         }
-        match self.site.leader.await_schema().await {
-            Err(kv::Error::LeaderMoved) => {
-                Box::pin(self.site.recount(&self.coordinator)).await;
-                Box::pin(async { self.cell.branches.lock().await.here()?.catch_up().await }).await
-            }
-            awaited => awaited,
+        if unless_moved(self.site.leader.await_schema().await)?.is_none() {
+            Box::pin(self.site.recount(&self.coordinator)).await;
+            Box::pin(async { self.cell.branches.lock().await.here()?.catch_up().await }).await?;
         }
+        Ok(())
     }
 
     async fn lock_key(

@@ -25,6 +25,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally, Timestamp,
+    unless_moved,
 };
 use tokio::sync::oneshot;
 
@@ -226,11 +227,10 @@ impl Coordinator {
     ) -> kv::Result<()> {
         let request = Request::Decide(owner, commits);
         let decided = join_all(writers.iter().map(async |&partition| {
-            if partition == leader.partition() {
-                match leader.decide(owner, commits).await {
-                    Err(kv::Error::LeaderMoved) => {}
-                    decided => return decided.map(|()| None),
-                }
+            if partition == leader.partition()
+                && unless_moved(leader.decide(owner, commits).await)?.is_some()
+            {
+                return Ok(None);
             }
             match self.locate(partition, &[], &request, SEARCH_MAX).await {
                 Ok((node, decided)) => decided.map(|()| Some((partition, node))),

@@ -190,9 +190,11 @@ impl Branch {
 }
 
 fn unless_lost<T>(answer: kv::Result<T>) -> kv::Result<kv::Result<T>> {
-    use kv::Error::{Evicted, LeaderLost, LeaderMoved, Panicked, StaleLayout};
+    use kv::Error::{Evicted, Panicked, StaleLayout};
     match answer {
-        Err(lost @ (LeaderLost | LeaderMoved | StaleLayout | Panicked | Evicted)) => Err(lost),
+        Err(lost) if lost.is_leader_gone() || matches!(lost, StaleLayout | Panicked | Evicted) => {
+            Err(lost)
+        }
         answer => Ok(answer),
     }
 }

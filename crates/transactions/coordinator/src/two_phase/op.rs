@@ -8,7 +8,9 @@ use rookery_kv::{
     SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
-use rookery_transaction::{GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp};
+use rookery_transaction::{
+    GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp, unless_moved,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -468,10 +470,10 @@ async fn end_holders(
     access: Access,
     coordinator: &Coordinator,
 ) -> kv::Result<bool> {
-    match at.holders(index, range, access) {
+    match unless_moved(at.holders(index, range, access))? {
         // The successor sees to it when it is asked.
-        Err(kv::Error::LeaderMoved) => Ok(true),
-        holders => Ok(coordinator.end_if_over(at.leader(), holders?).await),
+        None => Ok(true),
+        Some(holders) => Ok(coordinator.end_if_over(at.leader(), holders).await),
     }
 }
 

@@ -27,10 +27,11 @@ use rookery_layout::{Account, Layout};
 use rookery_runtime::Moment;
 
 use crate::commit::prepared::STUCK_AFTER;
-use crate::leader::{Shared, unless_moved};
+use crate::leader::Shared;
 use crate::transfer::forwarded::ForwardedCall;
 use crate::transfer::forwarding::{Forwarder, remote_view};
 use crate::transfer::succession::OpenPart;
+use crate::transfer::venue::{Venue, unless_moved};
 use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind, YieldRequest};
 
 pub(crate) const LAYOUT: IndexId = IndexId(6);
@@ -243,9 +244,22 @@ impl Leader {
         self.shared().end_youth(owner);
     }
 
-    /// Like [`Leader::anchor`], for a session that is still at this leader, which has handed over. Its first call must be
-    /// [`AnchorGuard::rejoin`], and its second `intend_to_write`.
-    pub fn anchor_after_move(
+    /// Like [`Leader::anchor`], for a transaction that only takes locks for a session. That session's own, the `asker`,
+    /// may have been carried, and is then still at this leader. Its first call must be `intend_to_write`.
+    pub async fn anchor_holder(
+        self: &Arc<Self>,
+        account: Account,
+        asker: Option<GlobalTxnId>,
+    ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
+        if let Some(anchored) = unless_moved(self.anchor_for(Some(account), asker).await)? {
+            return Ok(anchored);
+        }
+        let (transaction, anchor_guard) = self.anchor_after_move(account)?;
+        anchor_guard.rejoin().await?;
+        Ok((transaction, anchor_guard))
+    }
+
+    fn anchor_after_move(
         self: &Arc<Self>,
         account: Account,
     ) -> kv::Result<(LocalTransaction, AnchorGuard)> {
@@ -293,17 +307,6 @@ impl AnchorGuard {
         }
     }
 
-    async fn or_forward(
-        &self,
-        result: kv::Result<kv::Result<()>>,
-        call: ForwardedCall,
-    ) -> kv::Result<()> {
-        match unless_moved(result)? {
-            Some(result) => result,
-            None => self.leader.forward(self.owner, call).await.map(drop),
-        }
-    }
-
     /// For one who has the leader's mutex anyway, and spares the drop taking it again.
     pub(crate) fn leave_for_good(&mut self, shared: &mut Shared) {
         self.leave_locked(shared);
@@ -329,7 +332,10 @@ impl AnchorGuard {
                 .then(|| shared.barriers.anchor(self.owner, false))
                 .map(Ok)
         };
-        self.or_forward(self.leader.until(rejoin).await, ForwardedCall::Rejoin).await
+        match self.leader.venue_after(self.owner, self.leader.until(rejoin).await)? {
+            Venue::Here(rejoined) => rejoined,
+            Venue::StandIn(stand_in) => stand_in.rejoin().await,
+        }
     }
 
     pub async fn pass_gate(&self) -> kv::Result<()> {
@@ -343,15 +349,20 @@ impl AnchorGuard {
                 shared.barriers.is_watched() && shared.barriers.is_closed(self.leader.env.now());
             (!closed).then(|| shared.barriers.anchor(self.owner, true)).map(Ok)
         };
-        if let Some(passed) = self.leader.lock().map(|mut it| pass(&mut it)).transpose() {
-            return match passed {
-                Ok(passed) => passed,
-                moved => Box::pin(self.or_forward(moved, ForwardedCall::PassGate)).await,
-            };
+        let tried = self.leader.lock().map(|mut it| pass(&mut it)).transpose();
+        let tried = match tried {
+            Some(tried) => tried,
+            None => {
+                let began = self.leader.env.now();
+                let tried = Box::pin(self.leader.until(pass)).await;
+                self.leader.count_wait(WaitKind::Snapshot, self.leader.env.now() - began);
+                tried
+            }
+        };
+        match self.leader.venue_after(self.owner, tried)? {
+            Venue::Here(passed) => passed,
+            Venue::StandIn(stand_in) => Box::pin(stand_in.pass_gate()).await,
         }
-        let (began, passed) = (self.leader.env.now(), Box::pin(self.leader.until(pass)).await);
-        self.leader.count_wait(WaitKind::Snapshot, self.leader.env.now() - began);
-        Box::pin(self.or_forward(passed, ForwardedCall::PassGate)).await
     }
 }
 

@@ -25,9 +25,9 @@ use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::prepared::STUCK_AFTER;
-use crate::leader::{Shared, unless_moved};
+use crate::leader::Shared;
 use crate::reading::read::disk_error;
-use crate::transfer::forwarded::{ForwardedAnswer, ForwardedCall};
+use crate::transfer::venue::{HANDED_OVER, Venue};
 use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
 
 /// A capture of more is void.
@@ -162,18 +162,16 @@ impl LocalTransaction {
             SnapshotStep::CloseGate(limit) => self.close_gate(limit).await,
             SnapshotStep::OpenView => self.open_view().map(|()| true),
             SnapshotStep::ReopenGate => self.reopen_gate().await,
-            SnapshotStep::KeepView if self.candidate.is_none() => Err(kv::Error::LeaderMoved),
+            // The view is one that its stand-in has noted.
+            SnapshotStep::KeepView if self.candidate.is_none() => Err(HANDED_OVER),
             SnapshotStep::KeepView => self.keep_view().map(|()| true),
         };
-        if let Some(agrees) = unless_moved(here)? {
-            return Ok(agrees);
-        }
-        self.candidate = None;
-        let ForwardedAnswer::Snapshot(agrees, schema) =
-            self.forward(ForwardedCall::Snapshot(step)).await?
-        else {
-            unreachable!("that is what was asked for");
+        let stand_in = match self.venue_after(here)? {
+            Venue::Here(agrees) => return Ok(agrees),
+            Venue::StandIn(stand_in) => stand_in,
         };
+        self.candidate = None;
+        let (agrees, schema) = stand_in.take_snapshot_step(step).await?;
         self.forwarded_candidate = schema;
         Ok(agrees)
     }

@@ -25,10 +25,9 @@ use std::time::Duration;
 use rookery_kv as kv;
 use rookery_multiraft::{Command, Commit, Timestamp};
 use rookery_runtime::format;
-use rookery_runtime::panic::MutexGuard;
 
-use crate::leader::{OnApply, Shared, unless_moved};
-use crate::transfer::forwarded::ForwardedCall;
+use crate::leader::{OnApply, Shared};
+use crate::transfer::venue::Venue;
 use crate::{CommitToken, Leader, LocalTransaction};
 
 /// TIME-3. It is also how long a new leader may wait for the time of day to catch up.
@@ -125,15 +124,15 @@ impl LocalTransaction {
     pub async fn advance_clock(&mut self, to: Timestamp) -> kv::Result<()> {
         let leader = &self.leader;
         leader.clock.advance(to);
-        let log = |mut shared: MutexGuard<'_, Shared>| {
+        let log = |shared: &mut Shared| {
             let entry = || format::encode(&Command::CommitAt(to, Commit::default()));
             let is_due = to > shared.state.timestamp + UNLOGGED_MAX;
-            is_due.then(|| leader.propose_locked(&mut shared, entry(), OnApply::Nothing))
+            is_due.then(|| leader.propose_locked(shared, entry(), OnApply::Nothing))
         };
-        match unless_moved(leader.lock_for(self.owner()).map(log))? {
-            Some(None) => Ok(()),
-            Some(Some(applied)) => applied.await.map_err(|_| kv::Error::LeaderLost),
-            None => self.forward(ForwardedCall::AdvanceClock(to)).await.map(drop),
+        match self.try_here_unless_aborted(log)? {
+            Venue::Here(None) => Ok(()),
+            Venue::Here(Some(applied)) => applied.await.map_err(|_| kv::Error::LeaderLost),
+            Venue::StandIn(stand_in) => stand_in.advance_clock(to).await,
         }
     }
 }

@@ -19,6 +19,7 @@ use rookery_runtime::format;
 
 use crate::leader::Shared;
 use crate::locks::{GlobalTxnId, LockRequest};
+use crate::transfer::venue::{Venue, unless_moved};
 use crate::{Leader, LocalTransaction};
 
 /// Each borrower reads its lenders' entries, so a larger one does not lend.
@@ -102,10 +103,10 @@ impl LocalTransaction {
     /// LEND-3.
     pub(crate) async fn repay_before(&mut self, read: &LockRequest) -> kv::Result<()> {
         if self.dependencies.asking {
-            let last = match self.leader.lock_unless_moved()? {
-                Some(shared) => shared.lenders.back().map(|(lender, _)| *lender),
+            let last = match self.try_here(|shared| shared.lenders.back().map(|it| it.0))? {
+                Venue::Here(last) => last,
                 // Any will do, since the wait is then for the whole term.
-                None => Some(self.owner()),
+                Venue::StandIn(_) => Some(self.owner()),
             };
             if let Some(lender) = last {
                 Box::pin(self.leader.await_lender(lender)).await?;
@@ -148,12 +149,11 @@ fn patch_in<'a>(entry: &'a [u8], index: IndexId, key: &[u8]) -> Option<&'a [u8]>
 
 impl Leader {
     async fn await_lender(&self, lender: GlobalTxnId) -> kv::Result<()> {
-        match self
-            .until(|shared| (!shared.transactions.open.contains_key(&lender)).then_some(()))
-            .await
-        {
-            Err(kv::Error::LeaderMoved) => self.handed_over().await,
-            awaited => awaited,
+        let has_ended =
+            |shared: &mut Shared| (!shared.transactions.open.contains_key(&lender)).then_some(());
+        match unless_moved(self.until(has_ended).await)? {
+            Some(()) => Ok(()),
+            None => self.handed_over().await,
         }
     }
 }

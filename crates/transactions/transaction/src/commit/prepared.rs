@@ -30,10 +30,11 @@ use serde_bytes::ByteBuf;
 use crate::commit::anchor_guard::LAYOUT;
 use crate::commit::clock::trace_timestamp;
 use crate::commit::outcome::decode;
-use crate::leader::{Hold, OnApply, Shared, unless_moved, uphold};
+use crate::leader::{Hold, OnApply, Shared, uphold};
 use crate::locks::LockRequest;
 use crate::reading::read::Reader;
 use crate::transfer::succession::OpenPart;
+use crate::transfer::venue::Venue;
 use crate::{CommitRecord, GlobalTxnId, Leader, LocalTransaction};
 
 pub(crate) const PREPARED: IndexId = IndexId(7);
@@ -148,13 +149,15 @@ impl LocalTransaction {
         tally: Tally,
         mut receipt: Option<CommitRecord>,
     ) -> kv::Result<()> {
-        if !self.leader.is_deposed()
-            && unless_moved(self.prepare_here(&writers, timestamp, tally, &mut receipt).await)?
-                .is_some()
-        {
-            return Ok(());
-        }
-        Box::pin(self.forward_commit(Some(writers), receipt, tally, timestamp)).await
+        let venue = match self.venue() {
+            Venue::Here(()) => {
+                let tried = self.prepare_here(&writers, timestamp, tally, &mut receipt).await;
+                self.venue_after(tried)?
+            }
+            elsewhere => elsewhere,
+        };
+        let Venue::StandIn(stand_in) = venue else { return Ok(()) };
+        Box::pin(self.forward_commit(stand_in, Some(writers), receipt, tally, timestamp)).await
     }
 
     async fn prepare_here(

@@ -5,6 +5,7 @@ use serde_bytes::ByteBuf;
 
 use crate::LocalTransaction;
 use crate::locks::{GlobalTxnId, LockRequest};
+use crate::transfer::venue::Venue;
 
 impl LocalTransaction {
     /// Some of the keys that others have claimed against `access`, each with those of its holders that
@@ -14,7 +15,9 @@ impl LocalTransaction {
         index: IndexId,
         access: Access,
     ) -> kv::Result<Vec<(ByteBuf, Vec<GlobalTxnId>)>> {
-        let Some(shared) = self.leader.lock_unless_moved()? else { return Ok(Vec::new()) };
+        let Venue::Here(shared) = self.venue_after(self.leader.lock())? else {
+            return Ok(Vec::new());
+        };
         let (owner, access) = (self.owner(), access.beside_readers());
         let mut written = shared.locks.written(index, &KeyRange::ALL, |holder| holder != owner);
         written.retain(|(range, held)| {

@@ -8,8 +8,9 @@
 use rookery_kv::{self as kv, IndexId};
 
 use crate::LocalTransaction;
-use crate::locks::{CarriedLock, LockRequest};
-use crate::transfer::forwarded::ForwardedCall;
+use crate::leader::Shared;
+use crate::locks::LockRequest;
+use crate::transfer::venue::Venue;
 
 /// The last conditional claim of a statement, if it is new and has served nothing else.
 #[derive(Default)]
@@ -59,11 +60,13 @@ impl LocalTransaction {
 
     pub(crate) async fn downgrade(&mut self, claim: &LockRequest) -> kv::Result<()> {
         self.forget_claims();
-        if let Some(mut shared) = self.leader.lock_unless_moved()? {
+        let downgrade = |shared: &mut Shared| {
             shared.locks.downgrade(self.owner(), claim);
-            self.leader.announce(&mut shared);
-            return Ok(());
+            self.leader.announce(shared);
+        };
+        match self.try_here(downgrade)? {
+            Venue::Here(()) => Ok(()),
+            Venue::StandIn(stand_in) => stand_in.downgrade(claim).await,
         }
-        self.forward(ForwardedCall::Downgrade(CarriedLock::new(claim))).await.map(drop)
     }
 }

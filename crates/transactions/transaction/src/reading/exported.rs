@@ -14,8 +14,7 @@ use crate::commit::anchor_guard::LAYOUT;
 use crate::commit::outcome::decode;
 use crate::leader::Shared;
 use crate::reading::read::Reader;
-use crate::transfer::forwarded::ForwardedCall;
-use crate::transfer::forwarding::is_remote;
+use crate::transfer::venue::Venue;
 use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction};
 
 /// By the id of each snapshot. There is one at most for each transaction that is open.
@@ -76,12 +75,10 @@ impl Leader {
 impl LocalTransaction {
     /// For one that has only read. A part of a larger transaction must have given way.
     pub async fn export_view(&mut self) -> kv::Result<()> {
-        if let Some(mut shared) = self.leader.lock_unless_moved()? {
-            self.leader.ask_to_give_way(&mut shared, self.owner());
-        }
+        self.try_here(|shared| self.leader.ask_to_give_way(shared, self.owner()))?;
         let view = self.peek()?;
-        if is_remote(&view) {
-            return self.forward(ForwardedCall::ExportView).await.map(drop);
+        if let Venue::StandIn(stand_in) = self.venue_of(&view) {
+            return stand_in.export_view().await;
         }
         if !self.reads_one_view() {
             return Err(kv::Error::LeaderLost);

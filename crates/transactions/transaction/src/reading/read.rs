@@ -9,8 +9,7 @@ use rookery_storage::{self as storage, Reach};
 
 use crate::Leader;
 use crate::locks::{Key, LockRequest};
-use crate::transfer::forwarded::{ForwardedAnswer, ForwardedCall, owned_keys};
-use crate::transfer::forwarding::is_remote;
+use crate::transfer::venue::Venue;
 use crate::writing::buffer::{Layer, Pending};
 
 /// The most rows that one step of a scan reads.
@@ -101,12 +100,8 @@ impl<'a> Reader<'a> {
         if spaces.is_empty() {
             return Ok(false);
         }
-        if is_remote(self.view) {
-            let call = ForwardedCall::FindsAny(
-                spaces.into_iter().map(Into::into).collect(),
-                owned_keys(keys),
-            );
-            return Ok(self.leader.forward_read(self.view, call).await?.is_true());
+        if let Venue::StandIn(stand_in) = self.leader.venue_of(self.view)? {
+            return Box::pin(stand_in.finds_any(spaces, keys)).await;
         }
         let is_crowded = self.leader.allowance.get().is_some_and(|it| it.is_crowded());
         let look = |keys: &[&[u8]]| {
@@ -233,12 +228,8 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn get_stored(&self, space: Space, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
-        if is_remote(self.view) {
-            let read = self
-                .leader
-                .forward_read(self.view, ForwardedCall::Get(space.into(), key.to_vec().into()));
-            let ForwardedAnswer::Row(row) = read.await? else { unreachable!("it was asked for") };
-            return Ok(row.map(|it| it.into_vec()));
+        if let Venue::StandIn(stand_in) = self.leader.venue_of(self.view)? {
+            return Box::pin(stand_in.get(space, key)).await;
         }
         if let Some(seen) = self.unlocked_read
             && matches!(space, Space::Committed(index) if index == seen.index)
@@ -268,18 +259,8 @@ impl<'a> Reader<'a> {
         direction: Direction,
         rows_max: usize,
     ) -> kv::Result<(Vec<Pair>, bool)> {
-        if is_remote(self.view) {
-            let read = self.leader.forward_read(
-                self.view,
-                ForwardedCall::Scan(space.into(), range.clone(), direction, rows_max),
-            );
-            let ForwardedAnswer::Rows(rows, are_all) = read.await? else {
-                unreachable!("they were asked for")
-            };
-            return Ok((
-                rows.into_iter().map(|(key, row)| (key.into_vec(), row.into_vec())).collect(),
-                are_all,
-            ));
+        if let Venue::StandIn(stand_in) = self.leader.venue_of(self.view)? {
+            return Box::pin(stand_in.scan(space, range, direction, rows_max)).await;
         }
         match self.view.scan(space, range, direction, rows_max, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {

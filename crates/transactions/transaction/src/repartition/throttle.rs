@@ -18,6 +18,7 @@ use rookery_kv as kv;
 use rookery_runtime::Moment;
 
 use crate::leader::Shared;
+use crate::transfer::venue::unless_moved;
 use crate::{GlobalTxnId, Leader, YOUTH};
 
 const LEASE: Duration = Duration::from_secs(3);
@@ -85,10 +86,7 @@ impl Leader {
         };
         let admitted = self.until(admit).await;
         self.count_wait(crate::WaitKind::Move, self.env.now() - asked_at);
-        match admitted {
-            Err(kv::Error::LeaderMoved) => Ok(()),
-            admitted => admitted?,
-        }
+        unless_moved(admitted)?.unwrap_or(Ok(()))
     }
 
     /// THROTTLE-5. Says whether a fence has come, behind which the transaction should begin again.

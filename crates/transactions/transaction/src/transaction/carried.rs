@@ -1,19 +1,19 @@
-//! What a transaction does differently once its leader has handed over (`succession`).
+//! What a transaction needs only at a stand-in, or does there in another way (`venue`).
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{Tally, Timestamp, View};
 use rookery_runtime::format;
 
 use crate::commit::outcome::{LANES, TRANSACTIONS};
+use crate::leader::Shared;
 use crate::locks::{CarriedLock, LockRequest, Span, Standing};
-use crate::transfer::forwarded::{
-    ForwardedAnswer as Answer, ForwardedCall as Call, ForwardedCommit, LockManner,
-};
-use crate::transfer::forwarding::{Until, is_remote};
+use crate::transfer::forwarded::{ForwardedCommit, LockManner};
+use crate::transfer::forwarding::Until;
+use crate::transfer::proxy::StandInProxy;
+use crate::transfer::venue::{Venue, unless_moved};
 use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
 
 /// Unique ids are fetched this many at a time, and again when half are used.
@@ -21,27 +21,25 @@ const IDS_FETCHED: u32 = 1 << 17;
 const OWN_RANGES_MAX: usize = 8;
 
 impl LocalTransaction {
-    pub(crate) fn forward(&self, call: Call) -> impl Future<Output = kv::Result<Answer>> + use<> {
-        self.leader.forward(self.owner, call)
-    }
-
     /// Like [`LocalTransaction::peek`], but a stand-in is asked for its present view.
-    pub(crate) fn look(&mut self) -> impl Future<Output = kv::Result<Arc<View>>> {
-        self.choose_view(Call::Look)
-    }
-
-    async fn choose_view(&mut self, call: Call) -> kv::Result<Arc<View>> {
+    pub(crate) async fn look(&mut self) -> kv::Result<Arc<View>> {
         let view = self.peek()?;
-        if !is_remote(&view) {
-            return Ok(view);
-        }
-        self.forward(call).await?;
+        let Venue::StandIn(stand_in) = self.venue_of(&view) else { return Ok(view) };
+        Box::pin(stand_in.look()).await?;
         self.peek()
     }
 
-    /// Call it before each statement if its leader is deposed, since that hears of no change of the catalog or of sizes.
+    /// Call it before each statement. A leader that has handed over hears of no change of the catalog or of sizes.
     pub async fn catch_up(&mut self) -> kv::Result<()> {
-        self.choose_view(Call::CatchUp).await.map(drop)
+        if self.venue().is_here() {
+            return Ok(());
+        }
+        let view = self.peek()?;
+        if let Venue::StandIn(stand_in) = self.venue_of(&view) {
+            Box::pin(stand_in.catch_up()).await?;
+            self.peek()?;
+        }
+        Ok(())
     }
 
     /// FORWARD-4, after a rollback to a savepoint.
@@ -51,26 +49,22 @@ impl LocalTransaction {
 
     /// CARRY-4, for the anchor of a transaction that draws its id at another partition.
     pub async fn note_id_elsewhere(&mut self) -> kv::Result<()> {
-        let noted = self.leader.lock().map(|mut shared| {
+        let note = |shared: &mut Shared| {
             shared.transactions.open.entry(self.owner).and_modify(|it| it.has_id_elsewhere = true);
-        });
-        match noted {
-            // FORWARD-3. This opens its stand-in.
-            Err(kv::Error::LeaderMoved) => self.forward(Call::Renew).await.map(drop),
+        };
+        match self.try_here(note) {
+            Ok(Venue::StandIn(stand_in)) => stand_in.renew().await,
             _ => Ok(()),
         }
     }
 
-    /// COMMIT-4, before a read without a lock. No commit changes a snapshot.
+    /// COMMIT-4, before a read without a lock. No commit changes a snapshot, and a stand-in waits whenever
+    /// it is asked to look.
     pub async fn await_rows(&mut self) -> kv::Result<()> {
         if self.reads_one_view() {
             return Ok(());
         }
-        match self.leader.await_rows().await {
-            // A stand-in waits whenever it is asked to look.
-            Err(kv::Error::LeaderMoved) => Ok(()),
-            awaited => awaited,
-        }
+        unless_moved(self.leader.await_rows().await).map(drop)
     }
 
     /// The same, before a search is validated. No row that goes, or lies outside its range, can be a phantom.
@@ -79,44 +73,45 @@ impl LocalTransaction {
         index: kv::IndexId,
         range: &kv::KeyRange,
     ) -> kv::Result<()> {
-        let is_current = !self.reads_one_view();
-        match OptionFuture::from(is_current.then(|| self.leader.await_new_rows(index, range))).await
-        {
-            None | Some(Err(kv::Error::LeaderMoved)) => Ok(()),
-            Some(awaited) => awaited,
+        if !self.reads_one_view() {
+            unless_moved(self.leader.await_new_rows(index, range).await)?;
         }
+        Ok(())
     }
 
     /// Those of its own leader would put its rows before all that were added since the handover.
     pub(super) async fn stock_ids(&mut self) -> kv::Result<()> {
         let left = self.forwarded_ids.end - self.forwarded_ids.start;
-        if !self.enlisted && left < u64::from(IDS_FETCHED / 2) && self.leader.has_moved() {
-            self.forwarded_ids = self.fetch_ids().await?;
+        if self.leader.has_moved() && !self.enlisted && left < u64::from(IDS_FETCHED / 2) {
+            self.forwarded_ids = Box::pin(self.fetch_ids()).await?;
         }
         Ok(())
     }
 
     pub(super) async fn fetch_ids(&self) -> kv::Result<std::ops::Range<u64>> {
-        if !self.leader.has_moved() {
-            return self.leader.reserve_ids(IDS_FETCHED);
-        }
-        match self.forward(Call::UniqueIds).await? {
-            Answer::UniqueIds(ids) => Ok(ids),
-            _ => unreachable!("they were asked for"),
+        match self.venue() {
+            Venue::StandIn(stand_in) if self.leader.has_moved() => stand_in.unique_ids().await,
+            _ => self.leader.reserve_ids(IDS_FETCHED),
         }
     }
 
+    /// STAND-IN-3. Whether a write adds no row, and lies within the range that was just locked for it.
+    pub(super) fn may_write_unasked(&self, claim: &LockRequest, growth: kv::IndexSize) -> bool {
+        growth.rows <= 0
+            && !self.venue().is_here()
+            && self.last_claim.as_ref().is_some_and(|it| it.spans(claim))
+    }
+
     /// STAND-IN-3.
-    pub(super) async fn forward_lock(
+    pub(super) async fn lock_at(
         &mut self,
+        stand_in: StandInProxy,
         lock: LockRequest,
         manner: LockManner,
     ) -> kv::Result<bool> {
         // The stand-in may have waited.
         self.has_waited = true;
-        let (advice, timeout) = (Box::new(self.advice), self.lock_timeout);
-        let call = Call::Lock { lock: CarriedLock::new(&lock), manner, advice, timeout };
-        let is_granted = self.forward(call).await?.is_true();
+        let is_granted = stand_in.lock(&lock, manner, self.advice, self.lock_timeout).await?;
         if is_granted && !lock.access.writes().is_empty() {
             self.last_claim = Some(lock);
         }
@@ -124,8 +119,9 @@ impl LocalTransaction {
     }
 
     /// The rest of [`LocalTransaction::take`].
-    pub(super) async fn take_at_stand_in(
+    pub(super) async fn take_at(
         &mut self,
+        stand_in: StandInProxy,
         claim: LockRequest,
         is_noted: bool,
     ) -> kv::Result<Arc<View>> {
@@ -136,7 +132,7 @@ impl LocalTransaction {
         if !is_noted {
             self.note_claim(&claim, true).await?;
         }
-        self.forward_lock(claim.clone(), LockManner::Wait).await?;
+        self.lock_at(stand_in, claim.clone(), LockManner::Wait).await?;
         if matches!(claim.span, Span::Range(_))
             && claim.access.covers(kv::Access::EXCLUSIVE)
             && !self.leader.layout().scheme.placement(claim.index).floats()
@@ -166,10 +162,10 @@ impl LocalTransaction {
     }
 
     pub(crate) async fn holds(&mut self, lock: &LockRequest) -> kv::Result<bool> {
-        if let Some(shared) = self.leader.lock_unless_moved()? {
-            return Ok(shared.locks.holds(self.owner, lock));
+        match self.try_here(|shared| shared.locks.holds(self.owner, lock))? {
+            Venue::Here(holds) => Ok(holds),
+            Venue::StandIn(stand_in) => Box::pin(stand_in.holds(lock)).await,
         }
-        Ok(self.forward(Call::Holds(CarriedLock::new(lock))).await?.is_true())
     }
 
     /// See [`crate::locks::LockTable::list_write`].
@@ -177,25 +173,32 @@ impl LocalTransaction {
         &mut self,
         mut writes: impl Iterator<Item = LockRequest>,
     ) -> kv::Result<bool> {
-        if let Some(mut shared) = self.leader.lock_unless_moved()? {
-            return Ok(writes.all(|write| shared.locks.list_write(self.owner, write)));
+        let list = |shared: &mut Shared| writes.all(|it| shared.locks.list_write(self.owner, it));
+        match self.try_here(list)? {
+            Venue::Here(are_listed) => Ok(are_listed),
+            Venue::StandIn(stand_in) => {
+                stand_in.list_writes(writes.map(|it| CarriedLock::new(&it)).collect()).await
+            }
         }
-        let writes = writes.map(|it| CarriedLock::new(&it)).collect();
-        Ok(Box::pin(self.forward(Call::ListWrites(writes))).await?.is_true())
     }
 
     pub(super) fn set_standing(&self, index: kv::IndexId, key: &[u8], standing: Standing) {
-        let mut shared = self.leader.shared();
-        shared.locks.set_standing(self.owner, index, key, standing);
-        let has_own_lock = || self.lists_writes || !self.is_in_own_range(index, key);
-        if shared.deposed && has_own_lock() {
-            shared.post(self.owner, Call::SetStanding(index, key.to_vec().into(), standing));
+        let venue = {
+            let mut shared = self.leader.shared();
+            shared.locks.set_standing(self.owner, index, key, standing);
+            self.venue()
+        };
+        if let Venue::StandIn(stand_in) = venue
+            && (self.lists_writes || !self.is_in_own_range(index, key))
+        {
+            stand_in.set_standing(index, key, standing);
         }
     }
 
     /// With `writers`, it only prepares.
     pub(crate) async fn forward_commit(
         &mut self,
+        stand_in: StandInProxy,
         writers: Option<Vec<PartitionId>>,
         receipt: Option<CommitRecord>,
         tally: Tally,
@@ -213,7 +216,7 @@ impl LocalTransaction {
         let writes = format::encode(&all.to_commit(tally)).into();
         let bounds = all.runs.iter().map(|run| Vec::from_iter(run.bounds.clone())).collect();
         let commit = ForwardedCommit { writes, bounds, room, receipt, timestamp, writers };
-        self.forward(Call::Commit(Box::new(commit))).await.map(drop)
+        stand_in.commit(Box::new(commit)).await
     }
 
     /// Takes the locks that `former` has in `index` without waiting, in order to outlast it. Returns
@@ -224,15 +227,9 @@ impl LocalTransaction {
         index: kv::IndexId,
     ) -> kv::Result<bool> {
         self.intend_to_write().await?;
-        let shared = self
-            .leader
-            .lock_for(self.owner)
-            .map(|mut it| it.locks.share(self.owner, former, index));
-        match shared {
-            Err(kv::Error::LeaderMoved) => {
-                Ok(self.forward(Call::ShareLocks(former, index)).await?.is_true())
-            }
-            shared => shared,
+        match self.try_here_unless_aborted(|it| it.locks.share(self.owner, former, index))? {
+            Venue::Here(has_any) => Ok(has_any),
+            Venue::StandIn(stand_in) => stand_in.share_locks(former, index).await,
         }
     }
 }

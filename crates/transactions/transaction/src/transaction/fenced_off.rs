@@ -5,22 +5,27 @@ use rookery_runtime::panic::MutexGuard;
 
 use super::Mode;
 use crate::leader::{RetainedSnapshot, Shared};
+use crate::transfer::venue::Venue;
 use crate::{Leader, LocalTransaction};
 
 impl LocalTransaction {
     /// [`Leader::lock_for`], for a call that can do with one view.
-    pub(super) fn enter<'a>(&mut self, leader: &'a Leader) -> kv::Result<MutexGuard<'a, Shared>> {
-        leader.lock_for(self.owner).or_else(|error| match self.take_up_last_view() {
+    pub(super) fn enter<'a>(
+        &mut self,
+        leader: &'a Leader,
+    ) -> kv::Result<Venue<MutexGuard<'a, Shared>>> {
+        let entered = leader.lock_for(self.owner).or_else(|error| match self.take_up_last_view() {
             true => leader.lock_for(self.owner),
             false => Err(error),
-        })
+        });
+        self.venue_after(entered)
     }
 
     /// It has been carried, or has met a fence. Its advisory locks must then be confirmed after each statement.
     pub(super) fn could_lose_a_lock_unnoticed(&self) -> bool {
-        let has_left = || {
-            let shared = self.leader.shared();
-            shared.deposed || shared.readers.fenced_off.contains_key(&self.owner)
+        let has_left = || match self.leader.locked_venue(self.owner) {
+            Venue::Here(shared) => shared.readers.fenced_off.contains_key(&self.owner),
+            Venue::StandIn(_) => true,
         };
         self.may_hold_advisory_lock && (self.is_fenced_off || has_left())
     }

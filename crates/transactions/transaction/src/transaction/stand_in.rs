@@ -35,6 +35,7 @@ use crate::transfer::forwarded::{
     Returned, ReturnedKind, StandInAddress, SuccessorNews,
 };
 use crate::transfer::succession::{CarriedTransaction, OpenPart, StandInTerms};
+use crate::transfer::venue::{HANDED_OVER, unless_moved};
 use crate::writing::buffer::{Pending, Run};
 use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction};
 
@@ -178,13 +179,18 @@ impl Leader {
                 }
                 return None;
             }
-            Call::Open(terms) => match self.open_stand_in(owner, terms, authority).await {
-                Err(kv::Error::LeaderMoved) => {
-                    return Some(ReturnedKind::Moved(StandInAddress { leader: None, authority }));
+            Call::Open(terms) => {
+                match unless_moved(self.open_stand_in(owner, terms, authority).await) {
+                    Ok(None) => {
+                        return Some(ReturnedKind::Moved(StandInAddress {
+                            leader: None,
+                            authority,
+                        }));
+                    }
+                    Err(error) => return Some(ReturnedKind::Answered(Err(error), self.news())),
+                    Ok(Some(())) => {}
                 }
-                Err(error) => return Some(ReturnedKind::Answered(Err(error), self.news())),
-                Ok(()) => {}
-            },
+            }
             _ => {}
         }
         let (mut stand_in, interrupted) = self.borrow_stand_in(owner, authority)?;
@@ -393,7 +399,7 @@ impl StandIn {
             None => self.view.insert(self.transaction.look().await?),
         };
         if view.state.schema != request.schema && request.call.reads_catalog() {
-            return Err(kv::Error::LeaderMoved);
+            return Err(HANDED_OVER);
         }
         let reader = Reader::committed(&self.transaction.leader, view);
         Ok(match &*request.call {

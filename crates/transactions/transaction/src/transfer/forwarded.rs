@@ -195,12 +195,6 @@ impl ForwardedCall {
     }
 }
 
-impl ForwardedAnswer {
-    pub fn is_true(&self) -> bool {
-        matches!(self, ForwardedAnswer::Flag(true))
-    }
-}
-
 impl From<Space> for ForwardedSpace {
     fn from(space: Space) -> ForwardedSpace {
         match space {
@@ -214,8 +208,4 @@ impl From<ForwardedSpace> for Space {
     fn from(ForwardedSpace(run, index): ForwardedSpace) -> Space {
         run.map_or(Space::Committed(index), |run| Space::Staged(run, index))
     }
-}
-
-pub(crate) fn owned_keys(keys: &[&[u8]]) -> Vec<ByteBuf> {
-    keys.iter().map(|key| key.to_vec().into()).collect()
 }

@@ -22,6 +22,7 @@ use crate::transfer::forwarded::{
     StandInAddress, SuccessorNews,
 };
 use crate::transfer::succession::OpenPart;
+use crate::transfer::venue::HANDED_OVER;
 use crate::{GlobalTxnId, Leader};
 
 /// It is also how long a request to give way may take to reach an idle transaction.
@@ -31,7 +32,7 @@ const INTERRUPT_INTERVAL: Duration = Duration::from_millis(10);
 /// FORWARD-4.
 const FREEING_MAX: Duration = Duration::from_secs(1);
 
-pub(crate) type Reply = oneshot::Receiver<kv::Result<Answer>>;
+pub(super) type Reply = oneshot::Receiver<kv::Result<Answer>>;
 
 /// Dropping it ends the stand-in.
 pub(crate) struct Forwarder {
@@ -39,7 +40,7 @@ pub(crate) struct Forwarder {
     queue: mpsc::UnboundedSender<Queued>,
     /// Stands for the view that the stand-in has chosen. No other has the same, so it says whose a read is.
     pub view: Arc<View>,
-    pub is_enlisted: bool,
+    is_enlisted: bool,
     /// FORWARD-2.
     is_lost: bool,
 }
@@ -125,19 +126,31 @@ impl Shared {
         self.succession.as_ref()?.forwarders.get(&owner)
     }
 
+    /// For a view that [`is_remote`].
+    pub fn owner_of(&self, view: &Arc<View>) -> Option<GlobalTxnId> {
+        let mut all = self.succession.iter().flat_map(|it| &it.forwarders);
+        all.find(|(_, it)| Arc::ptr_eq(&it.view, view)).map(|it| *it.0)
+    }
+
+    /// One that was carried before it was enlisted has a stand-in that would give way by itself.
+    pub fn check_enlistable(&self, owner: GlobalTxnId) -> kv::Result<()> {
+        let is_barred = self.deposed && !self.forwarder(owner).is_some_and(|it| it.is_enlisted);
+        if is_barred { Err(self.refusal()) } else { Ok(()) }
+    }
+
     /// Whether it was carried, and its stand-in is not known to be lost.
     pub fn is_carried(&self, owner: GlobalTxnId) -> bool {
         self.forwarder(owner).is_some_and(|it| !it.is_lost)
     }
 
-    /// Sends a call that has no answer, if `owner` was carried.
+    /// Sends a call that has no answer, if `owner` was carried. It is for what is done both here and there.
     pub fn post(&self, owner: GlobalTxnId, call: Call) {
         if let Some(forwarder) = self.forwarder(owner) {
             _ = forwarder.queue.send(Queued::Call(call, None));
         }
     }
 
-    pub fn send(&self, owner: GlobalTxnId, call: Call) -> kv::Result<Reply> {
+    pub(super) fn send(&self, owner: GlobalTxnId, call: Call) -> kv::Result<Reply> {
         self.check_unwounded(owner)?; // CARRY-5
         let (forwarder, (sender, reply)) = (self.forwarder(owner), oneshot::channel());
         _ = forwarder.ok_or_else(|| self.refusal())?.queue.send(Queued::Call(call, Some(sender)));
@@ -150,28 +163,6 @@ impl Shared {
 }
 
 impl Leader {
-    pub(crate) fn forward(
-        &self,
-        owner: GlobalTxnId,
-        call: Call,
-    ) -> impl Future<Output = kv::Result<Answer>> + use<> {
-        let reply = self.shared().send(owner, call);
-        async { reply?.await.unwrap_or(Err(kv::Error::LeaderLost)) }
-    }
-
-    /// For a view that [`is_remote`].
-    pub(crate) fn forward_read(
-        &self,
-        view: &Arc<View>,
-        call: Call,
-    ) -> impl Future<Output = kv::Result<Answer>> + use<> {
-        let shared = self.shared();
-        let mut all = shared.succession.iter().flat_map(|it| &it.forwarders);
-        let owner = all.find(|(_, it)| Arc::ptr_eq(&it.view, view)).map(|it| *it.0);
-        let reply = owner.ok_or(kv::Error::LeaderLost).and_then(|it| shared.send(it, call));
-        async { reply?.await.unwrap_or(Err(kv::Error::LeaderLost)) }
-    }
-
     /// FORWARD-4. `None` unless `owner` was carried. Call it before that is dropped.
     pub fn await_stand_in(
         &self,
@@ -236,7 +227,7 @@ impl Relay {
     ) -> kv::Result<Answer> {
         let commits = matches!(call, Call::Commit(_));
         if !self.has_stand_in {
-            let terms = self.part.terms().filter(|_| !commits).ok_or(kv::Error::LeaderMoved)?;
+            let terms = self.part.terms().filter(|_| !commits).ok_or(HANDED_OVER)?;
             self.call(Call::Open(terms)).await?;
             self.has_stand_in = true;
         }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::leader::Shared;
 use crate::transfer::succession::OpenPart;
+use crate::transfer::venue::HANDED_OVER;
 use crate::{Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction, Returned};
 
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
@@ -282,7 +283,7 @@ impl Leader {
     pub async fn loses(&self, owner: GlobalTxnId, may_begin_again: bool) -> kv::Error {
         self.deposed().await;
         if may_begin_again && self.has_moved() && self.shared().awaits_soft_lock(owner) {
-            return kv::Error::LeaderMoved;
+            return HANDED_OVER;
         }
         let goes_on = |it: &Shared| it.reads_on(owner) || it.is_carried(owner);
         if goes_on(&self.shared()) {

@@ -3,5 +3,7 @@
 pub mod forwarded;
 pub mod forwarding;
 pub mod handover;
+pub mod proxy;
 pub mod service_state;
 pub mod succession;
+pub mod venue;

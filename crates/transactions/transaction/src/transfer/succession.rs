@@ -180,15 +180,6 @@ impl Leader {
         self.shared().succession.is_some()
     }
 
-    /// Whom to ask instead, if `result` is a failure of a leader that has handed over.
-    pub(crate) fn successors_after<T>(
-        &self,
-        result: &kv::Result<T>,
-    ) -> Option<Arc<dyn PresentLeaders>> {
-        let is_gone = matches!(result, Err(kv::Error::LeaderLost | kv::Error::LeaderMoved));
-        if is_gone && self.has_moved() { self.present_leaders() } else { None }
-    }
-
     pub(crate) fn present_leaders(&self) -> Option<Arc<dyn PresentLeaders>> {
         self.present_leaders.get()?.upgrade()
     }

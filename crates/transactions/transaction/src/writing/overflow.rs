@@ -136,7 +136,7 @@ impl LocalTransaction {
         new_bytes: usize,
     ) -> kv::Result<Pending> {
         // A leader that has handed over does not hear of an index's first large value.
-        if has_overflow(&self.state, &self.buffer.layers, index) || self.leader.is_deposed() {
+        if has_overflow(&self.state, &self.buffer.layers, index) || !self.venue().is_here() {
             let is_replaced = |column: ColumnId| match &write {
                 Pending::Patch(patch) => cells::iter(patch).any(|cell| cell.0 == column),
                 Pending::Put(_) | Pending::Delete => true,

@@ -23,10 +23,10 @@ use rookery_multiraft::{Change, Command, Commit, RunId, Space, Write};
 use rookery_runtime::format;
 use tokio::sync::oneshot;
 
-use crate::leader::{OnApply, unless_moved};
+use crate::leader::OnApply;
 use crate::locks::LockRequest;
 use crate::reading::read::Reader;
-use crate::transfer::forwarded::{ForwardedCall, owned_keys};
+use crate::transfer::venue::Venue;
 use crate::writing::buffer::Pending;
 use crate::writing::overflow::INLINE_ROW_BYTES_MAX;
 use crate::{GlobalTxnId, Leader, LocalTransaction};
@@ -160,14 +160,13 @@ impl Leader {
         run: RunId,
         entry: Vec<u8>,
     ) -> kv::Result<oneshot::Receiver<()>> {
-        if let Some(mut shared) = self.lock_unless_moved()? {
-            shared.transactions.runs.insert(run, owner);
-            return Ok(self.propose_locked(&mut shared, entry, OnApply::Nothing));
-        }
-        let (staged, (sender, applied)) =
-            (self.forward(owner, ForwardedCall::Stage(run, entry.into())), oneshot::channel());
-        self.env.spawn(async move { _ = staged.await.map(|_| sender.send(())) });
-        Ok(applied)
+        Ok(match self.venue_after(owner, self.lock())? {
+            Venue::Here(mut shared) => {
+                shared.transactions.runs.insert(run, owner);
+                self.propose_locked(&mut shared, entry, OnApply::Nothing)
+            }
+            Venue::StandIn(stand_in) => stand_in.stage(run, entry),
+        })
     }
 
     /// STAGE-4.
@@ -258,11 +257,12 @@ impl LocalTransaction {
         range: &KeyRange,
     ) -> kv::Result<bool> {
         let owner = self.owner();
-        if let Some(mut shared) = unless_moved(self.leader.lock_for(owner))? {
-            return Ok(shared.locks.try_acquire_ascending(owner, index, keys, range));
+        match self.try_here_unless_aborted(|it| {
+            it.locks.try_acquire_ascending(owner, index, keys, range)
+        })? {
+            Venue::Here(is_granted) => Ok(is_granted),
+            Venue::StandIn(stand_in) => stand_in.lock_ascending(index, keys, range).await,
         }
-        let call = ForwardedCall::LockAscending(index, owned_keys(keys), range.clone());
-        Ok(self.forward(call).await?.is_true())
     }
 
     /// Follows every write.
@@ -328,11 +328,11 @@ impl LocalTransaction {
         if runs.is_empty() {
             return;
         }
-        let mut shared = self.leader.shared();
-        // After a failover, the next term drops them.
-        if shared.deposed {
-            return shared.post(self.owner(), ForwardedCall::Unstage(runs));
-        }
+        let mut shared = match self.leader.locked_venue(self.owner()) {
+            Venue::Here(shared) => shared,
+            // After a failover, the next term drops them.
+            Venue::StandIn(stand_in) => return stand_in.unstage(runs),
+        };
         shared.transactions.runs.retain(|run, _| !runs.contains(run));
         let command = self.leader.local_commit(Commit { drops: runs, ..Commit::default() });
         drop(self.leader.propose_locked(&mut shared, format::encode(&command), OnApply::Nothing));

@@ -15,7 +15,7 @@ use rookery_layout::{Account, PartitionId};
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
-use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX};
+use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX, ReadyCommit};
 use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use crate::Backend;
@@ -316,9 +316,7 @@ impl Backend {
         let is_whole = draft.reply.effects.finished.len() == step.following.len();
         let then = if is_whole { step.then } else { Then::Stay };
         if let Some(receipt) = self.decide_to_commit(then, step, &mut open, advisory_locks, draft) {
-            if writes && let Err(error) = self.pass_gate(id, &mut open).await {
-                return Err(Box::pin(self.abort(Some(open), error)).await);
-            }
+            let (mut open, ready) = self.get_ready(id, open, receipt).await?;
             let mut announcement = None;
             if !open.state.notifications.is_empty() {
                 let (account, all) = (advisory_locks.account, open.state.notifications.take());
@@ -326,7 +324,7 @@ impl Backend {
                 announcement = Some(budget.charge_polls(announce.as_mut()).await?);
             }
             draft.is_committing = true;
-            let commit = pin!(self.commit(open, receipt));
+            let commit = pin!(self.commit(open, ready));
             let commit = budget.charge_polls(commit);
             let outcome = match writes {
                 true => commit.await,
@@ -403,11 +401,27 @@ impl Backend {
     }
 
     /// B5. A snapshot may keep the gate closed for seconds, and until then nothing is committed.
-    async fn pass_gate(&self, step: StepId, open: &mut Open) -> Result<()> {
-        let Open { kv, budget, .. } = open;
-        let passing = pin!(kv.pass_gate());
-        let passing = budget.charge_polls(passing);
-        self.unless_stopped(step, budget, Duration::ZERO, passing).await?.map_err(kv_error)
+    /// One that has only read waits for nothing, and gives `None`.
+    async fn get_ready(
+        &self,
+        step: StepId,
+        mut open: Box<Open>,
+        receipt: Option<CommitRecord>,
+    ) -> Result<(Box<Open>, Option<ReadyCommit>), Failure> {
+        assert_eq!(receipt.is_some(), open.kv.has_writes(), "B2, O1: writes need a receipt");
+        if receipt.is_none() {
+            return Ok((open, None));
+        }
+        let ready = {
+            let Open { kv, budget, .. } = &mut *open;
+            let ready = pin!(kv.ready_to_commit(receipt));
+            let ready = budget.charge_polls(ready);
+            self.unless_stopped(step, budget, Duration::ZERO, ready).await
+        };
+        match ready.and_then(|it| it.map_err(kv_error)) {
+            Ok(ready) => Ok((open, Some(ready))),
+            Err(error) => Err(Box::pin(self.abort(Some(open), error)).await),
+        }
     }
 
     /// Does the step's work, and drafts its reply.
@@ -600,17 +614,12 @@ impl Backend {
         Ok(permit)
     }
 
-    async fn commit(
-        &self,
-        mut open: Box<Open>,
-        receipt: Option<CommitRecord>,
-    ) -> Result<(), Failure> {
+    async fn commit(&self, mut open: Box<Open>, ready: Option<ReadyCommit>) -> Result<(), Failure> {
         let open = &mut *open;
-        assert_eq!(receipt.is_some(), open.kv.has_writes(), "B2, O1: writes need a receipt");
-        let may_prepare = receipt.is_some() && open.kv.is_split();
+        let may_prepare = ready.is_some() && open.kv.is_split();
         let (permit, writes, began) =
-            (open.permit.take().filter(Permit::is_small), receipt.is_some(), self.env.now());
-        let outcome = open.kv.commit(receipt, &open.state).await;
+            (open.permit.take().filter(Permit::is_small), ready.is_some(), self.env.now());
+        let outcome = open.kv.commit(ready, &open.state).await;
         Lines::of(&*open).prefetch_to_write();
         let now = self.env.now();
         if let Some(permit) = permit {

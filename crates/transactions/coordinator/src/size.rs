@@ -49,13 +49,10 @@ impl Growth {
         is_due && self.size_bytes.is_some() && self.bytes >= DISK_CHECK_BYTES_MIN
     }
 
-    /// Returns whether that is a change.
-    pub fn set_size(&mut self, size_bytes: u64) -> bool {
-        let is_new = self.size_bytes.is_some_and(|it| it != size_bytes);
-        if is_new {
+    pub fn set_size(&mut self, size_bytes: u64) {
+        if self.size_bytes.is_some_and(|it| it != size_bytes) {
             (self.size_bytes, self.room_bytes) = (Some(size_bytes), None);
         }
-        is_new
     }
 
     pub fn free(&mut self, index: IndexId, bytes: i64) {

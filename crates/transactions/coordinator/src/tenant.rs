@@ -11,7 +11,7 @@ use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
-    PresentLeaders, Returned,
+    PresentLeaders, ReadyCommit, Returned,
 };
 
 use crate::route::router::AnchorChoice;
@@ -22,7 +22,11 @@ use crate::two_phase::participant::Request;
 use crate::{Coordinator, SEARCH_MAX};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
-pub struct TenantTransaction(Kind);
+pub struct TenantTransaction {
+    kind: Kind,
+    /// Since its last statement began.
+    is_certified: bool,
+}
 
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 enum Kind {
@@ -93,7 +97,7 @@ impl Coordinator {
         let layout = anchor_guard.layout();
         if layout.is_whole() && layout.home() == leader.partition() {
             transaction.pin_anchor(anchor_guard);
-            return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
+            return Ok(Begun::Here(TenantTransaction::new(Kind::Whole(transaction))));
         }
         if !layout.scheme.partitions.contains(&leader.partition()) {
             return Ok(Begun::Elsewhere(layout.home()));
@@ -106,7 +110,7 @@ impl Coordinator {
             branches,
             if loose { AnchorChoice::Loose } else { AnchorChoice::Fast },
         );
-        Ok(Begun::Here(TenantTransaction(Kind::Split(Box::new(split)))))
+        Ok(Begun::Here(TenantTransaction::new(Kind::Split(Box::new(split)))))
     }
 }
 
@@ -175,13 +179,13 @@ impl PresentLeaders for Coordinator {
 
 impl From<LocalTransaction> for TenantTransaction {
     fn from(whole: LocalTransaction) -> TenantTransaction {
-        TenantTransaction(Kind::Whole(whole))
+        TenantTransaction::new(Kind::Whole(whole))
     }
 }
 
 impl From<Branches> for TenantTransaction {
     fn from(branches: Branches) -> TenantTransaction {
-        TenantTransaction(Kind::Split(Box::new(SplitTransaction::new(
+        TenantTransaction::new(Kind::Split(Box::new(SplitTransaction::new(
             branches,
             AnchorChoice::Fast,
         ))))
@@ -189,15 +193,19 @@ impl From<Branches> for TenantTransaction {
 }
 
 impl TenantTransaction {
+    fn new(kind: Kind) -> TenantTransaction {
+        TenantTransaction { kind, is_certified: false }
+    }
+
     pub fn kv(&mut self) -> &mut dyn Transaction {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole,
             Kind::Split(split) => &mut **split,
         }
     }
 
     pub fn kv_ref(&self) -> &dyn Transaction {
-        match &self.0 {
+        match &self.kind {
             Kind::Whole(whole) => whole,
             Kind::Split(split) => &**split,
         }
@@ -205,20 +213,20 @@ impl TenantTransaction {
 
     /// The tenant may have been resized since the transaction began.
     pub fn set_size(&mut self, size_bytes: u64) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.set_size(size_bytes),
             Kind::Split(split) => split.set_size(size_bytes),
         }
     }
 
     pub fn spread_ref(&self) -> Option<&dyn kv::Spread> {
-        if let Kind::Split(split) = &self.0 { Some(&**split) } else { None }
+        if let Kind::Split(split) = &self.kind { Some(&**split) } else { None }
     }
 
     /// Ties the transaction to its anchor. If it has already failed for want of a better one,
     /// returns that instead.
     pub fn pin_anchor(&mut self) -> Option<PartitionId> {
-        let Kind::Split(split) = &mut self.0 else { return None };
+        let Kind::Split(split) = &mut self.kind else { return None };
         if let AnchorChoice::BetterAt(partition) = split.pin_anchor() {
             Some(partition)
         } else {
@@ -228,23 +236,23 @@ impl TenantTransaction {
 
     /// Instead of [`TenantTransaction::pin_anchor`], for one that has needed no partition in particular. Says if it has.
     pub fn drift(&mut self) -> bool {
-        let Kind::Split(split) = &mut self.0 else { return false };
+        let Kind::Split(split) = &mut self.kind else { return false };
         split.is_unattached().then(|| split.set_adrift()).is_some()
     }
 
     pub fn has_detour(&self) -> bool {
-        matches!(&self.0, Kind::Split(split) if split.has_detour())
+        matches!(&self.kind, Kind::Split(split) if split.has_detour())
     }
 
     /// If the statement would have been better at another anchor, why.
     pub async fn detour(&mut self) -> Option<Redirect> {
-        if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
+        if let Kind::Split(split) = &mut self.kind { split.detour().await } else { None }
     }
 
     /// A split transaction starts with locks even so: a snapshot asks every partition, and most
     /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.declare_read_only(),
             Kind::Split(split) => split.declare_read_only(),
         }
@@ -253,7 +261,7 @@ impl TenantTransaction {
     /// Has one that is read-only, and has read nothing, read an exported snapshot. Says whether that is still there.
     pub async fn import_snapshot(&mut self, id: u128) -> kv::Result<bool> {
         self.declare_read_only();
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => Ok(whole.import_view(id)? && whole.read_noted_view().is_ok()),
             Kind::Split(split) => {
                 split.pin_anchor();
@@ -263,21 +271,21 @@ impl TenantTransaction {
     }
 
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.set_lock_timeout(limit),
             Kind::Split(split) => split.set_lock_timeout(limit),
         }
     }
 
     pub fn advise(&mut self, advice: kv::Advice) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.advise(advice),
             Kind::Split(split) => split.mark(Mark::Advise(advice)),
         }
     }
 
     pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.claim_idempotency_key(key).await.map(drop),
             Kind::Split(split) if split.read_only => Err(kv::Error::ReadOnly),
             Kind::Split(split) => {
@@ -293,7 +301,8 @@ impl TenantTransaction {
 
     /// Call it before a statement is planned, which reads the catalog without locks.
     pub async fn open_statement(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
+        self.is_certified = false;
+        match &mut self.kind {
             Kind::Whole(whole) => whole.catch_up().await,
             Kind::Split(split) => split.await_schema().await,
         }
@@ -302,7 +311,7 @@ impl TenantTransaction {
     /// Waits for the statement's last writes, so that their waits and errors are the statement's.
     /// Unless the step `goes_on`, to a commit or a statement, the same round confirms the transaction.
     pub async fn close_statement(&mut self, goes_on: bool) -> kv::Result<()> {
-        let Kind::Split(split) = &mut self.0 else { return Ok(()) };
+        let Kind::Split(split) = &mut self.kind else { return Ok(()) };
         Box::pin(async {
             split.give_back_spares().await;
             let mut branches = split.branches().await?;
@@ -311,29 +320,31 @@ impl TenantTransaction {
         .await
     }
 
-    /// Waits for the readers that have overtaken it. Call it before a commit, after the last statement.
+    /// OVERTAKE-2. It is a wait for locks, so a last statement may do it by itself, within its own time limits.
     pub async fn certify(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
-            Kind::Whole(whole) if !whole.has_writes() => Ok(()),
-            Kind::Whole(whole) => Box::pin(whole.certify()).await,
+        match &mut self.kind {
+            Kind::Whole(whole) if !whole.has_writes() => {}
+            Kind::Whole(whole) => Box::pin(whole.certify()).await?,
             Kind::Split(split) => {
                 let has_waited = split.session_has_waited;
-                Box::pin(async { split.branches().await?.certify(has_waited).await }).await
+                Box::pin(async { split.branches().await?.certify(has_waited).await }).await?;
             }
         }
+        self.is_certified = true;
+        Ok(())
     }
 
     /// Says that its session may have waited for an advisory lock. That is another transaction's wait,
     /// but this one can have been overtaken for it.
     pub fn note_session_wait(&mut self) {
-        if let Kind::Split(split) = &mut self.0 {
+        if let Kind::Split(split) = &mut self.kind {
             split.session_has_waited = true;
         }
     }
 
     /// Says that its client has been silent for [`rookery_transaction::IDLE_AFTER`].
     pub fn report_idle(&self) {
-        match &self.0 {
+        match &self.kind {
             Kind::Whole(whole) => whole.leader().note_idle(whole.owner()),
             Kind::Split(split) => split.report_idle(),
         }
@@ -341,7 +352,7 @@ impl TenantTransaction {
 
     /// Has every partition hear now of a rollback to a savepoint.
     pub async fn send_marks(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => {
                 whole.await_undoing().await;
                 Ok(())
@@ -352,28 +363,28 @@ impl TenantTransaction {
 
     /// For a statement that has failed, and whose writes will therefore be rolled back.
     pub fn abandon_statement(&mut self) {
-        if let Kind::Split(split) = &mut self.0 {
+        if let Kind::Split(split) = &mut self.kind {
             split.abandon_writes();
         }
     }
 
     /// Call it after every statement, before its result goes out.
     pub async fn confirm(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.confirm().await,
             Kind::Split(split) => Box::pin(async { split.branches().await?.confirm().await }).await,
         }
     }
 
     pub fn hear_witness(&mut self, node: NodeId, term: u64) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.hear_witness(node, term),
             Kind::Split(split) => split.hear_witness(node, term),
         }
     }
 
     pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.confirm_sequences(witness),
             Kind::Split(split) => split.confirm_sequences(witness).await,
         }
@@ -381,7 +392,7 @@ impl TenantTransaction {
 
     /// Shows that all its locks still stand, however long it has been idle.
     pub async fn reconfirm(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.reconfirm().await,
             Kind::Split(split) => {
                 Box::pin(async { split.branches().await?.reconfirm().await }).await
@@ -396,7 +407,7 @@ impl TenantTransaction {
         index: IndexId,
         key: &[u8],
     ) -> kv::Result<bool> {
-        let split = match &mut self.0 {
+        let split = match &mut self.kind {
             Kind::Whole(whole) => return whole.share_locks(former, index).await,
             Kind::Split(split) => split,
         };
@@ -418,7 +429,7 @@ impl TenantTransaction {
                 guard.outlast_layout();
             }
         };
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.anchor_guard().into_iter().for_each(leave),
             Kind::Split(split) => split.branches().await?.anchor_guard.iter().for_each(leave),
         }
@@ -426,37 +437,49 @@ impl TenantTransaction {
     }
 
     pub fn owner(&self) -> GlobalTxnId {
-        match &self.0 {
+        match &self.kind {
             Kind::Whole(whole) => whole.owner(),
             Kind::Split(split) => split.owner,
         }
     }
 
     pub fn is_split(&self) -> bool {
-        matches!(self.0, Kind::Split(_))
+        matches!(self.kind, Kind::Split(_))
     }
 
     pub fn has_writes(&self) -> bool {
-        match &self.0 {
+        match &self.kind {
             Kind::Whole(whole) => whole.has_writes(),
             Kind::Split(split) => split.wrote,
         }
     }
 
-    /// The part of a commit of writes that can still be given up, which ends the transaction.
-    /// Nothing but [`TenantTransaction::commit`] may follow it.
-    pub async fn pass_gate(&mut self) -> kv::Result<()> {
-        match &mut self.0 {
-            Kind::Whole(whole) => whole.pass_gate().await,
-            Kind::Split(split) => Box::pin(split.pass_gate()).await,
+    /// The part of a commit that can still be given up, which ends the transaction: it certifies, passes the
+    /// gate and takes its timestamp. Nothing but [`TenantTransaction::commit_ready`] may follow it.
+    pub async fn ready_to_commit(
+        &mut self,
+        receipt: Option<CommitRecord>,
+    ) -> kv::Result<ReadyCommit> {
+        if !self.is_certified {
+            self.kv().complete_locks().await?;
+        }
+        match &mut self.kind {
+            Kind::Whole(whole) => whole.ready_to_commit(receipt).await,
+            Kind::Split(split) => Box::pin(split.ready_to_commit(receipt)).await,
         }
     }
 
-    /// It can only be dropped afterwards.
+    /// Both parts of a commit.
     pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        match &mut self.0 {
-            Kind::Whole(whole) => whole.commit_in_place(receipt).await,
-            Kind::Split(split) => Box::pin(async { split.commit(receipt).await }).await,
+        let ready = self.ready_to_commit(receipt).await?;
+        self.commit_ready(ready).await
+    }
+
+    /// It can only be dropped afterwards.
+    pub async fn commit_ready(&mut self, ready: ReadyCommit) -> kv::Result<()> {
+        match &mut self.kind {
+            Kind::Whole(whole) => whole.commit_ready(ready).await,
+            Kind::Split(split) => Box::pin(split.commit_ready(ready)).await,
         }
     }
 }

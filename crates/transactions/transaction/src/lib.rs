@@ -48,6 +48,7 @@ pub use commit::anchor_guard::{AnchorGuard, YOUTH};
 pub use commit::capture::SnapshotStep;
 pub use commit::outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution, TRANSACTIONS};
 pub use commit::prepared::{Standing, is_half_moved};
+pub use commit::ready::ReadyCommit;
 pub use contention::idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
 pub use contention::soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWait};
 pub use leader::{Leader, NodeState, YieldRequest};

@@ -26,7 +26,7 @@ use rookery_kv::{
     TransactionId, TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Account, LayoutVersion};
-use rookery_multiraft::{Command, State, Tally, Timestamp, View};
+use rookery_multiraft::{Command, State, Tally, View};
 use rookery_runtime::format;
 use rookery_runtime::{Moment, NodeId};
 use tokio::sync::oneshot;
@@ -49,7 +49,7 @@ use crate::usage::waits::WaitKind;
 use crate::writing::buffer::{Buffer, Pending};
 use crate::writing::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
 use crate::writing::staging::Staging;
-use crate::{AnchorGuard, CommitRecord, Leader, SoftWait, YieldRequest, sequence};
+use crate::{AnchorGuard, CommitRecord, Leader, ReadyCommit, SoftWait, YieldRequest, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
 const WRITER_PATIENCE: Duration = Duration::from_millis(10);
@@ -457,48 +457,39 @@ impl LocalTransaction {
         self.buffer.layers.iter().any(|layer| !layer.is_empty())
     }
 
-    /// The part of a commit that can still be given up. Snapshots then wait for the rest.
-    pub async fn pass_gate(&mut self) -> kv::Result<()> {
-        match &self.anchor_guard {
-            Some(anchor_guard) if matches!(self.mode, Mode::Writing) => {
-                anchor_guard.pass_gate().await
-            }
-            _ => Ok(()),
-        }
+    /// The gate that its commit must pass, if it is the whole of a transaction.
+    fn gate(&self) -> Option<&AnchorGuard> {
+        self.anchor_guard.as_ref().filter(|_| self.is_whole_writer() && self.has_writes())
     }
 
-    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
-    pub async fn commit(mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        self.commit_in_place(receipt).await
-    }
-
-    /// The same, without moving it into the future. It can only be dropped afterwards.
-    pub fn commit_in_place(
+    /// For the whole of a transaction.
+    pub fn ready_to_commit(
         &mut self,
         receipt: Option<CommitRecord>,
-    ) -> impl Future<Output = kv::Result<()>> {
+    ) -> impl Future<Output = kv::Result<ReadyCommit>> {
         let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
-        self.commit_counting(receipt, tally, None)
+        ReadyCommit::at_anchor(&self.leader, self.gate(), None, tally, receipt)
     }
 
-    /// The part of a split transaction comes with its `timestamp` (TIME-1).
-    pub async fn commit_counting(
-        &mut self,
-        mut receipt: Option<CommitRecord>,
-        mut tally: Tally,
-        timestamp: Option<Timestamp>,
-    ) -> kv::Result<()> {
+    /// Both parts of a commit, for one that nobody can have overtaken.
+    pub async fn commit(mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
+        let ready = self.ready_to_commit(receipt).await?;
+        self.commit_ready(ready).await
+    }
+
+    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied. It can only be dropped afterwards.
+    pub async fn commit_ready(&mut self, mut ready: ReadyCommit) -> kv::Result<()> {
         if !self.has_writes() {
             self.confirm().await?;
             let ended = self.leader.await_stand_in(self.owner, Until::Ended);
-            self.end(tally);
+            self.end(ready.tally);
             ended.await;
             return Ok(());
         }
         self.check_not_fenced_off()?;
         let venue = match self.venue() {
             Venue::Here(()) => {
-                let tried = self.propose_commit(&mut receipt, &mut tally, timestamp).await;
+                let tried = self.propose_commit(&mut ready).await;
                 self.venue_after(tried)?
             }
             Venue::StandIn(stand_in) => Venue::StandIn(stand_in),
@@ -508,22 +499,17 @@ impl LocalTransaction {
                 self.buffer.layers.clear();
                 applied.await.map_err(|_| kv::Error::OutcomeUnknown)
             }
-            Venue::StandIn(stand_in) => {
-                Box::pin(self.forward_commit(stand_in, None, receipt, tally, timestamp)).await
-            }
+            Venue::StandIn(stand_in) => Box::pin(self.forward_commit(stand_in, ready, None)).await,
         }
     }
 
     async fn propose_commit(
         &mut self,
-        receipt: &mut Option<CommitRecord>,
-        tally: &mut Tally,
-        timestamp: Option<Timestamp>,
+        ready: &mut ReadyCommit,
     ) -> kv::Result<oneshot::Receiver<()>> {
-        let token = receipt.as_ref().map(|it| it.ticket);
-        let mut lane = self.record_outcome(receipt).await?;
+        let token = ready.receipt.as_ref().map(|it| it.ticket);
+        let mut lane = self.record_outcome(&mut ready.receipt).await?;
         self.check_disks()?;
-        self.pass_gate().await?;
         let has_gate = self.is_whole_writer();
         {
             let leader = self.leader.clone();
@@ -533,24 +519,22 @@ impl LocalTransaction {
                 self.used_bytes = Some(shared.state.used_bytes());
                 self.check_room(self.buffer.net_bytes())?;
             }
-            *tally += std::mem::take(&mut shared.uncounted);
+            ready.tally += std::mem::take(&mut shared.uncounted);
         }
         let writes = self.buffer.flatten();
         let plain = writes.runs.is_empty()
             && writes.discards.is_empty()
             && !writes.changes_schema
             && writes.memory.last_key_value().is_none_or(|(index, _)| !index.is_overflow());
-        let commit = writes.to_commit(*tally);
+        let commit = writes.to_commit(ready.tally);
         self.leader.meter().count_rows(commit.writes.len());
         let entry = format::encode(&match self.enlisted {
-            true => Command::new_commit(timestamp, commit),
+            true => Command::new_commit(ready.timestamp, commit),
             false => self.leader.local_commit(commit),
         });
         self.leader.meter().bill(self.account, entry.len());
         let applied = {
-            let mut shared = self.leader.lock()?;
-            shared.check_unwounded(self.owner)?;
-            shared.check_certified(self.owner)?;
+            let shared = self.leader.lock_to_log(self.owner)?;
             let has_passed = !has_gate || shared.barriers.is_inside(self.owner);
             let mut shared = uphold(shared, has_passed, "H4: a commit has not passed the gate");
             let lends = plain && entry.len() <= LENDER_BYTES_MAX && has_gate;

@@ -13,7 +13,7 @@ use rookery_kv::{
 };
 use rookery_partitioner::trace::Act;
 use rookery_sql::TransactionState;
-use rookery_transaction::CommitRecord;
+use rookery_transaction::ReadyCommit;
 use rookery_value::Value;
 use rookery_value::key::{self, Order};
 
@@ -71,12 +71,16 @@ impl Traced {
         }
     }
 
+    /// One that writes has been made `ready`.
     pub async fn commit(
         &mut self,
-        receipt: Option<CommitRecord>,
+        ready: Option<ReadyCommit>,
         state: &TransactionState,
     ) -> Result<()> {
-        self.inner.commit(receipt).await?;
+        match ready {
+            Some(ready) => self.inner.commit_ready(ready).await?,
+            None => self.inner.commit(None).await?,
+        }
         if let Some((sample, (version, catalog))) =
             self.sample.take().zip(state.committed_catalog())
         {

@@ -12,8 +12,8 @@ use rookery_kv::{
 };
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{
-    CommitRecord, CommitToken, CopyBatch, CopyStream, Counters, Leader, MovePriority, ShadowStep,
-    Shadowing, Tally,
+    CommitRecord, CommitToken, CopyBatch, CopyStream, Counters, Leader, MovePriority, ReadyCommit,
+    ShadowStep, Shadowing, Tally,
 };
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
@@ -102,7 +102,10 @@ fn a_commit_does_not_wait_for_ever_for_a_lane_that_is_stuck() {
         stuck.insert(IndexId(99), b"stuck", cells::single(b"row")).await.unwrap();
         let owner = stuck.owner();
         stuck
-            .prepare(vec![HOME, PartitionId(99)], None, Tally::default(), receipt(1))
+            .prepare(
+                ReadyCommit::received(None, Tally::default(), receipt(1)),
+                vec![HOME, PartitionId(99)],
+            )
             .await
             .unwrap();
         let commit = fleet.outside.timeout(Duration::from_secs(12), next.commit(receipt(2)));
@@ -119,7 +122,13 @@ fn a_new_leader_starts_with_unfinished_commits_inside_its_gate() {
         let mut writer = leader(&fleet).await.begin(None).unwrap();
         let owner = writer.owner();
         writer.insert(index, key, cells::single(b"row")).await.unwrap();
-        writer.prepare(vec![HOME, PartitionId(99)], None, Tally::default(), None).await.unwrap();
+        writer
+            .prepare(
+                ReadyCommit::received(None, Tally::default(), None),
+                vec![HOME, PartitionId(99)],
+            )
+            .await
+            .unwrap();
         fleet.crash(0);
 
         let heir = leader(&fleet).await;
@@ -369,7 +378,7 @@ fn a_report_counts_a_commit_that_is_prepared_and_about_to_be_decided() {
         let (writer, tally) =
             (leader.begin(None).unwrap(), Tally { committed: 1, ..Tally::default() });
         let owner = writer.owner();
-        writer.prepare(vec![HOME], None, tally, None).await.unwrap();
+        writer.prepare(ReadyCommit::received(None, tally, None), vec![HOME]).await.unwrap();
         let deciding = async {
             fleet.outside.sleep(Duration::from_millis(50)).await;
             leader.decide(owner, true).await.unwrap();
@@ -386,7 +395,10 @@ fn the_status_of_a_prepared_transaction_waits_for_its_decision() {
         let leader = leader(&fleet).await;
         let mut writer = leader.begin(None).unwrap();
         let (owner, id) = (writer.owner(), writer.id().await.unwrap());
-        writer.prepare(vec![HOME], None, Tally::default(), None).await.unwrap();
+        writer
+            .prepare(ReadyCommit::received(None, Tally::default(), None), vec![HOME])
+            .await
+            .unwrap();
         let deciding = async {
             fleet.outside.sleep(Duration::from_millis(50)).await;
             leader.decide(owner, true).await.unwrap();
@@ -405,7 +417,13 @@ fn nowait_takes_no_stuck_commit_for_a_holder() {
         let mut writer = leader(&fleet).await.begin(None).unwrap();
         let owner = writer.owner();
         writer.insert(ROWS, b"stuck", cells::single(b"row")).await.unwrap();
-        writer.prepare(vec![HOME, PartitionId(99)], None, Tally::default(), None).await.unwrap();
+        writer
+            .prepare(
+                ReadyCommit::received(None, Tally::default(), None),
+                vec![HOME, PartitionId(99)],
+            )
+            .await
+            .unwrap();
         let try_lock = async || {
             let leader = leader(&fleet).await;
             leader.open().await.unwrap();
@@ -432,7 +450,13 @@ fn a_layout_is_not_resolved_while_a_change_of_schema_is_prepared() {
         let mut writer = leader.begin(None).unwrap();
         let owner = writer.owner();
         writer.insert(IndexId::CATALOG, b"table", cells::single(b"entry")).await.unwrap();
-        writer.prepare(vec![home, PartitionId(99)], None, Tally::default(), None).await.unwrap();
+        writer
+            .prepare(
+                ReadyCommit::received(None, Tally::default(), None),
+                vec![home, PartitionId(99)],
+            )
+            .await
+            .unwrap();
         let resolve = || {
             let (voters, nonce) = (voters.clone(), leader.tenant().unwrap());
             let resolved = fleet.on(3, move |node| async move {

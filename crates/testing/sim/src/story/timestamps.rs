@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rookery_kv::{Access, IndexId, Sees, Transaction, cells};
 use rookery_layout::PartitionId;
-use rookery_transaction::{Leader, LocalTransaction, Tally};
+use rookery_transaction::{Leader, LocalTransaction, ReadyCommit, Tally};
 
 use super::handovers::leader;
 use super::inside::once;
@@ -64,7 +64,10 @@ fn a_snapshot_waits_for_an_earlier_commit_while_later_ones_go_on() {
         let first = leader(&fleet, 0).await;
         let (earlier, timestamp) = (writer(&first, "earlier").await, first.clock() + 3600 * SECOND);
         let (owner, writers) = (earlier.owner(), vec![HOME, PartitionId(99)]);
-        earlier.prepare(writers, Some(timestamp), Tally::default(), None).await.unwrap();
+        earlier
+            .prepare(ReadyCommit::received(Some(timestamp), Tally::default(), None), writers)
+            .await
+            .unwrap();
         let leader = fail_over(&fleet, 0).await;
 
         let mut reader = leader.begin(None).unwrap();

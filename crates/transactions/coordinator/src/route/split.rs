@@ -13,7 +13,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, Owners, PartitionId, Placement};
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, unless_moved};
+use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, ReadyCommit, unless_moved};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
@@ -50,7 +50,6 @@ pub(crate) struct SplitTransaction {
     /// When it began, until the throttle of a move has let it write.
     unadmitted_since: Option<Moment>,
     lock_timeout: Option<Duration>,
-    has_passed_gate: bool,
     pub owner: GlobalTxnId,
     pub wrote: bool,
     pub read_only: bool,
@@ -118,7 +117,6 @@ impl SplitTransaction {
             owner: branches.terms.owner,
             unadmitted_since: Some(branches.terms.began),
             lock_timeout: None,
-            has_passed_gate: false,
             cell: branches.enrol(),
             coordinator,
             site,
@@ -328,28 +326,23 @@ impl SplitTransaction {
         Ok((branches, &mut self.router))
     }
 
-    /// Its growth is judged as it passes the gate, and it may already have done so by the former size.
     pub fn set_size(&mut self, size_bytes: u64) {
-        if self.growth.set_size(size_bytes) {
-            self.has_passed_gate = false;
-        }
+        self.growth.set_size(size_bytes);
     }
 
-    pub async fn pass_gate(&mut self) -> kv::Result<()> {
-        if !self.has_passed_gate {
-            self.growth.check(&self.coordinator, &self.site).await?;
-            if self.growth.take_disk_check(true) {
-                Box::pin(self.branches().await?.check_disks(true)).await?;
-            }
-            self.branches().await?.pass_gate().await?;
-            self.has_passed_gate = true;
+    pub async fn ready_to_commit(
+        &mut self,
+        receipt: Option<CommitRecord>,
+    ) -> kv::Result<ReadyCommit> {
+        self.growth.check(&self.coordinator, &self.site).await?;
+        if self.growth.take_disk_check(true) {
+            Box::pin(self.branches().await?.check_disks(true)).await?;
         }
-        Ok(())
+        self.branches().await?.ready_to_commit(receipt).await
     }
 
-    pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        self.pass_gate().await?;
-        self.branches().await?.commit(receipt).await?;
+    pub async fn commit_ready(&mut self, ready: ReadyCommit) -> kv::Result<()> {
+        self.branches().await?.commit_ready(ready).await?;
         for (index, key, at) in &self.router.new_keys {
             self.site.ceilings.maps.report(&self.router.layout, (*index, key), *at);
         }

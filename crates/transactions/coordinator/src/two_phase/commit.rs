@@ -24,8 +24,8 @@ use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use rookery_transaction::{
-    AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, Standing, Tally, Timestamp,
-    unless_moved,
+    AnchorGuard, CommitRecord, GlobalTxnId, Leader, LocalTransaction, ReadyCommit, Standing, Tally,
+    Timestamp, unless_moved,
 };
 use tokio::sync::oneshot;
 
@@ -43,52 +43,59 @@ struct ParallelCommit {
     here: LocalTransaction,
     others: Vec<(PartitionId, NodeId)>,
     anchor_guard: Option<AnchorGuard>,
-    timestamp: Timestamp,
-    tally: Tally,
-    receipt: Option<CommitRecord>,
+    ready: ReadyCommit,
     budget: Option<Budget>,
 }
 
 impl Branches {
     /// Steps 1 and 2, for a caller that may give up until they are done.
-    pub async fn pass_gate(&mut self) -> kv::Result<()> {
-        if self.mode != Mode::Writing || self.members.values().all(|member| !member.wrote) {
-            return Ok(());
+    pub async fn ready_to_commit(
+        &mut self,
+        receipt: Option<CommitRecord>,
+    ) -> kv::Result<ReadyCommit> {
+        let (anchor, writes) = (self.anchor(), self.members.values().any(|member| member.wrote));
+        if writes {
+            self.flush().await?;
+            // With every write undone the anchor logs nothing, and then its commit proves nothing.
+            let logs_nothing =
+                self.members_that(|it, member| it != anchor && member.wrote).is_empty()
+                    && !self.here()?.has_writes();
+            // One that is no writer writes only its own id, on which nothing that it read depends.
+            if logs_nothing || self.mode != Mode::Writing {
+                self.confirm().await?;
+            }
         }
-        self.flush().await?;
-        self.anchor_guard.as_ref().expect("it is not doomed").pass_gate().await
+        let tally = self.final_tally();
+        let gate = (writes && self.mode == Mode::Writing)
+            .then(|| self.anchor_guard.as_ref().expect("it is not doomed"));
+        let heard = self.members.values().map(|member| member.clock).max();
+        let heard = heard.filter(|_| writes);
+        ReadyCommit::at_anchor(&self.terms.site.leader, gate, heard, tally, receipt).await
     }
 
-    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
+    /// All five steps, for one that nobody can have overtaken.
     pub async fn commit(&mut self, receipt: Option<CommitRecord>) -> kv::Result<()> {
-        let (anchor, tally) = (self.anchor(), self.final_tally());
-        self.terms.site.leader.meter().count_crossings(tally.cross_partition);
+        let ready = self.ready_to_commit(receipt).await?;
+        self.commit_ready(ready).await
+    }
+
+    /// Steps 3 to 5. Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
+    pub async fn commit_ready(&mut self, ready: ReadyCommit) -> kv::Result<()> {
+        let anchor = self.anchor();
+        self.terms.site.leader.meter().count_crossings(ready.tally().cross_partition);
         if self.members.values().all(|member| !member.wrote) {
             self.confirm().await?;
-            self.terms.site.leader.count(tally);
+            self.terms.site.leader.count(ready.tally());
             return Ok(());
         }
-        self.flush().await?;
-        // With every write undone the anchor logs nothing, and then its commit proves nothing.
-        if self.members_that(|it, member| it != anchor && member.wrote).is_empty()
-            && !self.here()?.has_writes()
-        {
-            self.confirm().await?;
-        }
-        // Otherwise all that it writes is its own id, on which nothing that it read depends.
-        let timestamp;
         if self.mode == Mode::Writing {
-            self.anchor_guard.as_ref().expect("it is not doomed").pass_gate().await?;
-            timestamp = self.take_timestamp();
+            let timestamp = timestamp_of(&ready);
             let read =
                 self.members_that(|it, member| it != anchor && member.touched && !member.wrote);
             for (_, member) in self.members.iter_mut().filter(|(it, _)| read.contains(it)) {
                 member.queue.push(Op::AdvanceClock(timestamp));
             }
             self.broadcast(&read, Op::Reconfirm).await?;
-        } else {
-            self.confirm().await?;
-            timestamp = self.take_timestamp();
         }
         self.members_that(|it, member| it != anchor && !member.wrote)
             .into_iter()
@@ -107,27 +114,13 @@ impl Branches {
         // A leader takes up a new layout only from a prepared commit, even with nobody else to ask.
         if others.is_empty() && self.terms.version.is_some() {
             anchor_guard.into_iter().for_each(|anchor_guard| here.pin_anchor(anchor_guard));
-            return here.commit_counting(receipt, tally, Some(timestamp)).await;
+            return here.commit_ready(ready).await;
         }
         let (coordinator, (told, outcome)) = (self.terms.coordinator.clone(), oneshot::channel());
         let budget = Budget::current();
-        let round = ParallelCommit {
-            coordinator,
-            here,
-            others,
-            anchor_guard,
-            timestamp,
-            tally,
-            receipt,
-            budget,
-        };
+        let round = ParallelCommit { coordinator, here, others, anchor_guard, ready, budget };
         self.terms.coordinator.env.spawn(round.run(told));
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
-    }
-
-    fn take_timestamp(&self) -> Timestamp {
-        let heard = self.members.values().map(|member| member.clock).max();
-        self.terms.site.leader.next_timestamp(heard.expect("the anchor is a member"))
     }
 
     fn final_tally(&self) -> Tally {
@@ -145,21 +138,16 @@ impl Branches {
     }
 }
 
+fn timestamp_of(ready: &ReadyCommit) -> Timestamp {
+    ready.timestamp().expect("TIME-1: a commit across partitions has no timestamp")
+}
+
 impl ParallelCommit {
     async fn run(self, told: oneshot::Sender<kv::Result<()>>) {
-        let ParallelCommit {
-            coordinator,
-            here,
-            others,
-            anchor_guard,
-            timestamp,
-            tally,
-            receipt,
-            budget,
-        } = self;
+        let ParallelCommit { coordinator, here, others, anchor_guard, ready, budget } = self;
         let (leader, owner) = (here.leader().clone(), here.owner());
         let writers: Vec<_> = others.iter().map(|it| it.0).chain([owner.anchor]).collect();
-        let request = Request::PrepareAt(owner, writers.clone(), timestamp);
+        let request = Request::PrepareAt(owner, writers.clone(), timestamp_of(&ready));
         let remote = join_all(others.iter().map(async |&(partition, node)| {
             match coordinator.ask_at(node, partition, &request).await {
                 Ok(prepared) => prepared,
@@ -167,7 +155,7 @@ impl ParallelCommit {
                 Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
             }
         }));
-        let local = pin!(here.prepare(writers.clone(), Some(timestamp), tally, receipt));
+        let local = pin!(here.prepare(ready, writers.clone()));
         let local = pin!(charge(budget, local));
         let (remote, local) = futures::join!(remote, coordinator.env.contain(local));
         let local = local.unwrap_or(Err(kv::Error::OutcomeUnknown));

@@ -15,7 +15,7 @@ use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
     CopyBatch, CopyStream, Counters, Drawn, Forwarded, GlobalTxnId, IndexKey, Leader, MovePriority,
-    Returned, Shadowing, Tally, Timestamp, YieldRequest,
+    ReadyCommit, Returned, Shadowing, Tally, Timestamp, YieldRequest,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -388,8 +388,8 @@ async fn prepare(
 ) -> kv::Result<()> {
     let budget = site.budget_of(owner);
     let transaction = site.take_guest(owner).ok_or(kv::Error::LeaderLost)?;
-    charge(budget, pin!(transaction.prepare(writers, Some(timestamp), Tally::default(), None)))
-        .await
+    let ready = ReadyCommit::received(Some(timestamp), Tally::default(), None);
+    charge(budget, pin!(transaction.prepare(ready, writers))).await
 }
 
 pub(crate) async fn charge<F: Future>(budget: Option<Budget>, work: Pin<&mut F>) -> F::Output {

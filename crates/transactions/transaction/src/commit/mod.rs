@@ -7,3 +7,4 @@ pub mod early_release;
 pub mod expiry;
 pub mod outcome;
 pub mod prepared;
+pub mod ready;

@@ -20,7 +20,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Layout, PartitionId};
 use rookery_multiraft::{
-    Change, Command, Commit, Part, Shadowing, Tally, Timestamp, Write, index_at_rest,
+    Change, Command, Commit, Part, Shadowing, Timestamp, Write, index_at_rest,
 };
 use rookery_runtime::{Moment, format};
 use rookery_storage::{Log, Store};
@@ -35,7 +35,7 @@ use crate::locks::LockRequest;
 use crate::reading::read::Reader;
 use crate::transfer::succession::OpenPart;
 use crate::transfer::venue::Venue;
-use crate::{CommitRecord, GlobalTxnId, Leader, LocalTransaction};
+use crate::{GlobalTxnId, Leader, LocalTransaction, ReadyCommit};
 
 pub(crate) const PREPARED: IndexId = IndexId(7);
 /// A larger commit is taken to write everywhere.
@@ -134,39 +134,34 @@ impl LocalTransaction {
     /// Any error but [`kv::Error::OutcomeUnknown`] means that this partition will never prepare.
     pub async fn prepare(
         mut self,
+        ready: ReadyCommit,
         writers: Vec<PartitionId>,
-        timestamp: Option<Timestamp>,
-        tally: Tally,
-        receipt: Option<CommitRecord>,
     ) -> kv::Result<()> {
-        self.prepare_in_place(writers, timestamp, tally, receipt).await
+        self.prepare_in_place(ready, writers).await
     }
 
     pub(crate) async fn prepare_in_place(
         &mut self,
+        mut ready: ReadyCommit,
         writers: Vec<PartitionId>,
-        timestamp: Option<Timestamp>,
-        tally: Tally,
-        mut receipt: Option<CommitRecord>,
     ) -> kv::Result<()> {
         let venue = match self.venue() {
             Venue::Here(()) => {
-                let tried = self.prepare_here(&writers, timestamp, tally, &mut receipt).await;
+                let tried = self.prepare_here(&mut ready, &writers).await;
                 self.venue_after(tried)?
             }
             elsewhere => elsewhere,
         };
         let Venue::StandIn(stand_in) = venue else { return Ok(()) };
-        Box::pin(self.forward_commit(stand_in, Some(writers), receipt, tally, timestamp)).await
+        Box::pin(self.forward_commit(stand_in, ready, Some(writers))).await
     }
 
     async fn prepare_here(
         &mut self,
+        ready: &mut ReadyCommit,
         writers: &[PartitionId],
-        timestamp: Option<Timestamp>,
-        tally: Tally,
-        receipt: &mut Option<CommitRecord>,
     ) -> kv::Result<()> {
+        let ReadyCommit { timestamp, tally, ref mut receipt } = *ready;
         let (leader, owner, id) =
             (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(self));
         assert!(writers.contains(&leader.partition()), "COMMIT-3: a writer is not listed");
@@ -206,9 +201,7 @@ impl LocalTransaction {
         // Its decision will log the writes again.
         leader.meter().bill(self.account(), 2 * command.len());
         let applied = {
-            let mut shared = leader.lock()?;
-            shared.check_unwounded(owner)?;
-            shared.check_certified(owner)?;
+            let shared = leader.lock_to_log(owner)?;
             let is_first = shared.transactions.open.contains_key(&owner)
                 && !shared.prepared.contains_key(&owner);
             let is_fenced = !changes_layout || shared.barriers.is_drained_by(owner);

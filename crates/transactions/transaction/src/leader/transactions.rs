@@ -7,6 +7,7 @@ use rookery_kv::{self as kv, TransactionId};
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::RunId;
 use rookery_runtime::Moment;
+use rookery_runtime::panic::MutexGuard;
 
 use super::{Leader, Shared};
 use crate::locks::LockRequest;
@@ -55,16 +56,19 @@ impl Shared {
     pub fn heal(&mut self, owner: GlobalTxnId) {
         self.transactions.wounded.remove(&owner);
     }
-
-    /// OVERTAKE-3 and OVERTAKE-4.
-    pub fn check_certified(&mut self, owner: GlobalTxnId) -> kv::Result<()> {
-        let (among_writers, is_upgrade, other_statement) = (false, false, None);
-        let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
-        self.locks.bar_overtaking(owner).map_err(|_| deadlock)
-    }
 }
 
 impl Leader {
+    /// For the commit or the prepare of `owner`, which must not have been aborted. OVERTAKE-3 and OVERTAKE-4.
+    pub(crate) fn lock_to_log(&self, owner: GlobalTxnId) -> kv::Result<MutexGuard<'_, Shared>> {
+        let mut shared = self.lock()?;
+        shared.check_unwounded(owner)?;
+        let (among_writers, is_upgrade, other_statement) = (false, false, None);
+        let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
+        shared.locks.bar_overtaking(owner).map_err(|_| deadlock)?;
+        Ok(shared)
+    }
+
     /// Begins a transaction that has nothing to do with other partitions, whatever the layout.
     /// `account` is whom to charge, or `None` for Rookery's own work.
     pub fn begin(self: &Arc<Self>, account: Option<Account>) -> kv::Result<LocalTransaction> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::PartitionId;
-use rookery_multiraft::{Tally, Timestamp, View};
+use rookery_multiraft::View;
 use rookery_runtime::format;
 
 use crate::commit::outcome::{LANES, TRANSACTIONS};
@@ -14,7 +14,7 @@ use crate::transfer::forwarded::{ForwardedCommit, LockManner};
 use crate::transfer::forwarding::Until;
 use crate::transfer::proxy::StandInProxy;
 use crate::transfer::venue::{Venue, unless_moved};
-use crate::{CommitRecord, GlobalTxnId, LocalTransaction};
+use crate::{GlobalTxnId, LocalTransaction, ReadyCommit};
 
 /// Unique ids are fetched this many at a time, and again when half are used.
 const IDS_FETCHED: u32 = 1 << 17;
@@ -199,10 +199,8 @@ impl LocalTransaction {
     pub(crate) async fn forward_commit(
         &mut self,
         stand_in: StandInProxy,
+        ReadyCommit { timestamp, tally, receipt }: ReadyCommit,
         writers: Option<Vec<PartitionId>>,
-        receipt: Option<CommitRecord>,
-        tally: Tally,
-        timestamp: Option<Timestamp>,
     ) -> kv::Result<()> {
         let size_bytes = self.used_bytes.and(self.account).map(|it| it.quota.size_bytes);
         let room = size_bytes.map(|size_bytes| (self.buffer.net_bytes(), size_bytes));

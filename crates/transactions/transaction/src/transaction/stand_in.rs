@@ -37,7 +37,7 @@ use crate::transfer::forwarded::{
 use crate::transfer::succession::{CarriedTransaction, OpenPart, StandInTerms};
 use crate::transfer::venue::{HANDED_OVER, unless_moved};
 use crate::writing::buffer::{Pending, Run};
-use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction};
+use crate::{AnchorGuard, GlobalTxnId, Leader, LocalTransaction, ReadyCommit};
 
 /// STAND-IN-2.
 const LEASE: Duration = Duration::from_secs(3);
@@ -441,12 +441,16 @@ impl StandIn {
             at.used_bytes = Some(at.state.used_bytes());
             at.set_size(size_bytes);
         }
+        let ready = ReadyCommit::received(*timestamp, commit.tally, receipt.clone());
         let Some(writers) = writers.clone() else {
             self.anchor_guard.take().into_iter().for_each(|it| at.pin_anchor(it));
-            return at.commit_counting(receipt.clone(), commit.tally, *timestamp).await;
+            // Its caller passed none if it gave up asking to write, and has only an id.
+            if let Some(gate) = at.gate() {
+                gate.pass_gate().await?;
+            }
+            return at.commit_ready(ready).await;
         };
-        let prepared =
-            at.prepare_in_place(writers, *timestamp, commit.tally, receipt.clone()).await;
+        let prepared = at.prepare_in_place(ready, writers).await;
         self.anchor_guard.take().into_iter().for_each(AnchorGuard::leave_once_settled);
         prepared
     }

@@ -21,6 +21,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Repair, draining and moving are one mechanism](repair.md)
 - [Handing over without a pause, and without losing a reader](handing-over.md)
 - [Carrying open transactions to the next leader](carrying-transactions.md)
+- [One seam for a carried transaction](one-seam.md)
 - [Checking copies: replicas against each other, and a move against its source](checking-copies.md)
 - [What a node does about a flipped bit](rot.md)
 - [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)

@@ -313,6 +313,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A body named a constraint by its text](body-named-a-constraint-by-text.md)
 - [A write that a trigger cancelled hid the next write of its row](cancelled-write-hid-the-next.md)
 - [What a carried transaction did only at its former leader](carried-transaction-behaved-otherwise.md)
+- [After a move, a session's advisory lock was still held when its client heard that it was free](session-lock-outlasted-its-answer.md)
 - [A setting that was first made in a block whose error was caught was forgotten](caught-setting-was-forgotten.md)
 - [A condition that tells equal keys apart cut groups and windows](condition-cut-groups.md)
 - [COPY ignored its ENCODING](copy-ignored-its-encoding.md)

@@ -16,10 +16,10 @@
 //!     one. If it leaves their anchor out, they follow as in A5. That needs format 7.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
 use rookery_coordinator::{AdvisoryWaitEdge, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
@@ -65,7 +65,12 @@ struct Holding {
 }
 
 /// Keeps a lock for as long as it lives.
-pub(crate) type Holder = Arc<Listed<tokio::sync::Mutex<TenantTransaction>>>;
+pub(crate) type Holder = Arc<HoldingTransaction>;
+type HoldingTransaction = Listed<tokio::sync::Mutex<TenantTransaction>>;
+
+/// FORWARD-4. Holders that may be about to go, each with the end of its stand-in if it was carried.
+#[derive(Default)]
+pub(crate) struct Freeing(Vec<(Weak<HoldingTransaction>, OptionFuture<BoxFuture<'static, ()>>)>);
 
 /// By key, the session's locks that its transaction has asked for too, whether each is shared, and
 /// how many it had asked for before.
@@ -87,6 +92,29 @@ pub(crate) struct AdvisoryLocks<'a> {
     pub repetition: Repetition,
     /// The session's own transaction, once the step has it, and the leader that it began at.
     pub transaction: Option<(GlobalTxnId, Arc<Leader>)>,
+}
+
+impl Freeing {
+    fn watch<'a>(&mut self, holders: impl Iterator<Item = &'a Holder>) {
+        let end = |it: &Holder| Some((Arc::downgrade(it), it.try_lock().ok()?.await_end()));
+        self.0.extend(holders.filter_map(end));
+    }
+
+    pub fn watch_held(&mut self, holdings: &Holdings) {
+        self.watch(holdings.keys.values().map(|it| &it.transaction));
+    }
+
+    pub fn watch_prolonged(&mut self, prolonged: &Prolonged) {
+        self.watch(prolonged.values().map(|it| &it.0));
+    }
+
+    /// Until the locks of those that have gone are free.
+    pub async fn wait(self) {
+        if !self.0.is_empty() {
+            let gone = self.0.into_iter().filter(|it| it.0.strong_count() == 0);
+            join_all(gone.map(|it| it.1)).await;
+        }
+    }
 }
 
 impl Holdings {
@@ -131,6 +159,12 @@ impl Holdings {
 }
 
 impl Backend {
+    pub(crate) async fn unlock(&self, session: u64) {
+        let mut freeing = Freeing::default();
+        self.open_txns.take_locks(session).inspect(|it| freeing.watch_held(it));
+        freeing.wait().await;
+    }
+
     /// A5.
     pub(crate) async fn adopt_locks(
         &self,

@@ -204,7 +204,7 @@ impl LeaderService for Backend {
                     }
                     Action::Cancel(step) => self.stop(account, step, Budget::cancel),
                     Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
-                    Action::Unlock { session } => drop(self.open_txns.take_locks(session)),
+                    Action::Unlock { session } => Box::pin(self.unlock(session)).await,
                     Action::ListMovedLocks { session } => {
                         reply = format::encode(&self.open_txns.moved_locks(session))
                     }

@@ -19,7 +19,7 @@ use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX, Rea
 use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use crate::Backend;
-use crate::advisory::{AdvisoryLocks, Prolonged};
+use crate::advisory::{AdvisoryLocks, Freeing, Prolonged};
 use crate::consent::Consent;
 use crate::contention::Predictor;
 use crate::owners::Listed;
@@ -62,6 +62,8 @@ struct Draft {
     is_committing: bool,
     /// FORWARD-4. If the transaction was carried, it resolves once its end has freed its locks.
     freed: OptionFuture<futures::future::BoxFuture<'static, ()>>,
+    /// The same for its session's advisory locks.
+    freeing: Freeing,
 }
 
 impl Draft {
@@ -76,6 +78,7 @@ impl Draft {
             began,
             is_committing: false,
             freed: None.into(),
+            freeing: Freeing::default(),
         }
     }
 
@@ -181,9 +184,12 @@ impl Backend {
     }
 
     pub(crate) async fn roll_back(&self, open: Box<Open>) {
-        let ended = open.leader.await_stand_in(open.kv.owner(), rookery_transaction::Until::Ended);
+        let ended = open.kv.await_end();
+        let mut freeing = Freeing::default();
+        freeing.watch_prolonged(&open.prolonged);
         self.shares.free(&open.budget.clone(), || drop(open)).await;
         ended.await;
+        freeing.wait().await;
     }
 
     /// [`crate::protocol::Action::Undo`].
@@ -192,11 +198,14 @@ impl Backend {
         let budget = open.budget.clone();
         let is_timely = open.last_step.number <= last_step.number;
         if let Some(savepoint) = open.savepoints.get(depth).filter(|_| is_timely) {
+            let mut freeing = Freeing::default();
+            freeing.watch_prolonged(&open.prolonged);
             savepoint.free_prolonged(&mut open.prolonged);
             budget.charge(|| savepoint.sql.undo_locks_and_writes(open.kv.kv()));
             open.savepoints.truncate(depth + 1);
             // A transaction that this finds to be lost says so at its next step.
             self.env.timeout(UNDO_MAX, open.kv.send_marks()).await.ok();
+            freeing.wait().await;
         }
         self.open_txns.put(transaction, open);
     }
@@ -261,7 +270,7 @@ impl Backend {
             let conclusion = pin!(self.conclude(&mut advisory_locks, step, &mut draft));
             self.env.contain(conclusion).await
         };
-        let Draft { mut reply, wire, is_committing, freed, .. } = draft;
+        let Draft { mut reply, wire, is_committing, freed, mut freeing, .. } = draft;
         match ending {
             Ok(Ok(())) => reply.wire = wire.into(),
             Ok(Err(failure)) => reply = *failure,
@@ -275,9 +284,12 @@ impl Backend {
         }
         reply.effects.refused |= advisory_locks.repetition == Repetition::Barred;
         let is_told = reply.effects.holds_locks.is_some();
+        advisory_locks.holdings.iter().for_each(|it| freeing.watch_held(it));
         if let Some(holdings) = advisory_locks.holdings.and_then(|it| it.settle(is_told)) {
             self.open_txns.put_locks(session, holdings);
         }
+        drop(advisory_locks.prolonged);
+        freeing.wait().await;
         // Or the writers that wait for a copy would slow it down.
         if !leader.is_throttled() {
             self.pace.observe(self.env.now() - began);
@@ -429,7 +441,7 @@ impl Backend {
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
-        Draft { reply, wire, began, freed, .. }: &mut Draft,
+        Draft { reply, wire, began, freed, freeing, .. }: &mut Draft,
     ) -> Result<Box<Open>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
         let begins = step.transaction.is_none();
@@ -441,7 +453,8 @@ impl Backend {
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
-        *freed = leader.await_stand_in(owner, rookery_transaction::Until::Ended);
+        *freed = open.kv.await_end();
+        freeing.watch_prolonged(&open.prolonged);
         advisory_locks.prolonged = std::mem::take(&mut open.prolonged);
         let _bond = advisory_locks.attend(owner, leader.clone());
         let mut session = Session::new(&*self.env, &step.session, advisory_locks)?;
@@ -498,8 +511,7 @@ impl Backend {
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
                 reply.effects.holds_locks = advisory_locks.holds_any();
                 reply.effects.lingers = open.kv.is_split() && result.is_ok();
-                reply.effects.has_run_statement = open.has_run_statement;
-                reply.result = result;
+                (reply.result, reply.effects.has_run_statement) = (result, open.has_run_statement);
                 Ok(open)
             }
         }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
-    PresentLeaders, ReadyCommit, Returned,
+    PresentLeaders, ReadyCommit, Returned, Until,
 };
 
 use crate::route::router::AnchorChoice;
@@ -441,6 +441,15 @@ impl TenantTransaction {
             Kind::Whole(whole) => whole.owner(),
             Kind::Split(split) => split.owner,
         }
+    }
+
+    /// FORWARD-4. If it was carried, this resolves once it has been dropped, and its stand-in has ended.
+    pub fn await_end(&self) -> OptionFuture<BoxFuture<'static, ()>> {
+        let leader = match &self.kind {
+            Kind::Whole(whole) => whole.leader(),
+            Kind::Split(split) => &split.site.leader,
+        };
+        leader.await_stand_in(self.owner(), Until::Ended)
     }
 
     pub fn is_split(&self) -> bool {

@@ -34,7 +34,7 @@ const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 pub(crate) struct SplitTransaction {
     cell: Arc<SharedBranches>,
     coordinator: Arc<Coordinator>,
-    site: Arc<CoordinatorState>,
+    pub site: Arc<CoordinatorState>,
     router: Router,
     /// What was asked for without waiting, and goes to the party before anything else does.
     unsent: VecDeque<Unsent>,

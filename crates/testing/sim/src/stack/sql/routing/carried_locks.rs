@@ -91,6 +91,19 @@ stories! {
         a: COMMIT
         b: SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED; COMMIT => 1 2 3 4"
 
+    a_sessions_locks_are_free_once_their_client_has_heard_so:
+        "a: SELECT FROM generate_series(1, 4) n, pg_advisory_lock(n)
+        a: SELECT pg_advisory_unlock(1) => t
+        b: SELECT pg_try_advisory_xact_lock(1) => t
+        a: BEGIN; SELECT FROM pg_advisory_xact_lock(2), pg_advisory_unlock(2)
+        a: SAVEPOINT s; SELECT FROM pg_advisory_xact_lock(3), pg_advisory_unlock(3)
+        a: ROLLBACK TO s
+        b: SELECT pg_try_advisory_xact_lock(3) => t
+        a: ROLLBACK
+        b: SELECT pg_try_advisory_xact_lock(2) => t
+        a: DISCARD ALL
+        b: SELECT pg_try_advisory_xact_lock(4) => t"
+
     a_sequence_goes_on_from_where_it_was_set:
         "a: BEGIN; UPDATE t SET v = 1 WHERE id = 1; SELECT nextval('ticket') > 0 => t
         b: BEGIN; UPDATE t SET v = 1 WHERE id = 2; SELECT nextval('ticket') > 0 => t

@@ -554,6 +554,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A cancelled write destroyed an older cursor](cancelled-write-destroyed-a-cursor.md)
 - [A second move aborted a carried read if another table had just changed](carried-read-minded-unrelated-ddl.md)
 - [A carried transaction that reloaded a table asked its stand-in about each row](carried-reload-asked-for-each-row.md)
+- [A carried transaction planned without statistics](carried-transaction-had-no-sample.md)
 - [A change of cells lost open transactions and listeners](change-of-cells-lost-open-transactions.md)
 - [The archive's check woke tenants as soon as the place for backups was back](check-woke-tenants-as-the-archive-returned.md)
 - [A compaction emptied a tenant's share of the cache](compaction-emptied-a-share-of-the-cache.md)

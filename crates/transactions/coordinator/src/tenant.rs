@@ -11,7 +11,7 @@ use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
-    PresentLeaders, ReadyCommit, Returned, Until,
+    PresentLeaders, ReadyCommit, Returned, SAMPLE_RUNS, Until,
 };
 
 use crate::route::router::AnchorChoice;
@@ -153,6 +153,14 @@ impl PresentLeaders for Coordinator {
         state: kv::SequenceState,
     ) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move { self.ask(partition, &Request::SequenceSet(id, state)).await })
+    }
+
+    fn sample(
+        &self,
+        partition: PartitionId,
+        index: IndexId,
+    ) -> BoxFuture<'_, kv::Result<Vec<kv::sample::SampledRun>>> {
+        Box::pin(self.sample_at(partition, index, SAMPLE_RUNS))
     }
 
     fn forward(

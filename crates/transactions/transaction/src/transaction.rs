@@ -1423,7 +1423,7 @@ impl Transaction for LocalTransaction {
 
     fn sample(&mut self, index: IndexId, _everywhere: bool) -> BoxFuture<'_, kv::sample::Sample> {
         Box::pin(async move {
-            let runs = self.leader.sample(index, crate::SAMPLE_RUNS).await.unwrap_or_default();
+            let runs = self.leader.sample_for_a_plan(index).await;
             kv::sample::Sample { runs, is_partial: false }
         })
     }

@@ -41,21 +41,26 @@ impl Coordinator {
     ) -> Sample {
         let is_copied = layout.is_copied(index);
         if is_copied || !everywhere {
-            let runs = site.leader.sample(index, SAMPLE_RUNS).await.unwrap_or_default();
+            let runs = site.leader.sample_for_a_plan(index).await;
             return Sample { runs, is_partial: !is_copied };
         }
         let owners = layout.owners_of_range(index, &KeyRange::ALL);
         let asked = owners.iter().step_by(owners.len().div_ceil(SAMPLED_PARTITIONS_MAX));
         let runs = (SAMPLE_RUNS / owners.len()).max(PARTITION_RUNS_MIN);
-        let request = Request::Sample(index, runs as u32);
-        let asks = Vec::from_iter(asked.map(|&it| {
-            self.env.timeout(SAMPLE_WAIT_MAX, self.ask::<Vec<SampledRun>>(it, &request))
-        }));
+        let asks = Vec::from_iter(asked.map(|&it| self.sample_at(it, index, runs)));
         let (answers, ()) = join(join_all(asks), site.recount(self)).await;
-        Sample {
-            runs: answers.into_iter().flatten().flatten().flatten().collect(),
-            is_partial: false,
-        }
+        Sample { runs: answers.into_iter().flatten().flatten().collect(), is_partial: false }
+    }
+
+    pub(crate) async fn sample_at(
+        &self,
+        partition: PartitionId,
+        index: IndexId,
+        runs: usize,
+    ) -> kv::Result<Vec<SampledRun>> {
+        let request = Request::Sample(index, runs as u32);
+        let answer = self.env.timeout(SAMPLE_WAIT_MAX, self.ask(partition, &request)).await;
+        answer.unwrap_or(Err(kv::Error::LeaderLost))
     }
 
     /// For a gateway: the keys that follow a floating row in its partition.

@@ -24,6 +24,16 @@ struct Run {
 }
 
 impl Leader {
+    /// A transaction that was carried gets its successor's. It is empty if none is to be had.
+    pub async fn sample_for_a_plan(&self, index: IndexId) -> Vec<SampledRun> {
+        let here = self.sample(index, SAMPLE_RUNS).await;
+        let runs = match self.successors_after(&here) {
+            Some(leaders) => leaders.sample(self.partition(), index).await,
+            None => here,
+        };
+        runs.unwrap_or_default()
+    }
+
     /// At most `runs_max` runs. It takes no lock.
     pub async fn sample(&self, index: IndexId, runs_max: usize) -> kv::Result<Vec<SampledRun>> {
         let view = self.view(&mut *self.lock()?);

@@ -72,6 +72,12 @@ pub trait PresentLeaders: Send + Sync {
         id: SequenceId,
         state: SequenceState,
     ) -> BoxFuture<'_, kv::Result<()>>;
+    /// It is not confirmed.
+    fn sample(
+        &self,
+        partition: PartitionId,
+        index: kv::IndexId,
+    ) -> BoxFuture<'_, kv::Result<Vec<kv::sample::SampledRun>>>;
     /// Also says which node answered. Any error but [`kv::Error::OutcomeUnknown`] means that it was not delivered.
     fn forward(
         &self,

@@ -26,6 +26,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a node does about a flipped bit](rot.md)
 - [Telling a damaged log from a torn write](telling-damage-from-a-torn-write.md)
 - [Formats: one number for everything, switched on for the whole fleet at once](formats.md)
+- [Rolling only from the last release](rolling-from-the-last-release.md)
 
 ## Transactions
 - [Locks, and the view that comes with them](locks-and-views.md)

@@ -596,3 +596,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Rare spellings of intervals and text search vectors were refused](rare-spellings-were-refused.md)
 - [A listener that was cut off lost its connection before it heard why](listener-was-reset-before-it-heard-why.md)
 - [A drawn key crossed partitions once its key map was lost](lost-key-map-cost-a-crossing.md)
+- [An old index was trusted before it was verified](old-index-was-trusted.md)
+- [A generated column kept a former result in silence](generated-column-kept-a-former-result.md)

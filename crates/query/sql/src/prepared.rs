@@ -9,7 +9,7 @@ use rookery_kv::{ColumnId, IndexId, QueryId, Transaction};
 use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
-use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod, Value};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,12 @@ pub struct Prepared {
     sizes: Vec<(IndexId, i64)>,
     /// The tables that it may write, and that have an index that needs building.
     stale: Vec<Oid>,
-    /// An index or a foreign key of its tables that awaits verification.
+    /// An index, a foreign key or a generated column of its tables that awaits verification.
     unverified: Option<Box<DdlContinuation>>,
+    /// Of generated columns that differ from their formulas.
+    warnings: Vec<Notice>,
+    /// The table in which it computes such a column again.
+    mends: Option<Oid>,
     /// The one that was in force.
     format: Format,
     uses: AtomicU32,
@@ -445,6 +449,7 @@ impl Context<'_> {
         if let Some(first) = prepared.unverified.as_deref() {
             self.cache.note_chore(first.clone());
         }
+        prepared.warnings.iter().for_each(|it| self.session.notify(it.clone()));
         if !self.state.searches.is_empty() {
             Box::pin(self.validate_searches_of(|table| prepared.may_use(table))).await?;
         }
@@ -535,6 +540,10 @@ impl Context<'_> {
             self.state.nesting.forget_unbuilt();
             if !prepared.stale.is_empty() {
                 Box::pin(self.rebuild_stale(prepared)).await?;
+            }
+            if let Some(table) = prepared.mends.filter(|_| !self.session.is_read_only()) {
+                self.kv.begin_statement();
+                Box::pin(ddl::compare_again(self, table)).await?;
             }
             self.kv.begin_statement();
         } else if self.state.nesting.never_waits && !prepared.sizes.is_empty() {
@@ -760,7 +769,6 @@ impl Context<'_> {
             let width = columns.as_ref().map(|columns| columns.len());
             FxBuildHasher.hash_one((command, &bound.relations, bound.writes, width))
         });
-        let format = self.session.format();
         // PostgreSQL analyses these anew for each run.
         let keeps_literals = !bound.literals.is_empty()
             && !matches!(action, Action::Utility | Action::CopyIn(_) | Action::CopyOut(_));
@@ -776,9 +784,11 @@ impl Context<'_> {
             role: names.role,
             catalog: catalog.clone(),
             sizes: sizes.collect(),
-            stale: catalog.stale_tables(&bound.shape.targets),
-            unverified: first_verification(catalog, &bound),
-            format,
+            stale: stale_tables(catalog, &bound, &action),
+            unverified: first_verification(catalog, &bound, names.format),
+            warnings: warnings(catalog, &bound),
+            mends: mended_table(catalog, &bound, statement),
+            format: names.format,
             uses: AtomicU32::new(0),
             bound,
             reads: Reads::default(),
@@ -798,8 +808,29 @@ fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'
     })
 }
 
-fn first_verification(catalog: &Catalog, bound: &Bound) -> Option<Box<DdlContinuation>> {
-    tables(catalog, bound).find_map(ddl::next_check).map(Box::new)
+fn warnings(catalog: &Catalog, bound: &Bound) -> Vec<Notice> {
+    tables(catalog, bound).filter_map(|it| it.warning_of_differences(catalog)).collect()
+}
+
+fn mended_table(catalog: &Catalog, bound: &Bound, statement: &Statement) -> Option<Oid> {
+    let mut written = tables(catalog, bound).filter(|it| bound.shape.targets.contains(&it.oid));
+    written.find(|it| it.is_mended_by(&statement.tree)).map(|it| it.oid)
+}
+
+fn stale_tables(catalog: &Catalog, bound: &Bound, action: &Action) -> Vec<Oid> {
+    let mut stale = catalog.stale_tables(&bound.shape.targets);
+    if !matches!(action, Action::Write(write) if write.command() == "DELETE") {
+        stale.extend(catalog.stale_parents(&bound.shape.targets));
+    }
+    stale
+}
+
+fn first_verification(
+    catalog: &Catalog,
+    bound: &Bound,
+    in_force: Format,
+) -> Option<Box<DdlContinuation>> {
+    tables(catalog, bound).find_map(|table| ddl::next_check(table, in_force)).map(Box::new)
 }
 
 /// The schemas that exist, those of them that are searched, and the definitions of the relations that it uses.

@@ -280,8 +280,7 @@ impl<'a> Binder<'a> {
             Some(formula) => self.formula(&formula.sql, row, Clause::Index)?.conjuncts(),
             None => Vec::new(),
         };
-        let is_in_doubt = index.entries != row.table.rows && index.awaits_verification();
-        Ok(IndexShape { position, parts, predicate, is_in_doubt })
+        Ok(IndexShape { position, parts, predicate })
     }
 
     /// Binds a query that was written for these names, and that sees nothing of the statement.

@@ -54,9 +54,9 @@ pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, pri
 pub use stored_settings::{SettingList, SettingScope};
 pub use stored_sql::{Form, StoredSql};
 pub use table::{
-    Action, Check, Column, ColumnDefault, Constraint, Exclusion, ForeignKey, Formula, Index,
-    IndexPart, InertClauses, KeyConstraint, Materialized, Method, OnCommit, PartSource,
-    ReplicaIdentity, Table, Timing, Tuning,
+    Action, Check, Column, ColumnDefault, ComparedColumns, Constraint, Exclusion, ForeignKey,
+    Formula, Index, IndexPart, InertClauses, KeyConstraint, Materialized, Method, OnCommit,
+    PartSource, ReplicaIdentity, Table, Timing, Tuning,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.

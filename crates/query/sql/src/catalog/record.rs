@@ -41,7 +41,7 @@ enum Extension {
     BoundBody(super::BoundBody),
     // Since format 9.
     Clauses(super::InertClauses),
-    /// In place of `VerifiedIndex`, for one that computes with a time zone.
+    /// In place of `VerifiedIndex`, for one that may compute with a time zone.
     VerifiedZones(Oid),
     // Since format 10.
     CheckedKeys,
@@ -50,6 +50,8 @@ enum Extension {
     // Since format 12.
     /// That of the roles.
     Settings(BTreeMap<SettingScope, SettingList>),
+    /// Since format 12.
+    Compared(super::ComparedColumns),
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
@@ -93,6 +95,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 }
                 Extension::ColumnDomain(id, domain) => table.column_mut(id).domain = Some(domain),
                 Extension::CheckedKeys => table.has_checked_keys = true,
+                Extension::Compared(compared) => table.compared = Some(compared),
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
@@ -150,6 +153,7 @@ impl Extension {
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
             CheckedKeys => Format::TEN,
+            Compared(_) => Format::TWELVE,
             Settings(_) => Format::TWELVE,
         }
     }
@@ -184,6 +188,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
                 .then(|| Extension::Clauses(table.clauses.clone())),
         )
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
+        .chain(table.compared.clone().map(Extension::Compared))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -221,6 +226,7 @@ mod tests {
                 materialized: None,
                 triggers: Vec::new(),
                 has_checked_keys: false,
+                compared: None,
                 has_row_security: false,
             }));
             let bytes = encode(&entry);

@@ -4,17 +4,16 @@
 //! some expressions got PostgreSQL's meaning. A table's row in the catalog is written in format 1 for as long as it has such an index, or
 //! else lists it (`super::record`), so a backup keeps that too.
 //!
-//! Any index from before format 8 *awaits verification* , and becomes stale if it fails
-//! (`crate::ddl::Verification`). Until then a query holds each entry against its row. That would not show a missing entry, which is
-//! likeliest in an intricate index. So that is not read. The first write builds it again if it is to refuse rows, and a setting or a
-//! tenant's function may have changed what its formulas mean.
+//! Any index from before format 8 is *in doubt*, and so is one that may have been filled with a time zone's former history.
+//! It may lack entries. So it is not read, and if it is to refuse rows, the first write builds it again. Meanwhile it is compared
+//! with its table (`crate::ddl::Verification`), and becomes stale if it differs. A clustered key is the table, and lacks nothing.
 
 use std::collections::BTreeSet;
 
 use rookery_runtime::format::Format;
 use rookery_value::Type;
 
-use super::{Action, Catalog, Entry, ForeignKey, Formula, Index, Oid, Table, Timing};
+use super::{Action, Catalog, Entry, ForeignKey, Formula, Index, Oid, Routine, Table, Timing};
 
 /// Since this one, every formula means what it does now. Format 1 had other regular expressions, IN,
 /// intervals and collations, and format 2 gave the type `name` no collation.
@@ -77,13 +76,13 @@ impl Index {
         !self.is_verified && self.is_complete() && self.has_entries()
     }
 
-    ///  Before format 9, many a time zone had another's times before 1970.
+    /// Before format 9, many a time zone had another's times before 1970. A tenant's function may reach any.
     pub(crate) fn may_use_zone(&self) -> bool {
         let has_zone = |formula: &Formula| {
             let sql = formula.sql.to_ascii_lowercase().replace('"', "");
             let mut zones =
                 ["at time zone ", "timezone("].into_iter().flat_map(|it| sql.split(it).skip(1));
-            zones.any(|it| !it.starts_with("'utc'"))
+            zones.any(|it| !it.starts_with("'utc'")) || sql.contains(Routine::PINNED_SCHEMA)
         };
         self.formulas().any(has_zone)
     }
@@ -98,16 +97,14 @@ impl Index {
     }
 
     pub(crate) fn is_readable(&self) -> bool {
-        let may_lack_entries = self.is_stale || self.is_in_doubt() && self.is_intricate();
+        let may_lack_entries = self.is_stale || self.is_in_doubt() && !self.clusters();
         self.is_complete() && self.has_entries() && !may_lack_entries
     }
 
-    /// Whether a write must first build it again, unless it is presumed sound.
-    fn needs_building(&self) -> bool {
-        self.is_stale
-            || self.is_in_doubt()
-                && (self.defers_exclusion()
-                    || (self.unique || self.exclusion.is_some()) && self.is_intricate())
+    /// Whether a write must first build it again.
+    pub(crate) fn needs_building(&self) -> bool {
+        let refuses_rows = self.unique || self.exclusion.is_some();
+        self.is_stale || self.is_in_doubt() && refuses_rows && !self.clusters()
     }
 }
 
@@ -136,22 +133,17 @@ impl Table {
 }
 
 impl Catalog {
-    /// Whether it awaits verification, but no setting, and no function that the tenant has now, bears on its entries.
-    fn is_presumed_sound(&self, table: &Table, index: &Index) -> bool {
-        let is_built_in = |name: &str| {
-            UNCHANGED_CALLS.contains(&name) && self.routines.keys().all(|it| it.1 != name)
+    /// The tables in which the foreign keys of `relations` would look up an index that needs building.
+    pub(crate) fn stale_parents(&self, relations: &[Oid]) -> Vec<Oid> {
+        let children = relations.iter().filter_map(|&oid| match self.entry(oid)? {
+            Entry::Table(table) if self.may_have_stale_index => Some(table),
+            _ => None,
+        });
+        let is_stale = |key: &&ForeignKey| {
+            let mut indexes = self.table(key.parent).secondary();
+            indexes.any(|index| index.oid == key.parent_index && index.needs_building())
         };
-        let is_steady = |formula: &Formula| {
-            let sql = formula.sql.to_ascii_lowercase();
-            let is_text = |&id: &_| matches!(table.column(id).ty, Type::Text | Type::Varchar);
-            let converts = sql.contains("::") || sql.contains("||");
-            calls(&sql).all(is_built_in) && (!converts || formula.columns.iter().all(is_text))
-        };
-        index.awaits_verification() && !index.may_use_zone() && index.formulas().all(is_steady)
-    }
-
-    pub(crate) fn must_build(&self, table: &Table, index: &Index) -> bool {
-        index.needs_building() && !self.is_presumed_sound(table, index)
+        children.flat_map(|it| &it.foreign_keys).filter(is_stale).map(|key| key.parent).collect()
     }
 
     /// The tables with an index that needs building, among `relations` and those that a write to them may cascade to.
@@ -167,7 +159,7 @@ impl Catalog {
             }
         }
         let is_stale = |&oid: &Oid| match self.entry(oid) {
-            Some(Entry::Table(table)) => table.indexes.iter().any(|it| self.must_build(table, it)),
+            Some(Entry::Table(table)) => table.needs_building(),
             _ => false,
         };
         reached.into_iter().filter(is_stale).collect()

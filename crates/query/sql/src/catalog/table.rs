@@ -37,6 +37,9 @@ pub struct Table {
     /// No earlier build has left an orphan under a foreign key that is called valid.
     #[serde(skip)]
     pub has_checked_keys: bool,
+    /// From format 12. `None` until its generated columns have been compared with their formulas.
+    #[serde(skip)]
+    pub compared: Option<ComparedColumns>,
     /// It binds the table's owner too.
     #[serde(skip)]
     pub forces_row_security: bool,
@@ -45,6 +48,13 @@ pub struct Table {
     pub policies: Vec<super::RowPolicy>,
     #[serde(skip)]
     pub clauses: InertClauses,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComparedColumns {
+    /// The storage that the table had then.
+    pub rows: IndexId,
+    pub differing: std::collections::BTreeSet<ColumnId>,
 }
 
 /// What a table says that only PostgreSQL would act on. From format 9 it is kept, to be shown again.
@@ -157,7 +167,7 @@ pub struct Index {
     /// Its entries may disagree with its formulas: see [`super::stale`]. The format of its table's row tells.
     #[serde(skip)]
     pub is_stale: bool,
-    /// It was built, or has been compared with its table, since format 8 came into force.
+    /// It was built, or has been compared with its table, by a build that computes it as this one does.
     #[serde(skip)]
     pub is_verified: bool,
     /// A concurrent build of it has failed. It is not valid, has no entries, and writers ignore it.
@@ -341,6 +351,7 @@ impl Table {
             materialized,
             triggers,
             has_checked_keys: false,
+            compared: None,
             has_row_security: false,
             forces_row_security: false,
             clauses: InertClauses::default(),
@@ -387,6 +398,10 @@ impl Table {
     /// The index whose entries are the rows themselves: a primary key that is not deferrable.
     pub fn clustered(&self) -> Option<&Index> {
         self.indexes.iter().find(|index| index.entries == self.rows)
+    }
+
+    pub(crate) fn has_generated(&self) -> bool {
+        self.columns.iter().any(|column| column.generation().is_some())
     }
 
     /// The indexes that hold every row that they should.
@@ -561,6 +576,11 @@ impl Index {
     /// Whether it is a GIN index that has yet to be given all its entries.
     pub(crate) fn lacks_terms(&self) -> bool {
         self.method == Method::Gin && (!self.has_terms || self.is_filling)
+    }
+
+    /// Whether its entries are its table's rows.
+    pub(crate) fn clusters(&self) -> bool {
+        self.is_primary() && self.timing() == Timing::NotDeferrable
     }
 
     /// For one that is getting new storage.

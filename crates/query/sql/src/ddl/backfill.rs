@@ -22,6 +22,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::editor::Editor;
+use super::generated::ColumnComparison;
 use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
@@ -41,13 +42,24 @@ const PATIENCE_PER_FAILURE: Duration = Duration::from_millis(5);
 /// What is still to be done of a statement that takes several transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DdlContinuation {
-    Define { text: String },
-    Fill { index: Oid, rest: KeyRange },
-    Validate { index: Oid },
-    Abandon { index: Oid },
+    Define {
+        text: String,
+    },
+    Fill {
+        index: Oid,
+        rest: KeyRange,
+    },
+    Validate {
+        index: Oid,
+    },
+    Abandon {
+        index: Oid,
+    },
     Invert(Inversion),
     Verify(Verification),
     FindOrphans(OrphanSearch),
+    /// From format 12.
+    CompareColumns(ColumnComparison),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -60,9 +72,8 @@ pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
 impl DdlContinuation {
     /// The step that cleans up after this one has failed for good.
     pub fn after_failure(&self, error: &Error) -> Option<DdlContinuation> {
-        // After an outage, a timeout or a cancel, the client would not wait for one more lock.
-        let is_given_up =
-            ["08", "40", "55", "57"].iter().any(|class| error.state.to_string().starts_with(class));
+        // The client would not wait for one more lock.
+        let is_given_up = is_interruption(error);
         match *self {
             DdlContinuation::Fill { index, .. } if !is_given_up => {
                 Some(DdlContinuation::Abandon { index })
@@ -84,6 +95,7 @@ impl DdlContinuation {
                 DdlContinuation::Fill { index, rest } => fill(context, index, rest, failures).await,
                 DdlContinuation::Invert(step) => step.run(context, failures).await,
                 DdlContinuation::FindOrphans(step) => step.run(context, failures).await,
+                DdlContinuation::CompareColumns(step) => step.run(context, failures).await,
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,
@@ -94,6 +106,11 @@ impl DdlContinuation {
             Either::Right(_) => Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "the table is busy")),
         }
     }
+}
+
+/// An outage, a conflict, a timeout or a cancel.
+pub(super) fn is_interruption(error: &Error) -> bool {
+    ["08", "40", "55", "57"].iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 /// The editor leaves the sequel, unless the index is there already.

@@ -207,6 +207,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             // That there was nothing to do is something that it has read.
             return self.secure(&changed).await.map(|()| self.rebase());
         }
+        self.note_new_generations(&before, &changed);
         self.authorize(&before, &changed)?;
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));

@@ -18,7 +18,7 @@ use super::storage_options::admit_storage_options;
 use super::table::admit_tablespace;
 use crate::Context;
 use crate::bind::{Clause, require_collatable};
-use crate::catalog::{Formula, Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
+use crate::catalog::{Formula, Index, IndexPart, Method, Oid, PartSource, Relation, Table};
 use crate::system::admit_class;
 use crate::tree::{self, each};
 
@@ -182,7 +182,7 @@ impl Editor<'_, '_> {
             return Ok(());
         }
         let required = if index.is_primary() { index.inputs().collect() } else { Vec::new() };
-        let (clusters, task) = (clusters(&index), Task::Build(index.oid));
+        let (clusters, task) = (index.clusters(), Task::Build(index.oid));
         self.change_table(oid, |table| table.indexes.push(index));
         for id in required {
             self.change_table(oid, |table| table.column_mut(id).not_null = true);
@@ -244,7 +244,7 @@ impl Editor<'_, '_> {
         table.rows = self.catalog.new_index_id()?;
         for index in &mut table.indexes {
             index.entries =
-                if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
+                if index.clusters() { table.rows } else { self.catalog.new_index_id()? };
             index.is_stale = false;
             index.adopt();
         }
@@ -332,7 +332,7 @@ impl Editor<'_, '_> {
                 continue;
             }
             for index in &table.indexes {
-                if self.catalog.must_build(&table, index) {
+                if index.needs_building() {
                     self.rebuild(oid, index.oid)?;
                 }
             }
@@ -358,11 +358,6 @@ pub async fn rebuild_stale(context: &mut Context<'_>, tables: &[Oid]) -> Result<
         attempt += 1;
     }
     Ok(())
-}
-
-/// Whether a table that has this index keeps its rows in it.
-fn clusters(index: &Index) -> bool {
-    index.is_primary() && index.timing() == Timing::NotDeferrable
 }
 
 fn column_named(table: &Table, name: &str) -> Result<ColumnId> {

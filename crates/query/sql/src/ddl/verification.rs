@@ -1,14 +1,16 @@
-//! Comparing an index from before format 8 with its table, in short transactions as `backfill` does.
+//! Comparing an index of an earlier build with its table, in short transactions as `backfill` does.
 //!
 //! Earlier builds could leave an entry behind, lose one, or store one key at two partitions. Writers now keep right whatever is right,
 //! so each batch that agrees goes on agreeing. An index that differs anywhere becomes stale (`crate::catalog::stale`).
 
 use rookery_kv::{Access, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees};
+use rookery_runtime::format::Format;
 use rookery_value::{Result, Value};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{DdlContinuation, batch_rows, secure, table_of};
 use super::editor::Editor;
+use super::generated::ColumnComparison;
 use super::inversion::find;
 use super::orphans::OrphanSearch;
 use crate::Context;
@@ -36,9 +38,11 @@ enum VerificationStep {
 }
 
 /// The first of those that a table from an earlier format still awaits.
-pub(crate) fn next_check(table: &Table) -> Option<DdlContinuation> {
+pub(crate) fn next_check(table: &Table, in_force: Format) -> Option<DdlContinuation> {
     let Some(index) = table.next_to_verify() else {
-        return OrphanSearch::due_for(table).map(DdlContinuation::FindOrphans);
+        let columns = ColumnComparison::due_for(table).filter(|_| in_force >= Format::TWELVE);
+        let keys = OrphanSearch::due_for(table).map(DdlContinuation::FindOrphans);
+        return keys.or(columns.map(DdlContinuation::CompareColumns));
     };
     let step = VerificationStep::Entries(KeyRange::ALL);
     Some(DdlContinuation::Verify(Verification { index: index.oid, entries: index.entries, step }))
@@ -104,6 +108,7 @@ impl Verification {
         }
         let table = table_of(editor.context, self.index)?;
         let is_sound = matches!(self.step, VerificationStep::Finish { is_sound: true });
+        let in_force = editor.context.session.format();
         let next = editor.change_table(table, |table| {
             // If two rows have one key, no entry says which of them it means.
             let spoils_all = !is_sound && self.entries == table.rows;
@@ -113,7 +118,7 @@ impl Verification {
                     (index.is_verified, index.is_stale) = (true, !is_sound);
                 }
             }
-            next_check(table)
+            next_check(table, in_force)
         });
         editor.save().await?;
         next.into_iter().for_each(|next| context.session.leave(next));

@@ -113,13 +113,12 @@ impl Scanning {
 
     /// Whether it may read a whole batch of rows before it looks at the first.
     fn is_plain(&self) -> bool {
-        self.plan.is_plain && !self.plan.checks_entries && self.snapshot.is_none()
+        self.plan.is_plain && self.snapshot.is_none()
     }
 
     /// For the row that is in the frame.
     fn admits(&self, (entry_key, key): (&[u8], &[u8]), frame: &mut Frame) -> bool {
-        (!self.plan.checks_entries || self.plan.is_entry_of_row(entry_key, frame))
-            && self.look.as_ref().is_none_or(|look| look.see(entry_key, key, frame))
+        self.look.as_ref().is_none_or(|look| look.see(entry_key, key, frame))
     }
 
     /// An entry's lock is enough to vouch that its row exists.
@@ -679,16 +678,6 @@ impl Scan {
             true => self.covered.decode(entry_key, key, values),
             false => row::decode(&self.row.table, stored, self.decoded, values),
         }
-    }
-
-    fn is_entry_of_row(&self, entry_key: &[u8], frame: &Frame) -> bool {
-        let (table, mut parts) = (&self.row.table, Vec::new());
-        for part in self.path.index.iter().flat_map(|&at| &table.indexes[at].parts) {
-            let column =
-                part.column().expect("an intricate index is not read while it is in doubt");
-            row::push_part(&mut parts, part, &frame[self.row.slot(table.position(column))]);
-        }
-        entry_key.starts_with(&parts)
     }
 
     #[inline]

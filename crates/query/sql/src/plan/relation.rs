@@ -43,8 +43,6 @@ pub struct IndexShape {
     pub position: usize,
     pub parts: Vec<Expr>,
     pub predicate: Vec<Expr>,
-    /// It may have entries of values that their rows no longer have.
-    pub is_in_doubt: bool,
 }
 
 /// Rows that are already planned, so that no condition can be pushed into them, unless they have `arms`.

@@ -117,17 +117,16 @@ impl Planner<'_> {
         let mut used = demand.needed;
         // REMOVAL-3, in `crate::write`.
         let has_terms = !candidate.path.terms.is_empty();
-        if let Some(shape) = shape.filter(|it| it.is_in_doubt || has_terms) {
+        if let Some(shape) = shape.filter(|_| has_terms) {
             let lacking = shape.predicate.iter().filter(|it| !filter.contains(it));
             filter.splice(0..0, Vec::from_iter(lacking.cloned()));
             shape.parts.iter().for_each(|part| part.add_slots(&mut used));
         }
-        let (filter, checks_entries) =
-            (cheap_first(filter), !has_terms && shape.is_some_and(|it| it.is_in_doubt));
+        let filter = cheap_first(filter);
         filter.iter().for_each(|condition| condition.add_slots(&mut used));
         let row = &source.row;
-        let covered = Covered::of(source, &candidate.path, &used)
-            .filter(|_| is_plain && !checks_entries && !has_terms);
+        let covered =
+            Covered::of(source, &candidate.path, &used).filter(|_| is_plain && !has_terms);
         let decoded = if covered.is_some() { ColumnSet::NONE } else { row.column_set(&used) };
         let mut scan = Scan {
             row: row.clone(),
@@ -141,7 +140,6 @@ impl Planner<'_> {
             decoded,
             covered: covered.unwrap_or_default(),
             is_plain,
-            checks_entries,
             filter,
             keeps_key: used.contains(&row.key()),
             keeps_stored: false,

@@ -113,8 +113,6 @@ pub struct Scan {
     pub covered: Covered,
     /// Its rows are only read, and not claimed.
     pub is_plain: bool,
-    /// It leaves out an entry that is not of its row's present values. The index's parts are columns.
-    pub checks_entries: bool,
     pub filter: Vec<Expr>,
     /// Those of them that are tested before the path's keys are computed.
     pub guards: Vec<Expr>,

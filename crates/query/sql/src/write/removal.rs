@@ -50,7 +50,8 @@ impl IndexWriter {
         key: &mut Vec<u8>,
         searched: &mut Searched,
     ) -> Result<bool> {
-        if self.index.is_complete() && !self.index.is_stale && !self.is_intricate {
+        let is_sound = self.index.is_complete() && self.index.is_verified && !self.index.is_stale;
+        if is_sound && !self.is_intricate {
             return Ok(self.entry(context, row.values, row.key, key)?.is_some());
         }
         let is_taken = self.takes(context, row.values).unwrap_or(false);

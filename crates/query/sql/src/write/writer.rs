@@ -232,6 +232,16 @@ impl TableWriter {
             .fold(ColumnSet::NONE, |all, group| all | group)
     }
 
+    /// The position and the formula of each generated column.
+    pub(crate) fn generations(&self) -> impl Iterator<Item = (usize, &Expr)> {
+        self.generated.iter().map(|(position, derived)| (*position, &derived.expr))
+    }
+
+    pub(crate) fn generated_and_inputs(&self) -> ColumnSet {
+        let own = self.generated.iter().map(|it| self.table.columns[it.0].id).collect();
+        self.generated.iter().fold(own, |all: ColumnSet, it| all | it.1.inputs)
+    }
+
     /// Fills in the generated columns of a new row, or those that `change` affects.
     pub(super) fn generate(
         &self,

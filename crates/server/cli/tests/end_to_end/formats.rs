@@ -10,7 +10,7 @@ use rookery_runtime::format::Format;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Ports, sql, success, text};
+use crate::harness::{Cluster, Ports, finish, rookery, sql, success, text};
 
 pub const ADVICE: &str =
     "a format has changed: add a new one, or if it is not sealed, run `make formats`";
@@ -93,6 +93,11 @@ fn pin_sample() {
 
 /// That format is still in force in it.
 pub fn start_on_sample(format: Format) -> Cluster {
+    let (dir, ports) = unpack_sample(format);
+    Cluster::start_on_copies(dir, ports)
+}
+
+fn unpack_sample(format: Format) -> (TempDir, Ports) {
     let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
     success(
         Command::new("tar")
@@ -105,7 +110,33 @@ pub fn start_on_sample(format: Format) -> Cluster {
         serde_json::from_slice(&fs::read(dir.path().join("cluster.json")).unwrap()).unwrap();
     shape["port"] = ports.first.into();
     fs::write(dir.path().join("cluster.json"), shape.to_string()).unwrap();
-    Cluster::start_on_copies(dir, ports)
+    (dir, ports)
+}
+
+#[test]
+fn a_node_of_a_fleet_in_an_older_format_says_what_to_do_and_changes_nothing() {
+    for format in all_formats().filter(|&it| it < Format::BASE) {
+        let (dir, ports) = unpack_sample(format);
+        let data_dir = dir.path().join("node-0");
+        let digest = || {
+            let script = "find . -type f ! -name lock | sort | xargs sha256sum";
+            success(Command::new("sh").args(["-c", script]).current_dir(&data_dir))
+        };
+        let before = digest();
+        let mut node = rookery("node --advertise 127.0.0.1");
+        for (offset, option) in (0..).zip(["--listen", "--sql-listen", "--api-listen"]) {
+            node.args([option, &format!("127.0.0.1:{}", ports.first + offset)]);
+        }
+        node.arg("--data-dir").arg(&data_dir).arg("--secret-file").arg(dir.path().join("secret"));
+        let output = finish(&mut node);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && said.contains(&format!("it is in {format},")),
+            "{said}"
+        );
+        assert!(said.contains("fleet upgrade") && said.contains("--all-stopped"), "{said}");
+        assert_eq!(digest(), before);
+    }
 }
 
 #[test]

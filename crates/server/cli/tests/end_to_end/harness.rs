@@ -234,7 +234,7 @@ pub fn rookery(words: &str) -> Command {
 }
 
 /// Runs a command to its end, and kills it if it hangs.
-fn finish(command: &mut Command) -> Output {
+pub fn finish(command: &mut Command) -> Output {
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (id, (sender, output)) = (Pid::from_child(&child), mpsc::channel());
     thread::spawn(move || sender.send(child.wait_with_output().unwrap()));

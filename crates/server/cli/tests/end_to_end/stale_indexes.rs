@@ -2,6 +2,8 @@
 //!
 //! `tests/backups/README.md` says what the backup holds.
 
+use std::process::Command;
+
 use rookery_runtime::format::Format;
 
 use crate::harness::{Cluster, eventually, pinned_backup, sql, try_sql};
@@ -139,11 +141,54 @@ fn what_format_7_left_wrong_is_never_shown() {
 }
 
 #[test]
-fn no_write_waits_for_the_build_of_an_old_index_that_nothing_speaks_against() {
+fn an_old_index_is_neither_read_nor_trusted_with_a_key_until_it_is_verified() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "spoiled", "spoiled");
-    // The lock keeps the verification from ending. A build would fail.
-    sql(&url, "BEGIN; LOCK account; INSERT INTO account VALUES (4, 'Cy')");
+    // Each lock keeps the verification from ending.
+    let plan = sql(&url, "BEGIN; LOCK sound; EXPLAIN SELECT id FROM sound WHERE n = 3");
+    assert!(!plan.contains("sound_n"), "{plan}");
+    // An entry of 'ANN LEE' is missing, which only a build or a comparison can show.
+    assert_eq!(state(&url, "BEGIN; LOCK account; INSERT INTO account VALUES (4, 'Cy')"), "23505");
+    eventually("the index to be verified", || {
+        sql(&url, "EXPLAIN SELECT id FROM sound WHERE n = 3").contains("sound_n").then_some(())
+    });
+}
+
+#[test]
+fn an_index_that_reaches_a_zone_through_a_function_is_right_whichever_format_vouched_for_it() {
+    let cluster = crate::formats::start_on_sample(Format::SEVEN);
+    for backup in ["relayed", "vouched"] {
+        let url = restore(&cluster, backup, backup);
+        let noon = "SELECT id FROM birth WHERE oslo(at) = '1960-07-01 14:00'";
+        assert_eq!(sql(&url, &format!("BEGIN; LOCK birth; {noon}")), "1", "{backup}");
+        assert_eq!(state(&url, "INSERT INTO birth VALUES (-3, '1960-07-01 12:00+00')"), "23505");
+        sql(&url, "INSERT INTO birth VALUES (-4, '1960-07-01 11:00+00')");
+        assert!(sql(&url, &format!("EXPLAIN {noon}")).contains("birth_expr_idx"));
+    }
+}
+
+#[test]
+fn a_generated_column_that_differs_is_named_until_it_is_updated() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "rounded", "rounded");
+    let warnings = |statement: &str| {
+        let output = Command::new("psql").args(["-Xq", &url, "-c", statement]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let await_warning =
+        || eventually("a warning", || Some(warnings("TABLE item")).filter(|it| !it.is_empty()));
+    let update = "UPDATE public.item SET price = DEFAULT";
+    assert!(await_warning().contains(update));
+    assert_eq!(sql(&url, "SELECT price FROM item"), "100", "no stored value is changed");
+    sql(&url, &format!("{update} WHERE id = 2"));
+    await_warning();
+    sql(&url, update);
+    assert_eq!(sql(&url, "SELECT price FROM item"), "119.00");
+    for _ in 0..20 {
+        assert_eq!(warnings("TABLE item"), "");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
 }
 
 #[test]

@@ -104,7 +104,7 @@ pub struct Options {
     #[arg(long, default_value_t = 8)]
     clients: usize,
     /// Add clients of functions, triggers, GIN indexes, exclusion constraints, row security, LISTEN and
-    /// advisory locks. It is off because a cluster refuses most of those until `fleet upgrade`.
+    /// advisory locks. It is off because older releases lack most of those.
     // `make chaos` turns it on. See journal/promise-checks.md.
     #[arg(long)]
     features: bool,

@@ -1,0 +1,46 @@
+# Rolling only from the last release
+
+**The problem.** 0.2.0 could run in any of formats 4 to 11. About 160 branches in 110 files asked which was in force, so commits, handovers and moves each had an old twin that only an upgrade ran.
+Four known losses or wrong answers existed only in that state, since their fixes needed a later format.
+
+| option | |
+| --- | --- |
+| keep every twin | each change to the commit path is made and tested for eight formats |
+| read only recent formats | backups are kept for good, so no |
+| roll from the last release, and read all formats | **chosen.** An older fleet upgrades twice, or stops once |
+
+`fleet upgrade` never migrated anything. It raised one number, and all else followed from that lazily: archives, verification, restarted splits. So an older fleet needs only to begin in format 11.
+
+## The trap
+A first start marked the disk with `BASE`. With that at 11, an operator who rolled a fleet of format 7 would have lost node after node, with no way back. A node cannot see whether its peers are stopped or only cut off, so the operator says so.
+
+- The disk is not touched without `--all-stopped`.
+- With it, the disk is marked with the *newest* format. Marked with 11, it would let 0.2.0 start, which would go by the 7 in the fleet's settings, on rows that were written in 11.
+- An empty disk has nothing to refuse. It could have joined a fleet of 0.2.0 in format 7, whose nodes all *read* 11. So a link now needs a peer that *requires* 11. The price is that an empty disk on 0.2.0 cannot join through upgraded nodes alone.
+- A `fleet upgrade` that broke off may have marked disks with 11 while 11 is not in force. The link rule makes that the state that every upgrade passed through: all require it, and some have yet to take it up.
+  From format 4 or 5, such old nodes still send retired requests, which fail until they are upgraded too. That was reasoned, and not tried.
+
+**A wrong guess.** A disk that has joined no cluster may start without the option, and the existing test for that seemed to fit. The pinned disks of format 1 have neither file that it looks for, and were marked without being asked.
+
+## Retired variants
+`postcard` numbers variants, so an unused one must stay. `Work(Retired)` holds a type without values: it cannot be built or decoded, and needs no arm in a `match`.
+Listing the whole enum as no longer needed would have ended the check of its other variants, so the pin of shapes learned this form.
+
+## Indexes in doubt
+0.2.0 read a plain index from before format 8 while it awaited verification, and held each entry against its row. That cannot show a missing entry. It also let writes trust a unique one that "nothing spoke against", and the pinned backup `spoiled` has one that admits a twin.
+
+| option | |
+| --- | --- |
+| verify every database at the upgrade | wakes all idle tenants, and leaves a window all the same. Restores need it too |
+| refuse writes until it is verified | an error that a program does not retry |
+| scan the table for each new key | quadratic |
+| do not read it, and have the first write build a unique one | **chosen.** It is what stale indexes do already, and it deleted the check of entries and the guess |
+
+Queries on such a table scan until the verification ends, and its first write waits for a build. That falls only on tables that no release since 0.1.0 has used.
+
+An index that calls a tenant's function may reach any time zone, and format 8 vouched for such indexes with the zones' former histories. Verifying them again seemed to need a new format. It does not: they now need format 9's mark, which 0.2.0 reads and never gave them.
+So those of 0.2.0 are verified once more too. Looking for a zone in the functions' text would spare most, and miss dynamic SQL.
+
+## Generated columns
+Changing stored values was ruled out: an invoice may rest on them, and PostgreSQL keeps them too when a function changes. A background check has no client, and a tenant sees no log. So its finding is kept in the catalog (format 12), and shown as a warning.
+Checking again at every statement would scan the table for ever. So an `UPDATE` that names the column clears the finding in its own transaction, and the check runs once more after that.

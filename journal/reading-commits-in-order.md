@@ -43,3 +43,18 @@ starts over on whatever an earlier build has loaded, which repeating every write
 ## A backup after each split or merge
 [It was rejected](archiving-the-log.md) for each handover, since moving one family would cost a whole backup. Now the schedule does not count a backup whose partitions are not the tenant's, so a new cut among the same ones still costs none.
 It needs no record. It spares later restores the reading of every log at every partition, and lets floating tables come back where they were. No answer depends on it.
+
+## Figures
+Three nodes of 256 MiB on four cores of a starved machine, in a quick build, one run each. The tenant is split in two after its backup, and each commit then inserts 100 narrow rows with four indexes and deletes 99.
+The later backups were removed. Memory is the largest node's anonymous pages, before the restore and at its peak.
+
+| backup's format | commits | keys deleted | CPU seconds, all nodes | memory, MiB |
+| --- | --- | --- | --- | --- |
+| 12 | 830 | 0.4 million | 1.9 | 55 to 57 |
+| 12 | 8,300 | 4.1 million | 18 | 94 to 123 |
+| 12 | 28,000 | 13.9 million | 68 | 114 to 165 |
+| 11, written by 0.2.0 | 8,300 | 4.1 million | 80 | 19 to 95, after a restart |
+
+So an earlier format's replay costs about four times as much, for its notes. A restore was also begun by 0.2.0, went on under this build, waited under 0.2.0, and ended whole under this one.
+
+Each partition of the new tenant still reads every log. One reader that feeds them all would spare that, and needs a new message.

@@ -167,6 +167,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A measure for the fewest nodes](larkspur-measure.md)
 - [What the simulator tries, and what it looks at](simulator.md)
 - [The field's words, and a quick build](quick-build.md)
+- [Halving the build](halving-the-build.md)
+- [Saying what a statement waits for](logging-stalls.md)
 - [Twenty bugs, planted to show that the simulator can fail](planted-bugs.md)
 - [An exhaustive model whose nodes are the real ones](model-checking.md)
 - [Power loss, cuts and bad disks on one machine](faults-on-one-machine.md)

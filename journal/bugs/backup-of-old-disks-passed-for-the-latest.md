@@ -12,6 +12,8 @@ A mark inside the backup was the first idea. But every reader of a series would 
 An earlier release's backup of old disks has no mark, and its revisions are hashes, so it cannot be compared with the archive. It looks like one from after the end of a schedule.
 It is suspected if the database is stopped, or if the archive was attested later, since a schedule would by then have continued any other. The first is passed over, and the second refused.
 
+The first form of the fix left such a backup waiting for good in a pause of the schedule. If the old disks' leader had the archive's last term, its log's end was looked for among the logs that are held for the archive, and none are then.
+
 **Tests.** `no_backup_of_old_disks_passes_for_the_latest`, `a_backup_that_an_earlier_release_took_of_old_disks_is_not_restored_as_the_latest`.
 
 **Cost.** A backup without a schedule asks each partition's leader one more question. Nothing removes the backup that `--to present` takes.

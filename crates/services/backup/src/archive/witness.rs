@@ -110,8 +110,8 @@ impl Backups {
             _ if applied.term > last.term => true,
             Some(leader) if leader.term() < last.term => leader.confirm().await.is_ok(),
             Some(leader) if leader.term() == last.term => {
-                let logs = self.cluster.held_logs().await;
-                logs.iter().any(|it| it.partition == log.partition && it.end < last.index)
+                let ends = self.cluster.log_ends().await;
+                ends.iter().any(|&(partition, end)| partition == log.partition && end < last.index)
                     && !leader.is_deposed()
             }
             _ => false,

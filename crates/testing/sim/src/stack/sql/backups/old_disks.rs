@@ -215,3 +215,33 @@ fn the_last_commits_stay_as_a_witness_though_every_backup_has_them() {
     };
     play(0, story, |_, _| {});
 }
+
+/// The old disks' leader may have a term before, equal to or after that of the last archived commit.
+#[test]
+fn old_disks_are_judged_in_a_pause_of_the_schedule_whatever_their_term() {
+    let story = async |bank: Arc<Bank>, elections| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.schedule(0).await;
+        let lost = async {
+            bank.schedule(DAY_SECONDS).await;
+            for _ in 0..elections {
+                bank.crash(bank.fleet.machines().collect());
+                bank.wait(15).await;
+                bank.pay().await;
+            }
+            for _ in 0..5 {
+                bank.pay().await;
+            }
+        };
+        bank.put_disks_back_after(lost).await;
+        // The log is cut meanwhile, since nothing holds it.
+        bank.entries(0).await;
+        bank.wait(100).await;
+        bank.order_backup(true).await;
+        assert!(bank.await_backup().await.unwrap().contains("that its archive has"));
+    };
+    for (seed, elections) in (0..3).flat_map(|seed| (0..4).map(move |it| (seed, it))) {
+        play(seed, |bank| story(bank, elections), |_, _| {});
+    }
+}

@@ -44,3 +44,8 @@ So those of 0.2.0 are verified once more too. Looking for a zone in the function
 ## Generated columns
 Changing stored values was ruled out: an invoice may rest on them, and PostgreSQL keeps them too when a function changes. A background check has no client, and a tenant sees no log. So its finding is kept in the catalog (format 12), and shown as a warning.
 Checking again at every statement would scan the table for ever. So an `UPDATE` that names the column clears the finding in its own transaction, and the check runs once more after that.
+
+## The audit of `make upgrade`
+Two runs failed in the checker's last audit, and nowhere else. That audit had since learned to look up every row by every index, and gives a statement 15 s. The script went on splitting and merging 40,000 rows without pause meanwhile.
+On four busy cores, that statement took 0.7 s whole, 6 s in three partitions, and up to 27 s during moves, all on 0.2.0. On a less optimised build of this release it took up to 39 s. Its answer was always right.
+The checker asks that faults end with the load, so the moves now do. Its limits and checks are as they were, and its clients of functions, triggers and policies now run too.

@@ -562,7 +562,7 @@ mod tests {
         assert!(refusal(1).ends_with("upgrade this node"));
         change_identity(path, 0);
         let stated = || fs::read_to_string(path.join(FORMAT)).unwrap();
-        assert_eq!(stated(), "4\n");
+        assert_eq!(stated(), "11\n");
         fs::write(path.join(FORMAT), "200\n").unwrap();
         assert!(refusal(1).contains("format 200 is newer"));
         fs::write(path.join(FORMAT), "1\n").unwrap();
@@ -570,7 +570,7 @@ mod tests {
         assert_eq!(stated(), "1\n");
 
         assert_eq!(start(path, 1).unwrap(), (node, false));
-        assert_eq!(stated(), "4\n");
+        assert_eq!(stated(), "11\n");
         assert!(!path.join("set-aside-1").exists());
     }
 

@@ -12,6 +12,7 @@
 | After a rewind only the new backup was listed, and nothing said that it had ended | The earlier ones are listed and marked, and a badge says so |
 | A suspended database lost its badge if its sessions could not be had | The badge comes with its activity |
 | Back closed the dialog with the only copy of a password | The next page waits until the dialog is closed |
+| So did the drop of the database whose page it was on | Dialogs belong to the page, and not to its cards |
 | A revoked token led to the sign-in with no reason | It gives the reason |
 | The token for metrics signed in, and got only errors | It is refused |
 | Bring back advised `--id` | It has words of its own |

@@ -161,6 +161,20 @@ test("Back waits for the dialog that has the only copy of a password", async () 
   await page.getByRole("heading", { name: "Databases" }).waitFor();
 });
 
+test("the URL of a restored copy stays when its source is dropped", async () => {
+  create("source");
+  rookery("db backup source");
+  await visit("databases/source");
+  await region("Backups").getByRole("button", { name: "Restore", exact: true }).first().click();
+  await dialog.getByLabel("Name").fill("copy");
+  await press("Restore", dialog);
+  const made = await dialog.getByLabel("URL").inputValue();
+  rookery("db drop source");
+  await sees('There is no database "source"');
+  assert.equal(await dialog.getByLabel("URL").inputValue(), made);
+  await press("Open it", dialog);
+});
+
 test("a name that is taken is not brought back, and the advice fits the page", async () => {
   create("taken");
   rookery("db drop taken");

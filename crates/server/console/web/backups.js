@@ -1,7 +1,7 @@
 // Going back: a database's backups, restoring and rewinding it, and bringing a dropped one back.
 
 import { call, databasePath, useLive } from "./api.js";
-import { Field, Form, Modal, NewUrl, useDialog, useRequestKey } from "./dialogs.js";
+import { Field, Form, Modal, NewUrl, useRequestKey } from "./dialogs.js";
 import { dateAndTime, size } from "./format.js";
 import { html, useEffect, useState } from "./libraries.js";
 import { Badge, Card, Clipped, Failure, Quiet, Table, pageOf } from "./parts.js";
@@ -10,15 +10,14 @@ const DROPPED_MILLISECONDS = 10_000;
 /** Each listing is some requests to the backup store. */
 const BACKUPS_MILLISECONDS = 15_000;
 
-export function Backups({ database }) {
+export function Backups({ database, stamp, open }) {
   const { name, id, backing_up, failure } = database;
-  const [dialog, open] = useDialog();
   const pace = { every: BACKUPS_MILLISECONDS, stamp: `${id} ${backing_up}` };
   const { value: own, error } = useLive(databasePath(name, "/backups"), pace);
   const { value: earlier = [] } = useLive(databasePath(name, "/backups?earlier=true"), pace);
   const isEarlier = (backup) => earlier.some((it) => it.name === backup.name);
   const backups = own && [...own.filter((it) => !isEarlier(it)), ...earlier];
-  const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp: dialog });
+  const { value: rewinds } = useLive(`search?name=${name}.rewinding`, { stamp });
   const rewind = rewinds?.databases.find((it) => it.database.name === `${name}.rewinding`);
   // A rewind has ended when the database has the id of its restore.
   const [rewindId, setRewindId] = useState(null);
@@ -57,8 +56,7 @@ export function Backups({ database }) {
         backups?.length > 0 &&
         html`<${Table} headings=${["Taken", "Rows", "Stored", ""]}>${backups.map(row)}<//>`
       }
-    <//>
-    ${dialog}`;
+    <//>`;
 }
 
 const MomentField = () => html`

@@ -37,13 +37,18 @@ const P99_SECONDS_MAX = 0.05;
 const USAGE_MILLISECONDS = 30_000;
 const SPANS = Object.entries({ minutes: "10 minutes", day: "Day" });
 
-export function DatabasePage({ name, isOperator }) {
+/** A dialog outlasts its database, since it may have the only copy of a password. */
+export function DatabasePage(place) {
   const [dialog, open] = useDialog();
+  return html`<${Database} ...${place} stamp=${dialog} open=${open} />${dialog}`;
+}
+
+function Database({ name, isOperator, stamp, open }) {
   const {
     value: activity,
     error,
     staleSince,
-  } = useLive(databasePath(name, "/activity"), { stamp: dialog });
+  } = useLive(databasePath(name, "/activity"), { stamp });
   if (!activity || error?.status === 404)
     return html`<h1>${name}</h1><${Failure} error=${error} />`;
   const { database, traffic } = activity.now;
@@ -78,9 +83,8 @@ export function DatabasePage({ name, isOperator }) {
     <${Traffic} activity=${activity} />
     <${Sessions} key="sessions ${database.id}" name=${name} stamp=${isSuspended} />
     <${Aborts} key="aborts ${database.id}" name=${name} />
-    <${Backups} database=${database} />
-    ${isOperator ? inside : html`<${Usage} key=${database.id} name=${name} />`}
-    ${dialog}`;
+    <${Backups} database=${database} stamp=${stamp} open=${open} />
+    ${isOperator ? inside : html`<${Usage} key=${database.id} name=${name} />`}`;
 }
 
 function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partitions, isMeasured }) {

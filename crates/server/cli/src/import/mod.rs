@@ -20,6 +20,7 @@ pub mod connection;
 mod follow;
 mod footprint;
 mod lookout;
+mod patience;
 mod pgoutput;
 mod privileges;
 mod progress;
@@ -44,13 +45,12 @@ use crate::output::{Output, spinner};
 use connection::{Server, is_transient};
 use follow::Follower;
 use lookout::Lookout;
+use patience::{Patience, Stage};
 use progress::{Phase, Progress};
 use rows::Checksums;
 use schema::Schema;
 use source::{Locale, Source};
 
-/// So long a server may be away before the command gives up.
-const OUTAGE_MAX: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 const SIZE_BYTES_MIN: u64 = 1_000_000_000;
@@ -93,14 +93,12 @@ impl Import {
         let server = Server::parse(&self.from)
             .context("--from looks like postgres://user:password@host/database")?;
         drop(server.connect().context("cannot connect to the source")?);
-        let (mut failing_since, mut outcome) = (Instant::now(), None);
+        let (mut patience, mut outcome) = (Patience::new(Instant::now()), None);
         loop {
-            let began = Instant::now();
-            match self.attempt(api, &server, &mut outcome) {
+            let (began, mut reached) = (Instant::now(), Stage::Nothing);
+            match self.attempt(api, &server, &mut reached, &mut outcome) {
                 Err(error) if is_transient(&error) => {
-                    if began.elapsed() > OUTAGE_MAX / 2 {
-                        failing_since = Instant::now();
-                    } else if failing_since.elapsed() > OUTAGE_MAX {
+                    if !patience.allows_another(reached, began, Instant::now()) {
                         return Err(error.context(
                             "the import is interrupted, and the same command goes on with it",
                         ));
@@ -118,6 +116,7 @@ impl Import {
         &self,
         api: &Client,
         server: &Server,
+        reached: &mut Stage,
         outcome: &mut Option<Output>,
     ) -> Result<Output> {
         let (name, mut source) = (&self.name, Source::open(server, &self.name)?);
@@ -130,13 +129,14 @@ impl Import {
                 }
                 None => self.begin(api, &mut source)?,
             };
+            *reached = Stage::Begun;
             *outcome = Some(if self.detach {
                 report(format!("{name} is detached from its source"))
             } else if self.cancel {
                 self.cancel(api, &mut source, &key)?;
                 report(format!("the import of {name} is called off"))
             } else {
-                let ended = self.go_on(api, &mut source, &key);
+                let ended = self.go_on(api, &mut source, &key, reached);
                 let Some(created) = ended.map_err(|error| with_advice(error, &mut source))? else {
                     return Ok(report(format!(
                         "another command has taken the import of {name} over"
@@ -155,6 +155,7 @@ impl Import {
         api: &Client,
         source: &mut Source,
         key: &str,
+        reached: &mut Stage,
     ) -> Result<Option<CreatedDatabase>> {
         let (server, created) = (source.server, self.create(api, source, key)?);
         let destination = Server::parse(&created.url)?;
@@ -164,6 +165,7 @@ impl Import {
             None if source.is_finished()? => return Ok(Some(created)),
             None => self.prepare(api, &created, (source, &mut target), &schema)?,
         };
+        *reached = Stage::Prepared;
         let checksums = if let Phase::Switched(checksums) = progress.phase {
             // It may have been reopened since, or a standby that had not heard may have taken its place.
             source.refuse_writes()?;
@@ -177,9 +179,11 @@ impl Import {
             let tables = source.tables()?;
             source.check_published(&tables)?;
             rows::copy((server, &destination), &source.usual_path, &tables, &progress)?;
+            *reached = Stage::Copied;
             schema.create_indexes(&mut target, &source.usual_path)?;
             let mut follower = Follower::new(source, &mut target, &tables)?;
             follower.catch_up_and_compare(server)?;
+            *reached = Stage::CaughtUp;
             if !self.finish {
                 return self.follow(follower).map(|()| None);
             }
@@ -192,6 +196,7 @@ impl Import {
                 Err(error)
             })?
         };
+        *reached = Stage::Switched;
         eprintln!("the source is read-only, and clients can now use {}", created.url);
         let unchanged = check_unchanged(source, &checksums);
         schema.validate_foreign_keys(&mut target).and(unchanged)?;

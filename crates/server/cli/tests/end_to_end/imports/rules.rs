@@ -21,6 +21,8 @@ fn sessions_begin_with_the_settings_that_they_had_at_the_source_when_it_was_left
     sql(&root, "ALTER SYSTEM SET default_text_search_config = simple");
     sql(&root, "SELECT pg_reload_conf(); ALTER DATABASE old SET log_statement = 'none'");
     eventually("the reload", || (sql(&old, "SHOW DateStyle") == "ISO, DMY").then_some(()));
+    // The source's locale is C, under which there is no text search.
+    let import = import + " --locale C.UTF-8";
     follow_once(&cluster, &import);
     sql(
         &root,

@@ -27,3 +27,4 @@ SELECT setval('tickets', 41);
 CREATE FUNCTION is_glad(kind int) RETURNS bool LANGUAGE sql RETURN (SELECT x = 'glad' FROM kinds WHERE id = kind);
 GRANT SELECT ON moods TO PUBLIC;
 REVOKE SELECT ON moods FROM PUBLIC;
+DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET shop.pinned = 12', current_database()); END $$;

@@ -10,6 +10,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Machines that all restarted on snapshots were not held against the archive](new-branch-had-no-witness.md)
 - [Old disks passed where the archive had no later commit of their own tenant](old-disks-passed-for-want-of-a-witness.md)
 - [`fleet forget` gave commits up, and said so afterwards](forget-lost-commits-unasked.md)
+- [A node of the last release forgot without consent](earlier-release-forgot-unasked.md)
 - [A drop that a proxy held back reached the next database of its name](drop-named-no-database.md)
 - [An old disk was proved by its repair](old-disk-was-proved-by-its-repair.md)
 - [A split lost the rows of a run that only the next leader had adopted](run-adopted-by-some-replicas.md)

@@ -6,14 +6,14 @@ mod restore;
 mod set_aside;
 mod verify;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     Autopilot, Decision, FleetFormat, FleetStatus, Forgotten, NodeFormat, NodeName, NodeStatus,
     Propagated, SwitchAutopilot,
 };
 use serde_json::json;
-use ureq::http::Method;
+use ureq::http::{Method, StatusCode};
 
 use crate::client::Client;
 use crate::output::{Output, list, or_dash, progress_bar, table};
@@ -125,9 +125,7 @@ impl Command {
                 Ok(packing::describe_profile(&client.get(&["databases", &name, "profile"])?))
             }
             Command::Forget { node, accept_loss } => {
-                let consent = format!("accept_loss={accept_loss}");
-                let done: Forgotten =
-                    client.post_where(&consent, &["fleet", &node, "forget"], &())?;
+                let done = forget(client, &node, accept_loss)?;
                 let mut text = format!("forgot node {node}. The risk: {}.", done.risk);
                 if !done.at_risk.is_empty() {
                     text += &format!("\nThese may have lost commits: {}", done.at_risk.join(", "));
@@ -146,6 +144,21 @@ impl Command {
                 Ok(Output::new(&done, text))
             }
         }
+    }
+}
+
+/// Without consent it uses a method that release 0.2.0 lacks, since that would forget whatever is lost.
+fn forget(client: &Client, node: &str, accept_loss: bool) -> Result<Forgotten> {
+    let path = ["fleet", node, "forget"];
+    if accept_loss {
+        return Ok(client.post_where("accept_loss=true", &path, &())?);
+    }
+    match client.call(Method::PUT, &path, &()) {
+        Err(error) if error.has_status(StatusCode::METHOD_NOT_ALLOWED) => bail!(
+            "node {node} is not forgotten, since an earlier release has answered, which cannot tell \
+             whether commits may be lost. Nothing was changed. To go on all the same, give --accept-loss"
+        ),
+        answer => Ok(answer?),
     }
 }
 

@@ -91,6 +91,7 @@ fn fleet() -> Routes {
         .api_route("/v1/fleet/{node}/drain", post_with(drain, does("Start to empty a node")))
         .api_route("/v1/fleet/{node}/drain", delete_with(undrain, does("Let a node hold replicas again")))
         .api_route("/v1/fleet/{node}/forget", post_with(forget, does("Stop waiting for a node that is gone")))
+        .api_route("/v1/fleet/{node}/forget", put_with(forget_if_safe, does("Stop waiting for a node unless commits may be lost, whichever release answers")))
 }
 
 #[rustfmt::skip]
@@ -407,6 +408,11 @@ async fn forget(
     Query(consent): Query<Consent>,
 ) -> Answer<Forgotten> {
     control.forget(&node, consent).await.map(Json)
+}
+
+/// Release 0.2.0 takes every POST for consent, and refuses this method.
+async fn forget_if_safe(State(control): Shared, Path(node): Name) -> Answer<Forgotten> {
+    control.forget(&node, Consent::WITHHELD).await.map(Json)
 }
 
 async fn list_set_aside(State(control): Shared) -> Answer<SetAside> {

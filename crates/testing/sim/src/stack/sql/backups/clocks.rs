@@ -339,3 +339,23 @@ fn no_moment_is_refused_while_a_split_waits_behind_its_fence() {
     };
     play(0, story, |_, _| {});
 }
+
+/// A slow clock gives such a commit a timestamp from the start of the rest.
+#[test]
+fn a_moment_in_a_rest_lacks_the_commit_that_ends_it_though_a_clock_is_slow() {
+    let story = async |bank: Arc<Bank>, machine: usize| {
+        bank.open_on_two_leaders().await;
+        bank.fleet.set_clock_error(machine, -3600 * SECOND_MICROS);
+        let mut rests = Vec::new();
+        for id in 1..=6 {
+            bank.wait(5).await;
+            rests.push(written(bank.time() - 2 * SECOND_MICROS));
+            bank.run(&format!("UPDATE turn SET n = 1 WHERE id = {id}")).await;
+        }
+        for (commits, rest) in rests.iter().enumerate() {
+            let copy = bank.restore_at(rest).await.unwrap();
+            assert_eq!(bank.read(copy, "SELECT sum(n) FROM turn").await, [[commits.to_string()]]);
+        }
+    };
+    (0..2).for_each(|machine| play(0, |bank| story(bank, machine), |_, _| {}));
+}

@@ -44,6 +44,23 @@ A leader that has crashed or is cut off makes such a while, and a leader that ha
 The proof asks for less than is refused, in one way. Partitions that still reach each other could order their own commits, and a session or a lock orders others. A cut among just those would still lack the silent partition's last commits, or have to wait for its log
 and then place commits that nobody had ordered. So it would serve only a moment at which the silent partition is known to have been idle, and was not built.
 
+## What it costs
+A cut is a cost for each second in which a split tenant commits, and not for each transaction. An idle or a whole tenant pays nothing, and a leader that is new on its node asks for one cut.
+
+Counted from the code, a cut is one entry of some 40 bytes in the home's log, and an empty one in each partition that has logged no commit for 100 ms. The home calls each partition six times, and each that has changed calls the home once.
+If a leader's clock is over 10 ms ahead, two more rounds are needed. A commit that is applied between the first two rounds of the snapshot waits for the second.
+
+Measured on three nodes as processes, with three partitions led from one node each, and five inserts a second, so that the fixed cost shows. Three runs of 15 s each, with and without a schedule in turn.
+Packets are TCP segments with data, and CPU is that of all three nodes.
+
+| what the archive adds, with its cuts or surveys | packets a second | ms of CPU a second |
+| --- | --- | --- |
+| before, with clocks that agree (release build) | 28, 43, 47 | 5, -1, 22 |
+| now (a quick build at optimisation level 1) | 91, 114, 110 | 35, 21, 38 |
+
+So a cut is about 33 packets more than the surveys were. The machine was starved and the builds differ, so the CPU is only an upper bound: 30 ms a second, uploads included.
+An insert took about 7.5 packets and 4 ms of CPU there. At 200 a second the cuts thus add 0.3 packets (4%) and at most 0.15 ms (4%) to each, and by division a tenth of that at 2,000. Runs at 200 a second were too noisy to show it. Latency was not measured.
+
 ## What failed
 - **The cell's time drifted.** Cuts are dated by it, and it was carried for 30 s on a steady clock, which in the simulator is up to 5% off. That is more than the promised second. It now follows the wall clock's pace, except across a jump. This was found by reading.
 - **A cut waited behind a move's fence,** which can be up for 5 s while transactions commit. It now takes no place at the anchor, and is void if the layout has changed.
@@ -60,11 +77,14 @@ and then place commits that nobody had ordered. So it would serve only a moment 
 | order across sessions | not checked | no commit in the state began after one that it lacks was acknowledged. Seven more sessions insert in turn, each at one partition, so that nothing else orders them |
 | distance, with clocks within 100 ms | a second each way | the same |
 | distance, with clocks that jump | not checked | at most a second late, and at most a second and twice the jump early |
-| moments | 20 at random | those, and one inside each outage |
+| moments | 20 at random, all from the first backup | those, and one inside each outage. Five more are restored from the backups that follow each split |
 | a refusal, with clocks within 100 ms | none, which failed at seed 12, and which the proof above shows cannot be had | only in an outage, as below |
 | a refusal, with clocks that jump | at first none; then any, for up to half of the moments | only in an outage, or where the cell's time has jumped between two cuts less than a second apart |
 | its neighbours | within 30 s of each other, and the first restores | both restore, and are judged as moments themselves. Each is over half a second away, and the database was split |
 
 An outage lasts from a crash that the test has injected until a read of every partition is answered. All that was committed between the two neighbours must lie within a second of one outage, by the test's own clock.
+
+That judgement takes the neighbours' states for those of the two cuts. With the later backups in place it failed at seeds 33, 35, 43 and 87: the cell's time had gone back, so the later neighbour's time had come twice,
+and a later backup gave the second state, in order and within the distance. So in the seeds with jumps, such a refusal is judged by restoring its moment again from the first backup alone.
 
 `while_a_partition_is_down_...` had demanded the moments of a lasting outage when all clocks are exactly right. It now demands that each is refused, that its neighbours have none and all of those commits, and that `--by-clocks` gives what was demanded.

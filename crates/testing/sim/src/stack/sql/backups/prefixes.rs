@@ -91,7 +91,8 @@ impl Bank {
     }
 
     /// No clock is behind, and none is ahead by more than `jump`, or by [`SKEW_MICROS`] if that is zero.
-    async fn check_moment(&self, moment: i64, jump: i64, history: &History) {
+    /// It fails for a refusal that it cannot put down to a fault.
+    async fn check_moment(&self, moment: i64, jump: i64, history: &History) -> Result<(), String> {
         let restore = async |moment| {
             let place = self.place_of(self.restore_at(&written(moment)).await?, history).await;
             let promised = moment - SECOND_MICROS - 2 * jump..moment + SECOND_MICROS;
@@ -99,7 +100,7 @@ impl Bank {
             assert!(is_timely, "{place:?} is not within {promised:?}");
             Ok::<_, String>(place)
         };
-        let Err(refusal) = restore(moment).await else { return };
+        let Err(refusal) = restore(moment).await else { return Ok(()) };
         let [earlier, later] = neighbours_in(&refusal);
         let half = SECOND_MICROS / 2;
         assert!(earlier < moment - half && moment + half < later, "{moment}: {refusal}");
@@ -111,7 +112,7 @@ impl Bank {
         // A moment that the cell's time has jumped over lies between two cuts that follow each other.
         let are_adjacent = after.last_begun - before.first_lacked < SECOND_MICROS;
         if are_adjacent && later - earlier < jump + SECOND_MICROS {
-            return;
+            return Ok(());
         }
         // Otherwise all that lies between the two was committed within a second of one outage, and the moment is in that.
         let outages = history.outages.lock().clone();
@@ -120,10 +121,10 @@ impl Bank {
                 && after.last_begun < it.end + SECOND_MICROS
                 && (it.start - half..it.end + half + jump).contains(&moment)
         };
-        assert!(
-            outages.iter().any(explains),
-            "{moment}: {before:?}, {after:?}, {outages:?}: {refusal}"
-        );
+        match outages.iter().any(explains) {
+            true => Ok(()),
+            false => Err(format!("{moment}: {before:?}, {after:?}, {outages:?}: {refusal}")),
+        }
     }
 }
 
@@ -141,6 +142,7 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
         };
         skew(SKEW_MICROS);
         bank.archive().await;
+        let first = bank.listed().await.remove(0).address;
         let start = bank.time() + SECOND_MICROS;
         let upset = async {
             for round in 0..3 {
@@ -162,9 +164,26 @@ fn crash_points_by_chance_leave_every_moment_a_prefix_of_the_serial_order() {
         join3(upset, tellers, bank.insert_in_turn(history)).await;
         let (span, outages) = (start..bank.time(), history.outages.lock().clone());
         bank.crashes_left.store(3, Relaxed);
-        for within in vec![span; if is_thorough() { 20 } else { 5 }].into_iter().chain(outages) {
-            let moment = within.start + dice.below((within.end - within.start) as usize) as i64;
-            bank.check_moment(moment.max(start), jump, history).await;
+        let draw = |within: &Range<i64>| {
+            start.max(within.start + dice.below((within.end - within.start) as usize) as i64)
+        };
+        // If the cell's time has gone back, a neighbour's time has come twice, and a later backup serves the second.
+        // That state says nothing of the refusal, which is therefore judged below.
+        let mut unjudged = Vec::new();
+        for within in outages.iter().chain([&span; 2]) {
+            let moment = draw(within);
+            if let Err(unexplained) = bank.check_moment(moment, jump, history).await {
+                assert!(jump > 0, "{unexplained}");
+                unjudged.push(moment);
+            }
+        }
+        // A backup has followed each split. Without those, restores cross all the handovers.
+        bank.lose_backups_but(&first).await;
+        for within in vec![&span; if is_thorough() { 20 } else { 5 }].into_iter().chain(&outages) {
+            bank.check_moment(draw(within), jump, history).await.unwrap();
+        }
+        for moment in unjudged {
+            bank.check_moment(moment, jump, history).await.unwrap();
         }
     };
     let seeds = if is_thorough() { Vec::from_iter(0..100) } else { vec![0, 1, 2, 3, 12, 72] };

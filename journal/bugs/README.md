@@ -600,3 +600,5 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A drawn key crossed partitions once its key map was lost](lost-key-map-cost-a-crossing.md)
 - [An old index was trusted before it was verified](old-index-was-trusted.md)
 - [A generated column kept a former result in silence](generated-column-kept-a-former-result.md)
+- [A reset at the leader gave the built-in default](reset-at-the-leader-gave-the-default.md)
+- [A formula's function took another order of jsonb](function-took-another-order-of-jsonb.md)

@@ -113,10 +113,14 @@ impl Layers {
             self.keep_modes(&self.now.current.clone())?;
         }
         self.define(name)?;
+        let resets_role = name == "session_authorization" && value.is_none();
         let value = value.or_else(|| self.initial.explicit(name));
         self.now.current = self.now.current.with(name, value)?;
         if !local && !settings::is_transaction_mode(name) {
             self.now.lasting = self.now.lasting.with(name, value)?;
+        }
+        if resets_role && self.initial.explicit("role").is_some() {
+            self.set("role", None, local)?;
         }
         Ok(())
     }

@@ -515,8 +515,20 @@ impl rookery_function::Context for Session<'_, '_> {
                 return Err(Error::unsupported("setting two idempotency keys in one statement"));
             }
         }
-        let value = self.settings().admit(name, value)?;
-        let changed = self.settings().with(name, value.as_deref())?;
+        let before = self.settings();
+        let value = before.admit(name, value)?;
+        let initial = || match name {
+            "session_authorization" if before.explicit(settings::LOGIN).is_some() => {
+                before.explicit(name)
+            }
+            "session_authorization" => Some(self.view.user),
+            _ => before.initial(name),
+        };
+        let mut changed = before.with(name, value.as_deref().or_else(initial))?;
+        if let ("session_authorization", None, Some(role)) = (name, &value, before.initial("role"))
+        {
+            changed = changed.with("role", Some(role))?;
+        }
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.undoable.for_values = changed.for_values(self.undoable.for_values.now)?;
         if matches!(name, "search_path" | "role" | "session_authorization") {

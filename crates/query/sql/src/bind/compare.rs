@@ -87,7 +87,20 @@ impl Binder<'_> {
             AExprKind::AexprNotDistinct => Ok(self.is_distinct(left, right)?.negated_if(true)),
             AExprKind::AexprNullif => {
                 let (left, right) = (self.bind(left)?, self.bind(right)?);
-                let (equal, sides) = self.test("=", left, right)?;
+                let (equal, mut sides) = self.test("=", left.clone(), right)?;
+                // What stands for a moment in a comparison must not become the result.
+                if left.ty.category() == Category::DateTime && sides[0].ty != left.ty {
+                    sides[0] = match sides[0].ty.category() {
+                        Category::DateTime => {
+                            self.coerce(left, sides[0].ty, CastContext::Implicit)?
+                        }
+                        _ => {
+                            return Err(Error::unsupported(
+                                "NULLIF of a date beyond the last timestamp",
+                            ));
+                        }
+                    };
+                }
                 let (ty, typmod) = (sides[0].ty, sides[0].typmod);
                 Ok(Expr::apply(Op::NullIf(Box::new(equal)), sides.into(), ty).with_typmod(typmod))
             }

@@ -119,7 +119,7 @@ impl Binder<'_> {
     }
 
     fn meaning_of_order(&self) -> Meaning {
-        self.meaning(&["hstore", "jsonb", "tsquery", "tsvector"])
+        self.meaning(&crate::routine::TYPES_WITH_CORRECTED_ORDER)
     }
 
     /// Whether [`Binder::with_order_keys`] could change its order.

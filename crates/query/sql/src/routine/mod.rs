@@ -26,6 +26,7 @@ use rookery_value::{Error, Result, Type, Value};
 
 pub use nesting::Nesting;
 pub use query::admit_nested;
+pub(crate) use reach::TYPES_WITH_CORRECTED_ORDER;
 pub use reach::may_reach_effects;
 pub use variable::{Collations, Datum};
 

@@ -11,11 +11,15 @@ use rookery_function::Volatility;
 use crate::catalog::{Catalog, Entry, Object, Oid, Routine, View};
 use crate::expr::Effect;
 
+pub(crate) const TYPES_WITH_CORRECTED_ORDER: [&str; 4] = ["hstore", "jsonb", "tsquery", "tsvector"];
+
 /// What the texts that have been reached so far contain.
 #[derive(Default)]
 struct Mentions {
     words: BTreeSet<String>,
     oids: BTreeSet<Oid>,
+    /// A function takes or gives a row, or a value of any type.
+    has_open_type: bool,
 }
 
 fn words(text: &str) -> impl Iterator<Item = String> {
@@ -71,12 +75,31 @@ impl Mentions {
 
     fn add_routine(&mut self, routine: &Routine) {
         self.add(&routine.body);
-        let types = routine.parameters.iter().filter_map(|it| it.ty.concrete());
-        self.words.extend(types.map(|ty| ty.element().unwrap_or(ty).name().into()));
+        for declared in routine.parameters.iter().map(|it| it.ty).chain([routine.result]) {
+            let ty = declared.concrete().map(|ty| ty.element().unwrap_or(ty));
+            self.words.extend(ty.map(|it| it.name().into()));
+            self.has_open_type |= ty.is_none_or(|it| it.is_row());
+        }
         let statements = routine.bound_body.iter().flat_map(|it| &it.statements);
         statements.for_each(|it| self.add_query(it));
         let defaults = routine.parameters.iter().flat_map(|it| &it.default);
         defaults.for_each(|it| self.add_stored(it));
+    }
+
+    /// A value can be of a type that no word names: by way of a call such as `to_jsonb`, a row, a domain or `%TYPE`.
+    fn add_implied_types(&mut self, catalog: &Catalog) {
+        let lends_types = |entry: &Entry| {
+            matches!(
+                entry,
+                Entry::Table(_) | Entry::View(_) | Entry::Composite(_) | Entry::Domain(_)
+            ) && entry.names().first().is_some_and(|it| self.has(entry.oid(), it.1))
+        };
+        let may_be_any = self.has_open_type || catalog.entries().any(lends_types);
+        for name in TYPES_WITH_CORRECTED_ORDER {
+            if may_be_any || self.words.iter().any(|it| it.contains(name)) {
+                self.words.insert(name.into());
+            }
+        }
     }
 
     fn has(&self, oid: Oid, name: &str) -> bool {
@@ -111,6 +134,7 @@ impl Catalog {
                 ..Mentions::default()
             };
             mentions.spread_until(self, |_| false);
+            mentions.add_implied_types(self);
             mentions.words
         });
         sought.iter().any(|&word| reached.contains(word) || reached.contains("execute"))

@@ -25,6 +25,12 @@ const UNDUMPED_REVOCATIONS: &str = "SELECT name::text, title, 'it is revoked fro
     ) objects (name, title, acl)
     WHERE acl IS NOT NULL AND 0 NOT IN (SELECT grantee FROM aclexplode(nullif(acl, '{}')))";
 
+/// The same for `gen_salt(text)`, which here is `gen_salt(text, integer)` with a default, and has its privileges.
+const REVOKED_OVERLOAD: &str = "SELECT 'gen_salt', 'function gen_salt(text)',
+        'it is revoked from PUBLIC, and here it is one with gen_salt(text, integer); revoke that too'
+    FROM pg_proc p JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e') WHERE proname = 'gen_salt'
+    HAVING bool_and(has_function_privilege('public', p.oid, 'EXECUTE') = (pronargs = 2))";
+
 /// For a line that `pg_dump` has written under a title such as `acl public.FUNCTION total(a integer)`.
 pub fn of_public(title: &str, statement: &str, of_extensions: &[String]) -> Option<Rule> {
     let statement = statement.strip_suffix(';')?;
@@ -44,8 +50,12 @@ impl Source<'_> {
         for statement in [self.of_database(database)?, self.defaults()?].concat() {
             rules.push(Rule::new("privileges", statement.clone(), Ok(statement)));
         }
-        for query in [revocations_from_owners(), code_of_other_roles(), UNDUMPED_REVOCATIONS.into()]
-        {
+        for query in [
+            revocations_from_owners(),
+            code_of_other_roles(),
+            UNDUMPED_REVOCATIONS.into(),
+            REVOKED_OVERLOAD.into(),
+        ] {
             let rows = self.client.query(&query, &[])?;
             rules.extend(rows.iter().map(|it| Rule::new(it.get(0), it.get(1), Err(it.get(2)))));
         }

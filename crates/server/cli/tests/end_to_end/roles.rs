@@ -201,6 +201,27 @@ fn jsonb_is_ordered_by_the_locale_and_an_earlier_formula_keeps_its_meaning() {
 }
 
 #[test]
+fn a_formula_gets_no_other_order_of_jsonb_from_a_function_that_does_not_name_the_type() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create shop --size 1GB --tps 1000 --locale en");
+    sql(&url, "CREATE TYPE wrapped AS (j jsonb)");
+    for (parameters, body, arguments) in [
+        ("t text", "RETURN to_jsonb(t) < to_jsonb(text 'P')", "t"),
+        ("a anyelement, b anyelement", "RETURN a < b", r#"j, '"P"'"#),
+        ("w wrapped", r#"RETURN w.j < '"P"'"#, "ROW(j)::wrapped"),
+        ("t text", r#"DECLARE w wrapped; BEGIN w.j = '"o"'; RETURN w.j < '"P"'; END"#, "t"),
+    ] {
+        let script = format!(
+            r#"CREATE FUNCTION f({parameters}) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN {body}; END$$;
+            CREATE TABLE t (t text, j jsonb, is_early bool GENERATED ALWAYS AS (f({arguments})) STORED)"#
+        );
+        sql(&url, &script);
+        assert_eq!(state(try_sql(&url, r#"INSERT INTO t VALUES ('o', '"o"')"#)), "0A000", "{body}");
+        sql(&url, "DROP TABLE t; DROP FUNCTION f");
+    }
+}
+
+#[test]
 fn a_column_ordered_by_bytes_stays_so_in_rows_and_functions_under_a_locale() {
     let cluster = Cluster::start();
     let url = cluster.run("db create german --size 1GB --tps 1000 --locale de");

@@ -64,6 +64,32 @@ fn stored_settings_override_each_other_as_in_postgresql() {
 }
 
 #[test]
+fn every_kind_of_reset_returns_to_what_the_session_began_with() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start_with(&["--timezone=UTC"]));
+    postgres.create("shop");
+    let urls = [cluster.create("shop"), postgres.url("postgres", "shop")];
+    let setup = format!(
+        "{ANN}; {}; {}; CREATE ROLE clerk ROLE ann; ALTER ROLE ann SET role = clerk;
+         CREATE FUNCTION reset() RETURNS text LANGUAGE plpgsql AS
+             'BEGIN RESET timezone; SET LOCAL datestyle TO DEFAULT; RESET search_path; RETURN to_timestamp(0); END'",
+        CHANGES[4], CHANGES[5]
+    );
+    urls.iter().for_each(|url| drop(sql(url, &setup)));
+    for reset in [
+        "SET timezone = 'Iran'; SELECT reset(), current_setting('search_path')",
+        "SET app.vat = 7; SELECT set_config('app.vat', NULL, true), set_config('app.asked', NULL, false)",
+        "SET ROLE NONE; SELECT set_config('role', NULL, false), current_user",
+        "SET ROLE NONE; SELECT set_config('session_authorization', NULL, false)",
+        "SET ROLE NONE; SET SESSION AUTHORIZATION DEFAULT; RESET ALL; SELECT current_user",
+    ] {
+        let [ours, theirs] = urls.each_ref().map(|url| {
+            sql(&with_options(&as_ann(url), "-capp.asked%3Dyes"), &format!("{reset}; {SHOWN}"))
+        });
+        assert_eq!(ours, theirs, "{reset}");
+    }
+}
+
+#[test]
 fn a_setting_holds_from_the_next_login_at_every_node() {
     let cluster = Cluster::start();
     let url = cluster.create("shop");

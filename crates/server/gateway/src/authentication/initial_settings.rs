@@ -11,6 +11,7 @@ use std::time::Duration;
 use rookery_backend::logins::{self, RoleLogin, SERVER_DATE_STYLE};
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Gateway;
@@ -43,7 +44,12 @@ impl Requested {
     }
 
     /// Over those that are stored for its `login`.
-    pub fn settings(&self, tenant: &Tenant, login: Option<&RoleLogin>) -> Result<Settings> {
+    pub fn settings(
+        &self,
+        tenant: &Tenant,
+        login: Option<&RoleLogin>,
+        in_force: Format,
+    ) -> Result<Settings> {
         let mut all =
             Settings::<&str>::default().with("session_authorization", Some(&self.user))?;
         if let Some(login) = login.filter(|_| self.user != tenant.user) {
@@ -66,11 +72,13 @@ impl Requested {
                 && !settings::is_transaction_mode(name)
                 && self.parameters.iter().all(|it| it.0 != name)
         };
-        stored.iter().filter(|it| applies(&it.0)).try_fold(all, |all, (name, value)| {
-            // Earlier releases stored values that this one would refuse.
-            let shown = server.admit(name, Some(value)).ok().flatten();
-            all.with(name, Some(shown.as_ref().unwrap_or(value)))
-        })
+        let all =
+            stored.iter().filter(|it| applies(&it.0)).try_fold(all, |all, (name, value)| {
+                // Earlier releases stored values that this one would refuse.
+                let shown = server.admit(name, Some(value)).ok().flatten();
+                all.with(name, Some(shown.as_ref().unwrap_or(value)))
+            })?;
+        Ok(if in_force >= Format::TWELVE { all.as_initial() } else { all })
     }
 }
 
@@ -118,7 +126,8 @@ impl Session {
         // The message in hand is in the encoding that the client was told of.
         login.iter_mut().for_each(|it| it.settings.retain(|it| it.0 != "client_encoding"));
         let requested = self.unsettled.as_ref().expect("LOGIN-1");
-        self.settings.begin_with(requested.settings(self.remote.last_tenant(), login.as_ref())?);
+        let (tenant, in_force) = (self.remote.last_tenant(), gateway.cluster.format());
+        self.settings.begin_with(requested.settings(tenant, login.as_ref(), in_force)?);
         self.unsettled = None;
         Ok(())
     }

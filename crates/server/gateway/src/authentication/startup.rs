@@ -187,8 +187,10 @@ impl Unauthenticated<'_> {
         let login = role.map(Some).or(owners_login.as_mut().take_output().flatten());
         drop(owners_login);
         let requested = Requested::new(user, parameters)?;
-        let settings = requested.settings(&tenant, login.as_ref().and_then(Option::as_ref))?;
-        let may_have_some = gateway.cluster.format() >= rookery_runtime::format::Format::TWELVE;
+        let in_force = gateway.cluster.format();
+        let settings =
+            requested.settings(&tenant, login.as_ref().and_then(Option::as_ref), in_force)?;
+        let may_have_some = in_force >= rookery_runtime::format::Format::TWELVE;
         let unsettled = (login.is_none() && may_have_some).then(|| Box::new(requested));
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());

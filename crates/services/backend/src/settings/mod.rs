@@ -29,6 +29,8 @@ pub const PINNED_ROLES: [(&str, &str); 2] =
     [("role", "rookery.role"), ("session_authorization", "rookery.session_authorization")];
 /// From format 9, and only in a [`crate::protocol::Reading`]: see [`rookery_sql::Context::labels_of`].
 pub(crate) const LABELS: &str = "rookery.labels";
+/// From format 12. Before a name, it holds what the session began with, for a RESET at the leader. No client can set these.
+const INITIAL: &str = "rookery.initial.";
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,28 @@ impl<T: AsRef<str>> Settings<T> {
         self.pairs().find(|pair| pair.0 == name).map(|pair| pair.1)
     }
 
+    /// What RESET returns to, if that is not the default.
+    pub(crate) fn initial(&self, name: &str) -> Option<&str> {
+        self.pairs().find(|pair| pair.0.strip_prefix(INITIAL) == Some(name)).map(|pair| pair.1)
+    }
+
+    /// These, as the ones that a session begins with.
+    pub fn as_initial(&self) -> Settings {
+        let needs_copy = |&(name, value): &(&str, &str)| {
+            !matches!(name, LOGIN | "session_authorization")
+                && value != table::find(name).map_or("", |it| it.default)
+        };
+        let copies = self.pairs().filter(needs_copy);
+        let copies = Vec::from_iter(copies.map(|it| (format!("{INITIAL}{}", it.0), it.1)));
+        pack(self.pairs().chain(copies.iter().map(|it| (&*it.0, it.1))))
+    }
+
+    /// Those copies take none of the client's room.
+    fn bytes_max(&self) -> usize {
+        let copies = self.pairs().filter(|pair| pair.0.starts_with(INITIAL));
+        BYTES_MAX + copies.map(|(name, value)| name.len() + value.len() + 2).sum::<usize>()
+    }
+
     /// What `SHOW` says, or `None` if there is no such setting.
     pub fn get(&self, name: &str) -> Option<&str> {
         self.explicit(name).or_else(|| match is_transaction_mode(name) {
@@ -109,7 +133,9 @@ impl<T: AsRef<str>> Settings<T> {
         let kept = self.pairs().filter(|pair| pair.0 != name && !is_replaced(pair.0));
         let kept = kept.chain(resets_role.then_some(("role", "none")));
         let changed = pack(kept.chain(value.map(|value| (name, value))));
-        if changed.0.len() > BYTES_MAX.max(self.0.as_ref().len()) {
+        if changed.0.len() > BYTES_MAX.max(self.0.as_ref().len())
+            && changed.0.len() > self.bytes_max()
+        {
             let message = format!("a session's settings may take at most {BYTES_MAX} bytes");
             return Err(Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
         }
@@ -122,10 +148,11 @@ impl<T: AsRef<str>> Settings<T> {
         changes: impl Iterator<Item = (&'a str, &'a str)>,
     ) -> Settings {
         let (mut all, mut bytes) = (BTreeMap::from_iter(self.pairs()), self.0.as_ref().len());
+        let bytes_max = self.bytes_max();
         for (name, value) in changes {
             let size = |value: &&str| name.len() + value.len() + 2;
             let changed = bytes + size(&value) - all.get(name).map_or(0, size);
-            if changed <= BYTES_MAX.max(bytes) {
+            if changed <= bytes_max.max(bytes) {
                 all.insert(name, value);
                 bytes = changed;
             }

@@ -70,21 +70,22 @@ fn what_cannot_be_brought_is_refused_by_name_unless_it_is_given_up() {
     let (cluster, postgres, old, import) = start(
         "CREATE TABLE audit (n int); REVOKE DELETE ON audit FROM tenant; ALTER DATABASE old SET array_nulls = off;
          CREATE FUNCTION lent() RETURNS int SECURITY DEFINER RETURN 1; CREATE VIEW shown AS TABLE audit;
-         ALTER TABLE audit ENABLE ROW LEVEL SECURITY",
+         ALTER TABLE audit ENABLE ROW LEVEL SECURITY; CREATE EXTENSION pgcrypto",
     );
     let root = postgres.url("postgres", "old");
     sql(
         &root,
         "CREATE ROLE lowly; GRANT SELECT ON audit TO lowly; ALTER FUNCTION lent OWNER TO lowly;
          ALTER VIEW shown OWNER TO lowly; REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC; REVOKE ALL ON LANGUAGE sql FROM PUBLIC;
-         REVOKE ALL ON information_schema.tables FROM PUBLIC; ALTER ROLE lowly SET TimeZone = 'Iran'",
+         REVOKE ALL ON information_schema.tables FROM PUBLIC; ALTER ROLE lowly SET TimeZone = 'Iran';
+         REVOKE ALL ON FUNCTION gen_salt(text) FROM PUBLIC",
     );
     let (said, names) = (
         failure(&cluster, &import),
-        ["audit", "array_nulls", "lent", "shown", "pg_sleep", "sql", "tables"],
+        ["audit", "array_nulls", "lent", "shown", "pg_sleep", "sql", "tables", "gen_salt"],
     );
     let without = names.map(|name| format!(" --without {name}"));
-    assert!(without.iter().all(|it| said.contains(it)) && said.contains(" 7 thing"), "{said}");
+    assert!(without.iter().all(|it| said.contains(it)) && said.contains(" 8 thing"), "{said}");
     assert_eq!((sql(&old, LEFT_BEHIND), cluster.run("db list --json")), ("0".into(), "[]".into()));
 
     let import = import + &without.concat();

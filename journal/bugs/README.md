@@ -122,6 +122,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A damaged node deleted its newest files before it halted](cut-of-a-manifest-deleted-files.md)
 
 ## Another's rows, and credentials that had ended
+- [Old disks put revoked tokens and passwords back in the archive's list](old-disks-listed-ended-credentials.md)
 - [A secret that could be guessed was taken](guessable-secret-was-taken.md)
 - [A client on a private address got its rows in the clear](private-client-went-without-tls.md)
 - [A new database opened on another customer's rows](partition-id-drawn-twice.md)

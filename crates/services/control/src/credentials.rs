@@ -21,6 +21,11 @@ pub(crate) struct Password {
 }
 
 impl Password {
+    #[cfg(test)]
+    pub fn example(text: String) -> Password {
+        Password { text, salt: [0; SALT_BYTES] }
+    }
+
     /// That of the tenant `name`, if the request with this key creates it for `customer`. Keys may be
     /// easy to guess, so another customer that repeats the request must get another password.
     pub fn derive(
@@ -75,6 +80,8 @@ pub(crate) enum Inheritance {
     Rewind,
     /// A state that took its place in a history which its disks have lost (LIST-5). From format 12 on.
     Successor,
+    /// In place of an id it notes the [`PasswordId`] of a retired password (LIST-6). Only in a list, from format 12 on.
+    Retired,
 }
 
 impl Verifier {
@@ -93,7 +100,7 @@ impl Verifier {
 
     pub fn is_note(&self) -> bool {
         use Inheritance::*;
-        [Login, History, Lineage, Suspension, Rewind, Successor]
+        [Login, History, Lineage, Suspension, Rewind, Successor, Retired]
             .into_iter()
             .any(|it| self.inherited(it).is_some())
     }

@@ -270,9 +270,13 @@ impl DirectoryLeader {
                 None => (0, self.parents_list(shelf).await?),
             };
             let carried = self.still_carried(keeper, shelf, &previous, &list).await?;
-            list.carry(&previous, carried);
             let format = self.cluster().format();
             let has_sequel = format >= Format::TWELVE;
+            if has_sequel {
+                list.keep_passwords_retired(&previous);
+                self.keep_tokens_revoked(&mut list, &previous).await?;
+            }
+            list.carry(&previous, carried);
             if version > 0
                 && has_sequel == (previous.sequel.version > 0)
                 && list.digest(format) == previous.digest(format)
@@ -303,6 +307,25 @@ impl DirectoryLeader {
             keeper.lists.insert(cell, (version, list));
         }
         keeper.saved = Some(contents);
+        Ok(())
+    }
+
+    /// LIST-6. A list that came after a token, by the feed and by the time, lacks it only if it was revoked.
+    async fn keep_tokens_revoked(&self, list: &mut List, previous: &List) -> Result<()> {
+        let listed = BTreeSet::from_iter(previous.directory.tokens.iter().map(|it| it.hash.id()));
+        let mut rows = Rows::snapshot(&self.leader)?;
+        for token in std::mem::take(&mut list.directory.tokens) {
+            let mut was_revoked =
+                !listed.contains(&token.hash.id()) && token.issued_at < previous.directory.saved_at;
+            if was_revoked {
+                let key = token.subject().key();
+                let version: Option<Version> = rows.get(SUBJECTS, &key, SHARED).await?;
+                was_revoked = version.is_some_and(|it| it <= previous.sequel.cursor);
+            }
+            if !was_revoked {
+                list.directory.tokens.push(token);
+            }
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@
 //!         list that last had it served.
 //! LIST-5. A tenant that has the URL of a carried one, and knows nothing of that, is on disks from before a rewind.
 //!         It is stopped, like one that lacks commits of its own (WITNESS-2).
+//! LIST-6. A list has no token or password that the one before shows to have ended. Old disks still have those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,11 +24,13 @@ use serde::{Deserialize, Serialize};
 
 use super::root_sync::Edition;
 use crate::api::{RetirePolicy, Totals};
-use crate::credentials::{Inheritance, Verifier};
+use crate::credentials::{Inheritance, Verifier, password_id};
 use crate::record::{LoginKey, TokenRecord, Version};
 
 /// The low bits of a version. They put a leader's list after one that its predecessor has yet to write.
 const TERM_MASK: u64 = 0xffff;
+/// A list notes so many of each tenant's retired passwords.
+const RETIRED_MAX: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ArchivedDirectory {
@@ -46,7 +49,7 @@ pub struct ArchivedTenant {
     pub customer: Option<String>,
     pub quota: Quota,
     pub verifier: Verifier,
-    /// As the tenant that takes its place is to have them.
+    /// As the tenant that takes its place is to have them, and then the notes of retired passwords.
     pub former_verifiers: Vec<Verifier>,
     pub is_suspended: bool,
     pub retire_policy: RetirePolicy,
@@ -83,6 +86,41 @@ impl ArchivedTenant {
         let login = self.former_verifiers.iter().find_map(|it| it.inherited(Inheritance::Login));
         (login.unwrap_or(self.id), self.verifier.nonce())
     }
+
+    /// The `former_verifiers` of the tenant that takes its place.
+    pub fn bequest(&self) -> Vec<Verifier> {
+        self.former_verifiers.iter().filter(|it| !is_retirement(it)).cloned().collect()
+    }
+
+    /// Oldest first.
+    fn passwords(&self) -> Vec<Verifier> {
+        let former = self.former_verifiers.iter().filter(|it| !it.is_note());
+        former.chain([&self.verifier]).cloned().collect()
+    }
+
+    /// LIST-6. Passwords are added at one end and retired from the other. So those that `before` has ahead
+    /// of the first that is still here were retired, and any that it has beyond that are only unknown here.
+    fn keep_retired(&mut self, before: &ArchivedTenant) {
+        let note = |it: &Verifier| {
+            it.noting(Inheritance::Retired, TenantId(password_id(&it.to_string()).0))
+        };
+        let notes = before.former_verifiers.iter().filter(|it| is_retirement(it));
+        let mut retired = Vec::from_iter(notes.cloned());
+        let (mut valid, listed) = (self.passwords(), before.passwords());
+        valid.retain(|it| !retired.contains(&note(it)));
+        if valid.is_empty() {
+            valid.clone_from(&listed);
+        }
+        retired.extend(listed.iter().take_while(|it| !valid.contains(it)).map(note));
+        retired.drain(..retired.len().saturating_sub(RETIRED_MAX));
+        self.verifier = valid.pop().expect("every tenant has a password");
+        self.former_verifiers.retain(Verifier::is_note);
+        self.former_verifiers.extend(valid.into_iter().chain(retired));
+    }
+}
+
+fn is_retirement(note: &Verifier) -> bool {
+    note.inherited(Inheritance::Retired).is_some()
 }
 
 /// LIST-2.
@@ -141,6 +179,18 @@ impl List {
         missing.into_iter().map(|id| (id, *carried.get(&id).unwrap_or(&served))).collect()
     }
 
+    /// LIST-6, before it carries any tenant.
+    pub(super) fn keep_passwords_retired(&mut self, previous: &List) {
+        let key = |it: &ArchivedTenant| (it.login_key().0, it.login_key().1.0);
+        let listed = previous.directory.tenants.iter().map(|it| (key(it), it));
+        let listed = BTreeMap::from_iter(listed);
+        for tenant in &mut self.directory.tenants {
+            if let Some(before) = listed.get(&key(tenant)) {
+                tenant.keep_retired(before);
+            }
+        }
+    }
+
     /// LIST-1.
     pub(super) fn carry(&mut self, from: &List, carried: BTreeMap<TenantId, Carried>) {
         assert!(self.ids().iter().all(|it| !carried.contains_key(it)), "it serves none of them");
@@ -177,6 +227,7 @@ impl List {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::credentials::Password;
 
     fn list(version: u64, saved_at: i64, served: &[(&str, u64)], ended: &[u64]) -> List {
         let tenant = |&(name, id): &(&str, u64)| ArchivedTenant {
@@ -227,6 +278,37 @@ mod tests {
         assert_eq!(restored(Format::ELEVEN, &lists), [[3], [8]]);
         let on_old_disks = carrying(list(0, 3, &[("shop", 7)], &[]), &lists[0]);
         assert_eq!(restored(Format::ELEVEN, &[on_old_disks]), [[8, 7]]);
+    }
+
+    /// The passwords in the last list, if the directory has had each of these in turn.
+    fn listed_after(states: &[&str]) -> String {
+        let verifier = |letter: char| Password::example(letter.into()).verifier();
+        let mut previous = List::default();
+        for state in states {
+            let mut next = list(1, 0, &[("shop", 7)], &[]);
+            let tenant = &mut next.directory.tenants[0];
+            tenant.former_verifiers = state.chars().map(verifier).collect();
+            tenant.verifier = tenant.former_verifiers.pop().unwrap();
+            next.keep_passwords_retired(&previous);
+            previous = next;
+        }
+        let letter = |it: &Verifier| ('a'..='d').find(|&letter| verifier(letter) == *it).unwrap();
+        previous.directory.tenants[0].passwords().iter().map(letter).collect()
+    }
+
+    #[test]
+    fn a_password_that_was_retired_is_never_listed_again_and_one_that_was_only_missing_is() {
+        for (states, expected) in [
+            (&["a", "ab", "b", "bc"][..], "bc"),
+            (&["a", "b", "a"], "b"),
+            (&["a", "ab", "b", "ab"], "b"),
+            (&["a", "b", "c", "cd", "ab", "ab"], "cd"),
+            (&["a", "b", "a", "ac"], "c"),
+            (&["a", "b", "a", "b"], "b"),
+            (&["a", "ab", "a", "ab"], "ab"),
+        ] {
+            assert_eq!(listed_after(states), expected, "{states:?}");
+        }
     }
 
     #[test]

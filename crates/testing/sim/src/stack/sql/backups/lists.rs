@@ -2,10 +2,11 @@
 
 use axum::body::Body;
 use axum::http::{Request, header};
-use rookery_control::api::{ChangeCell, IssueToken, RestoreFleet};
+use rookery_control::api::{ChangeCell, IssueToken, IssuedToken, RestoreFleet};
 use rookery_control::http;
 use rookery_runtime::CellId;
 use rookery_runtime::format::Format;
+use tokio_postgres::Config;
 use tower::ServiceExt;
 
 use super::moments::{Remains, lose, succeed};
@@ -34,11 +35,20 @@ impl Bank {
         self.call("end", end).await;
     }
 
-    async fn purge_dropped(&self, id: &str) {
+    async fn issue(&self, label: &'static str) -> IssuedToken {
         let order =
-            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+            || IssueToken { customer: None, operator: true, read_only: false, label: label.into() };
         let issue = |it: Arc<Control>| async move { it.issue_token(&Operator, order()).await };
-        let token = self.call("issue a token", issue).await.outcome.token;
+        self.call("issue a token", issue).await.outcome
+    }
+
+    async fn renew_password(&self) -> Config {
+        let renewed = self.call("renew", async |it| it.add_password(&Operator, &name(0)).await);
+        renewed.await.url.parse().unwrap()
+    }
+
+    async fn purge_dropped(&self, id: &str) {
+        let token = self.issue("").await.token;
         let request = Request::delete(format!("/v1/databases/{}?purge=true", name(0)))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::IF_MATCH, id)
@@ -201,38 +211,48 @@ fn a_place_that_forbids_removals_gets_one_list_for_each_change_and_revives_nothi
 }
 
 /// The former cell's list is put back, as if that cell had gone down before it wrote another.
+async fn leave_a_stale_list(bank: Arc<Bank>, fate: &'static str) -> Remains {
+    bank.open_lightly(1).await;
+    bank.archive().await;
+    bank.send_to(1).await;
+    bank.wait(30).await;
+    let stale = bank.lists().pop().unwrap();
+    bank.send_to(0).await;
+    // That needs every cell.
+    if fate == "undropped" {
+        bank.drop_bank().await;
+        bank.wait(10).await;
+        bank.undrop_bank().await;
+    }
+    bank.fleet.machines_in(CellId(1)).into_iter().for_each(|it| bank.fleet.crash(it));
+    {
+        let mut files = bank.stack.listing.files.by_address.lock();
+        files.retain(|name, _| !name.contains("/directory/1-"));
+        files.insert(stale.0, stale.1);
+    }
+    match fate {
+        "purged" => bank.purge_bank().await,
+        "dropped" => bank.drop_bank().await,
+        _ => {}
+    }
+    bank.wait(400).await;
+    lose(&bank)
+}
+
 #[test]
 fn a_former_cells_list_brings_back_no_database_that_has_ended_since() {
-    let story = async |bank: Arc<Bank>, fate: &'static str| {
-        bank.open_lightly(1).await;
-        bank.archive().await;
-        bank.send_to(1).await;
-        bank.wait(30).await;
-        let stale = bank.lists().pop().unwrap();
-        bank.send_to(0).await;
-        // That needs every cell.
-        if fate == "undropped" {
-            bank.drop_bank().await;
-            bank.wait(10).await;
-            bank.undrop_bank().await;
-        }
-        bank.fleet.machines_in(CellId(1)).into_iter().for_each(|it| bank.fleet.crash(it));
-        {
-            let mut files = bank.stack.listing.files.by_address.lock();
-            files.retain(|name, _| !name.contains("/directory/1-"));
-            files.insert(stale.0, stale.1);
-        }
-        match fate {
-            "purged" => bank.purge_bank().await,
-            "dropped" => bank.drop_bank().await,
-            _ => {}
-        }
-        bank.wait(400).await;
-        lose(&bank)
-    };
     for (fate, left) in [("dropped", vec![]), ("purged", vec![]), ("undropped", vec![name(0)])] {
-        assert_eq!(restored(play_in(Format::TWELVE, 2, |bank| story(bank, fate))), left, "{fate}");
+        let remains = play_in(Format::TWELVE, 2, |bank| leave_a_stale_list(bank, fate));
+        assert_eq!(restored(remains), left, "{fate}");
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a dropped database is back")]
+fn before_format_12_a_former_cells_list_brings_back_no_dropped_database() {
+    let remains = play_in(Format::ELEVEN, 2, |bank| leave_a_stale_list(bank, "dropped"));
+    assert!(!restored(remains).contains(&name(0)), "a dropped database is back");
 }
 
 #[test]
@@ -255,4 +275,80 @@ fn a_cell_stops_carrying_a_database_that_has_ended_before_its_new_cell_listed_it
             play_in(format, 2, |bank| story(bank, is_purge));
         }
     }
+}
+
+/// What a new cluster has, after old disks have lost the end of a token and of the first password.
+/// That is the labels of its tokens, and whether each password is taken, the oldest first.
+fn access_after_old_disks(format: Format, renews_again: bool) -> (Vec<String>, Vec<bool>) {
+    let story = async move |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.issue("kept").await;
+        let id: &str = bank.issue("revoked").await.about.id.leak();
+        let lost = async {
+            bank.hold_elections(2).await;
+            let renewed = bank.renew_password().await;
+            bank.call("retire", async |it| it.retire_passwords(&Operator, &name(0)).await).await;
+            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+            renewed
+        };
+        let mut logins = vec![bank.stack.listing.credentials(0)];
+        logins.push(bank.put_disks_back_after(lost).await);
+        bank.issue("since").await;
+        if renews_again {
+            logins.push(bank.renew_password().await);
+        }
+        bank.hold_elections(2).await;
+        (lose(&bank), logins)
+    };
+    let (remains, logins) = play_in(format, 1, story);
+    let story = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.wait(5).await;
+        let mut taken = Vec::new();
+        for login in &logins {
+            taken.push(bank.stack.listing.log_in(&bank.fleet, login, 0).await.is_ok());
+        }
+        let tokens = bank.call("list tokens", async |it| it.list_tokens(&Operator).await).await;
+        (tokens.into_iter().map(|it| it.label).collect(), taken)
+    };
+    play(1, story, |_, _| {})
+}
+
+#[test]
+fn old_disks_list_no_token_or_password_that_has_ended_since() {
+    for (renews_again, taken) in [(false, vec![false, true]), (true, vec![false, false, true])] {
+        let tokens = vec!["kept".to_owned(), "since".to_owned()];
+        assert_eq!(access_after_old_disks(Format::TWELVE, renews_again), (tokens, taken));
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a revoked token is back")]
+fn before_format_12_old_disks_list_no_token_that_has_ended_since() {
+    let (tokens, _) = access_after_old_disks(Format::ELEVEN, false);
+    assert!(!tokens.contains(&"revoked".to_owned()), "a revoked token is back");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the suspension is lost")]
+fn old_disks_unlist_no_suspension() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let suspend = bank.call("suspend", async |it| it.set_suspended(&name(0), true).await);
+        bank.put_disks_back_after(suspend).await;
+        bank.wait(30).await;
+        lose(&bank)
+    };
+    let remains = play(0, story, |_, _| {});
+    let story = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.call("show", async |it| it.show_database(&Operator, &name(0)).await).await.suspended
+    };
+    assert!(play(1, story, |_, _| {}), "the suspension is lost");
 }

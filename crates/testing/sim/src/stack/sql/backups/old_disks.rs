@@ -245,3 +245,49 @@ fn old_disks_are_judged_in_a_pause_of_the_schedule_whatever_their_term() {
         play(seed, |bank| story(bank, elections), |_, _| {});
     }
 }
+
+/// Whether the database is stopped, a minute after its first use on the old disks.
+async fn is_stopped_after(bank: &Bank, lost: impl Future<Output = ()>) -> bool {
+    bank.put_disks_back_after(lost).await;
+    bank.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
+    bank.wait(60).await;
+    bank.show(0).await.failure.is_some()
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it serves without the commits since the rewind")]
+fn before_format_12_disks_from_before_a_rewind_are_stopped() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let lost = async {
+            bank.rewind("latest").await;
+            bank.stack.listing.pool.lock().clear();
+            bank.pay().await;
+        };
+        is_stopped_after(&bank, lost).await
+    };
+    let stack = SqlStack::new(1, MACHINES).in_format(Format::ELEVEN, MACHINES);
+    let is_stopped = play_with(stack, MACHINES, 0, story, |_, _| {});
+    assert!(is_stopped, "it serves without the commits since the rewind");
+}
+
+/// A limit: that branch may be a test bed's.
+#[test]
+#[should_panic(expected = "it serves without the later branch's commits")]
+fn snapshots_are_stopped_by_a_branch_that_began_after_them() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let lost = async {
+            bank.move_to("first boot", bank.fleet.machines().collect()).await;
+            bank.back_up_anew().await;
+            bank.pay().await;
+            bank.wait(5).await;
+            *bank.stack.listing.place.lock() = "second boot";
+        };
+        is_stopped_after(&bank, lost).await
+    };
+    assert!(play(0, story, |_, _| {}), "it serves without the later branch's commits");
+}

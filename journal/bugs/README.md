@@ -568,6 +568,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [Transactions that begin with a header were predicted not to cross partitions](header-was-predicted-not-to-cross.md)
 - [An import never ended under a timeout of its source](import-obeyed-a-timeout-of-its-source.md)
 - [An import gave up while it advanced](import-gave-up-while-it-advanced.md)
+- [Baskets that ascended by chance passed for sorted](chance-passed-for-sorting.md)
 - [A restore seemed to fail because its first backup was interrupted](interrupted-backup-was-called-failed.md)
 - [Moments around a branch, a rewind or a lost cluster were refused](moments-of-former-lives-were-refused.md)
 - [A listener that kept up was cut off, and notifications queued without a bound](prompt-listener-was-cut-off.md)

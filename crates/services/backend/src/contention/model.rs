@@ -50,7 +50,8 @@ const PAIRS_SHARING_MAX: u16 = 512;
 const RUNS_PER_SHARED_MIN: u16 = 3;
 const SLOTS_MAX: u16 = 300;
 /// This many transactions in a row, each in ascending order, are taken to have sorted their rows.
-const SORTED_RUNS_MIN: u8 = 16;
+/// Baskets of two rows do that by chance once in four billion.
+const SORTED_RUNS_MIN: u8 = 32;
 /// Small baskets are checked out first, so an upgrade of one row at a time is not believed at once.
 const SINGLE_RUNS_MIN: u8 = 64;
 /// A transaction is compared with this many. More are kept while they are concurrent with the latest.
@@ -560,6 +561,13 @@ mod tests {
         let known = predict(&expert);
         novice.absorb(expert.knowledge, Some(expert.collisions));
         assert_eq!(predict(&novice), known);
+    }
+
+    #[test]
+    fn baskets_that_ascend_by_chance_are_not_taken_for_sorted() {
+        let mut model = Model::default();
+        (0..24).for_each(|_| run(&mut model, &[0, 1]));
+        assert!(!predict(&model).hazards.is_empty());
     }
 
     #[test]

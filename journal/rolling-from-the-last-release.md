@@ -39,7 +39,10 @@ Listing the whole enum as no longer needed would have ended the check of its oth
 Queries on such a table scan until the verification ends, and its first write waits for a build. That falls only on tables that no release since 0.1.0 has used.
 
 An index that calls a tenant's function may reach any time zone, and format 8 vouched for such indexes with the zones' former histories. Verifying them again seemed to need a new format. It does not: they now need format 9's mark, which 0.2.0 reads and never gave them.
-So those of 0.2.0 are verified once more too. Looking for a zone in the functions' text would spare most, and miss dynamic SQL.
+
+**A wrong guess** was that doubting all of those costs only time. A function such as `at::date` is often declared `IMMUTABLE`, and the first writer then filled a sound unique index in its own zone.
+So format 8's mark is trusted unless some function of the database may name a zone, or has a polymorphic default, whose meaning changed too. The functions' text is searched when the catalog is loaded, and dynamic SQL counts as naming one.
+Following calls from the index would spare more, but a quoted body's names are looked up only when it runs. A function that follows the session's zone is its author's false promise, as in PostgreSQL.
 
 ## Generated columns
 Changing stored values was ruled out: an invoice may rest on them, and PostgreSQL keeps them too when a function changes. A background check has no client, and a tenant sees no log. So its finding is kept in the catalog (format 12), and shown as a warning.

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """The first write to a table builds a unique index that is in doubt again, in the settings of its own session.
 
+One that 0.2.0 verified is in doubt only if a function of its database may name a zone, as here, or has a polymorphic default.
 If the index calls a function that is declared IMMUTABLE, and yet reads the time zone or another setting, all its
 entries are then those of that session, and it counts as verified. Nothing records the settings that filled it.
 The cause is `rebuild_stale` in crates/query/sql/src/ddl/index.rs.

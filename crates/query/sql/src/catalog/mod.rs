@@ -124,7 +124,7 @@ impl Catalog {
     pub fn decode(rows: &[Pair]) -> Result<Catalog> {
         let damaged = |error| Error::new(SqlState::DATA_CORRUPTED, format!("the catalog: {error}"));
         let mut catalog = Catalog::empty();
-        let mut has_public = true;
+        let (mut has_public, mut presumed) = (true, Vec::new());
         for (key, row) in rows {
             catalog.stored_bytes += row.len();
             if *key == Oid::HEAD.key() {
@@ -136,7 +136,7 @@ impl Catalog {
                 }
                 (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
-                catalog.put(record::decode(cells::first(row)).map_err(damaged)?);
+                catalog.put(record::decode(cells::first(row), &mut presumed).map_err(damaged)?);
             }
         }
         if has_public && catalog.entry(Oid::PUBLIC).is_none() {
@@ -145,6 +145,7 @@ impl Catalog {
             catalog.put(Entry::Schema(Arc::new(public)));
         }
         catalog.forget_orphaned_keys();
+        catalog.doubt_by_routines(&presumed);
         Ok(catalog)
     }
 

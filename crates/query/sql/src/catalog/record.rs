@@ -54,7 +54,8 @@ enum Extension {
     Compared(super::ComparedColumns),
 }
 
-pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
+/// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
+pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, FormatError> {
     let format = Format::of(bytes)?;
     let (mut entry, extensions): (Entry, Vec<Extension>) = match format >= Format::FIVE {
         true => format::decode(bytes)?,
@@ -77,7 +78,8 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
                 Extension::StaleIndex(oid) => table.index_mut(oid).is_stale = true,
                 Extension::VerifiedIndex(oid) => {
                     let index = table.index_mut(oid);
-                    index.is_verified = !index.may_use_zone();
+                    index.is_verified = !index.names_zone();
+                    presumed.extend(index.calls_routine().then_some(oid));
                 }
                 Extension::VerifiedZones(oid) => table.index_mut(oid).is_verified = true,
                 Extension::AbandonedIndex(oid) => table.index_mut(oid).is_abandoned = true,
@@ -230,7 +232,7 @@ mod tests {
                 has_row_security: false,
             }));
             let bytes = encode(&entry);
-            assert_eq!(decode(&bytes), Ok(entry));
+            assert_eq!(decode(&bytes, &mut Vec::new()), Ok(entry));
             Format::of(&bytes).unwrap()
         };
         assert_eq!(round_trip(false, false), Format(3));

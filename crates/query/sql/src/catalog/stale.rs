@@ -9,11 +9,15 @@
 //! with its table (`crate::ddl::Verification`), and becomes stale if it differs. A clustered key is the table, and lacks nothing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rookery_runtime::format::Format;
-use rookery_value::Type;
+use rookery_value::{TimeZone, Type};
 
-use super::{Action, Catalog, Entry, ForeignKey, Formula, Index, Oid, Routine, Table, Timing};
+use super::{
+    Action, Catalog, DeclaredType, Entry, ForeignKey, Formula, Index, Language, Oid, Routine,
+    Table, Timing,
+};
 
 /// Since this one, every formula means what it does now. Format 1 had other regular expressions, IN,
 /// intervals and collations, and format 2 gave the type `name` no collation.
@@ -24,6 +28,10 @@ const UNCHANGED_CALLS: [&str; 3] = ["lower", "upper", "coalesce"];
 const SUSPECT_SYNTAX: [&str; 6] = ["~", "::", "||", " in ", "similar", "collate"];
 /// Once quotes and the schema are left out.
 const NAME_CASTS: [&str; 3] = ["::name", "::_name", "name("];
+/// These have a word of [`ZONE_SYNTAX`], and reach no zone's history.
+const ZONELESS_SYNTAX: [&str; 3] = ["at time zone 'utc'", "timezone('utc'", "without time zone"];
+/// What takes a zone's name, as the input of a `timestamptz` does, or can hide something that does.
+const ZONE_SYNTAX: [&str; 4] = ["zone", "timestamptz", "set_config", "execute"];
 
 /// For a table that was just read in `format`.
 pub(super) fn mark(table: &mut Table, format: Format) {
@@ -63,6 +71,43 @@ fn calls(sql: &str) -> impl Iterator<Item = &str> {
     words.filter(|name| !name.is_empty())
 }
 
+/// Whether the text of a routine may name a time zone other than UTC.
+fn may_name_zone(text: &str) -> bool {
+    let text = text.to_ascii_lowercase().replace('"', "");
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    let text = ZONELESS_SYNTAX.iter().fold(text, |text, syntax| text.replace(syntax, " "));
+    // The third argument of `date_trunc` is a zone.
+    let has_two_arguments = |rest: &str| {
+        let list = rest.trim_start().strip_prefix('(').and_then(|it| it.split_once(')'));
+        list.is_some_and(|(list, _)| !list.contains('(') && list.matches(',').count() == 1)
+    };
+    let mut words = text.split(|c: char| !c.is_ascii_alphabetic() && !"/_-".contains(c));
+    ZONE_SYNTAX.iter().any(|syntax| text.contains(syntax))
+        || !text.split("date_trunc").skip(1).all(has_two_arguments)
+        || words.any(|word| word.len() > "utc".len() && TimeZone::named(word).is_ok())
+}
+
+impl Routine {
+    /// Whether format 8 may have got other results from it: by a zone's former times, or by giving a polymorphic default
+    /// the type of the other arguments. To follow the session's zone is not that, but a false promise of IMMUTABLE.
+    fn may_have_changed(&self) -> bool {
+        let sets_zone = |(name, value): &(String, String)| {
+            name.eq_ignore_ascii_case("timezone") && !value.eq_ignore_ascii_case("utc")
+        };
+        let defaults =
+            || self.parameters.iter().filter_map(|it| Some((it.ty, it.default.as_ref()?)));
+        let bound = self.bound_body.iter().flat_map(|body| &body.statements).map(|it| &it.sql);
+        let mut texts = bound.chain([&self.body]).chain(defaults().map(|(_, text)| text));
+        // Its RETURN converts a text without a cast.
+        let may_parse_zone = self.language == Language::Plpgsql
+            && self.result == DeclaredType::Type(Type::Timestamptz);
+        may_parse_zone
+            || self.settings.iter().any(sets_zone)
+            || defaults().any(|(ty, _)| matches!(ty, DeclaredType::Pseudo(_)))
+            || texts.any(|text| may_name_zone(text))
+    }
+}
+
 impl Index {
     /// Whether it computes a part, or its predicate may call a function, convert a value or use a zone.
     pub fn is_intricate(&self) -> bool {
@@ -78,11 +123,19 @@ impl Index {
 
     /// Before format 9, many a time zone had another's times before 1970. A tenant's function may reach any.
     pub(crate) fn may_use_zone(&self) -> bool {
+        self.names_zone() || self.calls_routine()
+    }
+
+    pub(super) fn calls_routine(&self) -> bool {
+        self.formulas().any(|formula| formula.sql.contains(Routine::PINNED_SCHEMA))
+    }
+
+    pub(super) fn names_zone(&self) -> bool {
         let has_zone = |formula: &Formula| {
             let sql = formula.sql.to_ascii_lowercase().replace('"', "");
             let mut zones =
                 ["at time zone ", "timezone("].into_iter().flat_map(|it| sql.split(it).skip(1));
-            zones.any(|it| !it.starts_with("'utc'")) || sql.contains(Routine::PINNED_SCHEMA)
+            zones.any(|it| !it.starts_with("'utc'"))
         };
         self.formulas().any(has_zone)
     }
@@ -133,6 +186,19 @@ impl Table {
 }
 
 impl Catalog {
+    /// For `indexes` that call a routine, and have format 8's mark. Any routine may call any other.
+    pub(super) fn doubt_by_routines(&mut self, indexes: &[Oid]) {
+        let has_changed = |it: &Entry| matches!(it, Entry::Routine(it) if it.may_have_changed());
+        if indexes.is_empty() || !self.entries().any(has_changed) {
+            return;
+        }
+        for &oid in indexes {
+            let mut table = Table::clone(self.table(self.holders[&oid]));
+            table.index_mut(oid).is_verified = false;
+            self.put(Entry::Table(Arc::new(table)));
+        }
+    }
+
     /// The tables in which the foreign keys of `relations` would look up an index that needs building.
     pub(crate) fn stale_parents(&self, relations: &[Oid]) -> Vec<Oid> {
         let children = relations.iter().filter_map(|&oid| match self.entry(oid)? {
@@ -163,5 +229,36 @@ impl Catalog {
             _ => false,
         };
         reached.into_iter().filter(is_stale).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_name_zone;
+
+    #[test]
+    fn a_text_is_trusted_only_if_it_can_name_no_zone_but_utc() {
+        for text in [
+            "SELECT at::date",
+            "SELECT date_trunc('day', $1)",
+            "SELECT at AT TIME ZONE 'UTC', timezone('UTC', at)::timestamp without time zone",
+            "BEGIN RETURN lower(t1.name) || a/b; END",
+        ] {
+            assert!(!may_name_zone(text), "{text}");
+        }
+        for text in [
+            "SELECT at AT TIME\n ZONE $2",
+            "SELECT at AT TIME ZONE 'UTC' AT TIME ZONE $2",
+            "SELECT \"timezone\" ($2, at)",
+            "SELECT date_trunc('day', least(a, b), $2)",
+            "SELECT date_trunc('day', at, $2)",
+            "SELECT make_timestamptz(1960, 7, 1, 0, 0, 0, $1)",
+            "SELECT $1::timestamptz",
+            "SELECT at < '1960-07-01 Europe/Oslo'",
+            "SELECT at < '1960-07-01 Iceland'",
+            "BEGIN EXECUTE $1; END",
+        ] {
+            assert!(may_name_zone(text), "{text}");
+        }
     }
 }

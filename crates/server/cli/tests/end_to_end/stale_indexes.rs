@@ -168,6 +168,17 @@ fn an_index_that_reaches_a_zone_through_a_function_is_right_whichever_format_vou
 }
 
 #[test]
+fn a_verified_index_stays_trusted_if_no_function_names_a_zone() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "daily", "daily");
+    sql(&url, "SET TIME ZONE 'Asia/Tokyo'; UPDATE visit SET id = 2 WHERE false");
+    let first = "SELECT id FROM visit WHERE day_of(at) = '2024-01-01'";
+    assert!(sql(&url, &format!("EXPLAIN {first}")).contains("visit_day"));
+    assert_eq!(sql(&url, first), "1");
+    assert_eq!(state(&url, "INSERT INTO visit VALUES (2, '2024-01-01 12:00+00')"), "23505");
+}
+
+#[test]
 fn a_generated_column_that_differs_is_named_until_it_is_updated() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "rounded", "rounded");

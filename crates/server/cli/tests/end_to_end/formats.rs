@@ -29,6 +29,11 @@ pub fn script(name: &str) -> String {
     fs::read_to_string(root().join("tests/formats").join(name)).unwrap()
 }
 
+/// Each paragraph is a transaction.
+fn ask(url: &str) -> String {
+    Vec::from_iter(script("questions.sql").split("\n\n").map(|it| sql(url, it))).join("\n")
+}
+
 fn all_formats() -> impl Iterator<Item = Format> {
     (Format::FIRST.0..=Format::NEWEST.0).map(Format)
 }
@@ -78,7 +83,7 @@ fn pin_sample() {
     cluster.run("local up");
     urls.iter().for_each(|url| _ = sql(url, "UPDATE side.heap SET note = kind WHERE kind > 4"));
     cluster.run("db backup split");
-    let answers = sql(&cluster.run("db restore copy --from split"), &script("questions.sql"));
+    let answers = ask(&cluster.run("db restore copy --from split"));
     fs::write(pinned(Format::NEWEST, "answers.txt"), answers + "\n").unwrap();
     let logins = urls.map(|url| url.split_once('@').unwrap().0.to_owned());
     fs::write(cluster.dir.path().join("logins"), logins.join("\n")).unwrap();
@@ -158,7 +163,7 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
             logins.lines().zip(DATABASES).map(|(login, name)| format!("{login}@{address}/{name}"));
         let answers = fs::read_to_string(pinned(format, "answers.txt")).unwrap();
         for url in urls.chain([copy]) {
-            assert_eq!(sql(&url, &script("questions.sql")), answers.trim_end(), "{ADVICE}");
+            assert_eq!(ask(&url), answers.trim_end(), "{ADVICE}");
         }
         let in_force = format.max(Format::BASE).0;
         let required = if format < Format::BASE { Format::NEWEST.0 } else { in_force };

@@ -8,6 +8,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A backup of old disks passed for the latest](backup-of-old-disks-passed-for-the-latest.md)
 - [`fleet restore` lacked databases that old disks never had, and revived one that had changed cells](lists-took-absence-for-an-end.md)
 - [Machines that all restarted on snapshots were not held against the archive](new-branch-had-no-witness.md)
+- [A database that was restored from a former branch was stopped](restored-database-was-taken-for-old-disks.md)
 - [Old disks passed where the archive had no later commit of their own tenant](old-disks-passed-for-want-of-a-witness.md)
 - [`fleet forget` gave commits up, and said so afterwards](forget-lost-commits-unasked.md)
 - [A node of the last release forgot without consent](earlier-release-forgot-unasked.md)

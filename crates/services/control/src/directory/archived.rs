@@ -74,6 +74,13 @@ fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
     earlier.iter().map(|&it| record.verifier.noting(Inheritance::Lineage, it)).collect()
 }
 
+/// LIST-7. Whether `fleet restore` made `record`, or an earlier state of it, from the backups of `lost`.
+fn is_restored_from(archive: &Archive, record: &TenantRecord, lost: TenantId) -> bool {
+    record.inherited(Inheritance::Lineage).any(|lineage| {
+        archive.series_of(record.given_name(), lost).lineage_ids().contains(&lineage.0)
+    })
+}
+
 /// What the mirror has, with nothing carried.
 fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List {
     let describe = |it: &Arc<TenantRecord>| {
@@ -331,10 +338,12 @@ impl DirectoryLeader {
 
     /// LIST-5.
     async fn stop_superseded(&self, list: &List) -> Result<()> {
+        let archive = Archive::of(&self.agent().mirror.read()).ok_or_else(Error::no_vault)?;
         for successor in Vec::from_iter(list.carried()) {
             let is_unaware = |it: &TenantRecord| {
                 it.login_key() == successor.login_key()
                     && !it.other_states().chain([it.id]).any(|it| it == successor.id)
+                    && !is_restored_from(&archive, it, successor.id)
             };
             if self.agent().mirror.tenant(&successor.name).is_some_and(|it| is_unaware(&it)) {
                 let (rows, mut record) = self.lock_tenant(&successor.name, is_unaware).await?;
@@ -408,6 +417,7 @@ impl DirectoryLeader {
     ) -> Result<BTreeMap<TenantId, Carried>> {
         let mut carried = previous.missing_from(next);
         self.remove_ended_here(&mut carried, previous).await?;
+        self.remove_restored_here(&mut carried, previous, next)?;
         if !carried.is_empty() {
             for list in self.lists_abroad_on(keeper, shelf).await? {
                 let spoken_for = list.spoken_for();
@@ -451,6 +461,27 @@ impl DirectoryLeader {
                 || self.was_purged(&mut rows, id).await?;
             if carried.was_undropped || !has_ended {
                 missing.insert(id, carried);
+            }
+        }
+        Ok(())
+    }
+
+    /// LIST-7.
+    fn remove_restored_here(
+        &self,
+        missing: &mut BTreeMap<TenantId, Carried>,
+        listed_in: &List,
+        next: &List,
+    ) -> Result<()> {
+        let (mirror, served) = (&self.agent().mirror, next.ids());
+        let archive = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?;
+        for lost in &listed_in.directory.tenants {
+            if missing.contains_key(&lost.id)
+                && let Some(heir) = mirror.tenant(&lost.name)
+                && served.contains(&heir.id)
+                && is_restored_from(&archive, &heir, lost.id)
+            {
+                missing.remove(&lost.id);
             }
         }
         Ok(())

@@ -12,6 +12,7 @@
 //! LIST-5. A tenant that has the URL of a carried one, and knows nothing of that, is on disks from before a rewind.
 //!         It is stopped, like one that lacks commits of its own (WITNESS-2).
 //! LIST-6. A list has no token or password that the one before shows to have ended. Old disks still have those.
+//! LIST-7. A tenant that `fleet restore` has made from a carried one is not stopped, and ends that once it is listed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -352,3 +352,36 @@ fn old_disks_unlist_no_suspension() {
     };
     assert!(play(1, story, |_, _| {}), "the suspension is lost");
 }
+
+#[test]
+fn a_database_that_old_disks_lack_serves_once_it_is_restored_from_the_former_branch() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(5).await;
+        let former = bank.lists()[0].0.split_once("/directory/").unwrap().0.to_owned();
+        let lost = async {
+            let later = bank.restore_at("latest").await.unwrap();
+            bank.wait(15).await;
+            *bank.stack.listing.place.lock() = "second boot";
+            later
+        };
+        let later = bank.put_disks_back_after(lost).await;
+        bank.back_up_anew().await;
+        bank.wait(20).await;
+        bank.stack.listing.files.withholds_rows.store(true, Relaxed);
+        let order = RestoreFleet { from: former.clone(), after: None };
+        let ordered = bank.call_at(0, async |it| it.restore_fleet(order).await).await.unwrap();
+        assert!(ordered.databases.iter().all(|it| it.failure.is_none()));
+        bank.wait(30).await;
+        let shown = bank.show(later).await;
+        assert_eq!((shown.restoring, shown.failure), (true, None));
+        bank.stack.listing.files.withholds_rows.store(false, Relaxed);
+        bank.wait(60).await;
+        assert_eq!(bank.show(later).await.failure, None);
+        let mut remains = lose(&bank);
+        remains.0.retain(|it| !it.0.starts_with(&format!("{former}/")));
+        remains
+    };
+    assert_eq!(restored(play(0, story, |_, _| {})), [name(0), name(1)]);
+}

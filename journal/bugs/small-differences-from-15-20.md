@@ -5,7 +5,7 @@
 - An index on a call of one's own function was named `expr`.
 - `application_name` was kept at any length and with any character.
 - An `ALTER TABLE` that changed nothing, as `ALTER COLUMN TYPE` to the same type, passed a pending check or a cursor. Only changed tables were asked.
-- A column's date beyond the year 294276 got 22008 when compared with a timestamp, since it was cast first. The comparison now has a cast of its own, which saturates.
+- A column's date beyond the year 294276 gets 22008 when compared with a timestamp, since it is cast first. A cast that saturates was tried in b00811dc, and undone: it made a timestamp that its own type refuses, which `NULLIF` let out.
 - A JSON path's regular expression was checked only when it was used. `pg_opfamily` and `pg_amop` were empty.
 - No `OR` went past a barrier, since an arm that fails tells of the arm before it. So a view compared texts without a collation in rows that PostgreSQL never reaches (`make compare`, seed 23).
   Now one passes if nothing in it can fail. So do `CASE`, `COALESCE` and `NULLIF`.

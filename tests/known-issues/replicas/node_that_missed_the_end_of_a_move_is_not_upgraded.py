@@ -22,7 +22,7 @@ with tempfile.TemporaryDirectory(prefix="bug-") as scratch:
     secret.write_text(SECRET)
     secret.chmod(0o600)
     secret.with_suffix(".next").write_text(os.urandom(32).hex())  # since that one is easy to guess
-    words = [BINARY, "node", "--name", "2", "--data-dir", disk, "--secret-file", secret, "--cores", "1", "--listen", address, "--advertise", address, "--join", address]
+    words = [BINARY, "node", "--all-stopped", "--name", "2", "--data-dir", disk, "--secret-file", secret, "--cores", "1", "--listen", address, "--advertise", address, "--join", address]
     try:
         said = subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=START_SECONDS_MAX).stderr
     except subprocess.TimeoutExpired:

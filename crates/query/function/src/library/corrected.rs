@@ -2,7 +2,7 @@
 
 use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_locale_core::Locale;
-use rookery_value::{Error, Result, SqlState, Timestamp, Type, Value, cast};
+use rookery_value::{Error, Result, Value};
 use unicode_segmentation::UnicodeSegmentation;
 
 use super::collation::{bounded, parse};
@@ -10,9 +10,6 @@ use super::string::like::{fold, like};
 use crate::argument::{pure, take};
 use crate::registry::Registry;
 use crate::{Call, Context};
-
-/// After every other that is finite.
-const BEYOND_TIMESTAMPS: Timestamp = Timestamp(Timestamp::INFINITY.0 - 1);
 
 pub fn register(r: &mut Registry) {
     r.function(
@@ -43,8 +40,6 @@ fn register_conditions(r: &mut Registry) {
             r.function(format!("{name}(bpchar, text) -> bool"), ilike);
         }
     }
-    r.function("_pg_compared_timestamp(date) -> timestamp", compared_date);
-    r.function("_pg_compared_timestamptz(date) -> timestamptz", compared_date).stable();
 }
 
 pub fn disagreement(feature: &str) -> Error {
@@ -97,16 +92,4 @@ fn ilike(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Val
         return Err(disagreement("ILIKE"));
     }
     Ok((matches != call.name().contains('!')).into())
-}
-
-/// A date as it is compared with a timestamp. There are dates beyond the last of those.
-fn compared_date(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    match (cast::cast(values[0].clone(), Type::Date, call.result, context.settings()), &values[0]) {
-        (Err(error), Value::Date(date))
-            if error.state == SqlState::DATETIME_FIELD_OVERFLOW && date.0 > 0 =>
-        {
-            Ok(BEYOND_TIMESTAMPS.into())
-        }
-        (moment, _) => moment,
-    }
 }

@@ -165,16 +165,7 @@ impl Binder<'_> {
                 return self.operator(symbol, seconds, location);
             }
         }
-        let (mut operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
-        if call.comparison().is_some()
-            && self.format >= rookery_runtime::format::Format::TWELVE
-            && let Some(at) = types.iter().position(|&it| it == Type::Date)
-            && let Some((Op::Cast { to, .. }, date)) = operands[at].as_apply()
-            && matches!(to, Type::Timestamp | Type::Timestamptz)
-        {
-            let name = format!("_pg_compared_{}", to.name());
-            operands[at] = super::collation::internal_call(&name, date.to_vec())?;
-        }
+        let (operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
         // Text joined to a value is as immutable as that value's cast to text.
         if symbol == "||" && ty == Type::Text && call.arguments != [Type::Text; 2] {
             let texts = self.convert_all(operands, &[Type::Text; 2])?;

@@ -367,9 +367,6 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
     };
     let (from, to, column) = match cast.as_apply() {
         Some((&Op::Cast { from, to }, [column])) => (from, to, column),
-        Some((Op::Call(call), [date])) if call.name().starts_with("_pg_compared_") => {
-            (date.ty, cast.ty, date)
-        }
         _ => return Vec::new(),
     };
     if !matches!((from, to), (Type::Date | Type::Timestamp, Type::Timestamp | Type::Timestamptz)) {

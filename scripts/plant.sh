@@ -13,7 +13,7 @@ plant() {
     edits=$(cat "$@")
     # Another version and another name keep what is built here apart from the real thing.
     rm -rf $copy && mkdir -p $copy
-    tar c Cargo.toml Cargo.lock crates docs tests/regress | tar x -m -C $copy
+    tar c Cargo.toml Cargo.lock crates docs tests/regress tests/sql | tar x -m -C $copy
     cd $copy
     sed -i 's/^version = "\(.*\)"/version = "\1-planted"/' Cargo.toml
     sed -i 's/^\[workspace.lints.rust\]/&\nunused = { level = "allow", priority = -1 }/' Cargo.toml

@@ -43,3 +43,16 @@ A commit at one partition has no timestamp until it is proposed, under the mutex
 ## Kinds of error
 `ErrorKind` replaces ten comparisons of routines and messages. A field on the wire would have needed a new format, and both ways until that was in force. Every kind that crosses nodes already had
 a routine of its own, so one table says which, and no message has changed. Two texts are still read, since nothing else is sent: why a login was withdrawn, and that a cutter's leader did not answer.
+
+## What it costs
+Quick builds of 2b663087 and 656c7a20 ran in turn on a fresh machine of 32 cores. The latter also has the log of stalls and all other changes up to then.
+
+    rookery-bench race --dir /dev/shm/race --sides rookery --workloads select-only,tpcb-like,tpcc --runs 1 --seconds 12 --trial-seconds 0
+
+| workload | tps before | after | CPU for a commit, µs, before | after |
+| --- | --- | --- | --- | --- |
+| select-only | 18,201, 18,132, 18,226 | 18,380, 18,796 | 160, 166, 170 | 157, 153 |
+| tpcb-like | 4,887, 4,733, 4,452 | 4,875, 4,962 | 1,210, 1,260, 1,367 | 1,216, 1,183 |
+| TPC-C | 580, 612, 595 | 610, 603 | 7,203, 6,548, 6,921 | 6,558, 6,895 |
+
+No cost shows. The host was contended during the third pair, and the later build's run passed its limit of 300 s with no output, so a hang is not ruled out. Split databases were not measured.

@@ -271,6 +271,12 @@ mod tests {
         isolate(&fleet, holders[0], Wires::mend);
         let erased = async || fleet.hosted(holders[0]).await.filter(|it| !it.contains(&home));
         fleet.insist("erase the stray replica", erased).await;
+        if is_dropped {
+            let cluster = fleet.node(holders[0]).unwrap().cluster;
+            let files = fleet.on(holders[0], |_| async move { cluster.set_aside_files().await });
+            let files = files.await.unwrap().unwrap();
+            assert!(files.iter().all(|it| it.owner() != Some(home)), "it was only set aside");
+        }
     }
 
     /// The same, with a replica of the cell's own directory, which no record lists.

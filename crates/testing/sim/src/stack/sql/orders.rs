@@ -38,7 +38,16 @@ pub fn play_on<F: Future<Output = ()> + 'static>(
     cell_nodes: usize,
     act: impl FnOnce(Scene) -> F + Send + 'static,
 ) {
-    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes));
+    play_seed(0, cells, cell_nodes, act);
+}
+
+fn play_seed<F: Future<Output = ()> + 'static>(
+    seed: u64,
+    cells: usize,
+    cell_nodes: usize,
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, cells * cell_nodes, Box::new(stack.clone()));
     let scene = Scene { fleet: fleet.clone(), stack };
@@ -160,28 +169,34 @@ fn an_order_that_waited_at_a_paused_node_does_not_bring_a_revoked_token_back() {
 /// No copy of it has arrived before, and its caller has been told to try again.
 #[test]
 fn an_order_that_was_given_up_is_never_carried_out() {
-    play(2, async |scene: Scene| {
-        let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(CellId(1))[0]);
-        let pause = |is_paused| {
-            for machine in fleet.machines_in(CellId::FIRST) {
-                fleet.node(machine).unwrap().process.set_paused(is_paused);
-            }
-        };
-        let control = scene.stack.listing.nodes.lock()[&asked].control.clone();
-        let issue = |_| async move {
-            let order =
-                IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
-            control.issue_token(&Scope::Operator, order).await
-        };
-        scene.at(asked, async |it| it.autopilot(None).await).await;
-        pause(true);
-        assert!(fleet.on(asked, issue).await.unwrap().is_err());
-        pause(false);
-        fleet.outside.sleep(REST).await;
-        assert!(
-            scene.at(asked, async |it| it.list_tokens(&Scope::Operator).await).await.is_empty()
-        );
-    });
+    for seed in 0..4 {
+        play_seed(seed, 2, CELL_NODES, async |scene: Scene| {
+            let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(CellId(1))[0]);
+            let pause = |is_paused| {
+                for machine in fleet.machines_in(CellId::FIRST) {
+                    fleet.node(machine).unwrap().process.set_paused(is_paused);
+                }
+            };
+            let control = scene.stack.listing.nodes.lock()[&asked].control.clone();
+            let issue = |_| async move {
+                let order = IssueToken {
+                    customer: None,
+                    operator: true,
+                    read_only: false,
+                    label: "".into(),
+                };
+                control.issue_token(&Scope::Operator, order).await
+            };
+            scene.at(asked, async |it| it.autopilot(None).await).await;
+            pause(true);
+            assert!(fleet.on(asked, issue).await.unwrap().is_err());
+            pause(false);
+            fleet.outside.sleep(REST).await;
+            assert!(
+                scene.at(asked, async |it| it.list_tokens(&Scope::Operator).await).await.is_empty()
+            );
+        });
+    }
 }
 
 /// The node that gave it is cut off at one moment after another, and repeats it when it is back.

@@ -433,7 +433,8 @@ fn a_salvaged_directory_waits_for_a_node_that_may_know_more_and_says_so() {
 /// The replica that misses it has only just fallen silent, so its links are still up.
 #[test]
 fn a_database_that_a_lagging_replica_of_the_directory_missed_is_listed_again_after_a_power_cut() {
-    for seed in 0..POWER_CUTS {
+    // Only about one seed in fifty leaves no mirror with the database, unless it is flushed.
+    for seed in 0..8 * POWER_CUTS {
         play_seed(seed, (6, 6), async |scene: Scene| {
             let (fleet, root) = (&*scene.fleet, scene.root().await);
             fleet.outside.sleep(REST).await;

@@ -1034,3 +1034,25 @@ The former tests stay, and no fix was deleted. The reasons come from reading, an
 | `drain_blocks_another` | Any refusal would do, as of a node that had its replica by then | The node's disk stands still, and the reason is checked |
 | `predictions_are_read_once` | The first of a kind takes update locks on a guess, which outlast a short pause | A pause that only learned patience outlasts |
 | `first_crowd_keeps_guessing` | A guess has no limit once somebody ahead has written the row | Those ahead write another row for that long |
+
+## The checks since 2b663087
+All ran on quick builds, and most on a machine that was overloaded. A check that is not listed has not run.
+
+| check | commit | result |
+| --- | --- | --- |
+| `make test` | 4ad306f9 | passed |
+| `make upgrade`'s script, from 2b663087 | 02288781 | passed. Its moves now [end with its load](rolling-from-the-last-release.md#the-audit-of-make-upgrade), which is less strict |
+| `make known-issues`' scripts | 02288781 | 50 showed their bugs, five searched in vain, and one lacked `--all-stopped` and has been mended |
+| `make regressions` | 18753529 | 13 of 606 missed, most because schedules had shifted or a run in an old format had gone. It has not run whole since those were treated |
+| the crash points of backups, at every step | about fa2e9d97 | passed. The others did not run |
+| `make compare` | 161f7bd0 | seed 23 differs, and the last seeds did not end |
+| clients' records under moves, splits, kills and pauses, two seeds | c38d3767 | passed |
+| the same under [dense drains](bugs/hangs-in-drains-and-splits.md), five seeds | 1c36f1ac, c38d3767 | three failed, for four aborted readers |
+
+**Read by someone who wrote none of them, and found less strict:**
+- The test of moments allows a refusal in an outage, and bounds neither their number nor an outage's length. With clocks that jump it allows one with no outage, and judges one again without the later backups.
+- No test shows in general that format 12's SQL is refused while format 11 is in force. That of earlier formats went with them, as did one of a time zone in an old index's predicate.
+- `inversion.rs` no longer checks that an index is not read before it is filled, and `former_lives.rs` lost an assertion.
+- `changed_roles` accepts three needless 40001s, which the one rule for readers brings.
+
+**Leads that nobody has tried:** a foreign key's validation, the search for orphans and a cascade may read a parent's index that is in doubt. Old disks in only one of two cells. `Rows::may_have_lost` feeds an index that nothing seems to read.

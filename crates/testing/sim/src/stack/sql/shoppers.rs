@@ -251,10 +251,14 @@ fn a_wait_for_the_serial_lock_or_an_update_lock_ends_with_lock_timeout() {
 
 #[test]
 fn a_statement_does_not_wait_for_update_locks_anew_at_each_partition() {
-    in_a_shop(0..1, |shop| async move {
+    wait_for_update_locks("SELECT sum(sold) FROM stock");
+    wait_for_update_locks("SELECT sold FROM stock WHERE id IN (0,1,2,3,4)");
+}
+
+fn wait_for_update_locks(read: &'static str) {
+    in_a_shop(0..1, move |shop| async move {
         shop.split().await;
         let (slow, hasty) = (shop.shopper().await, shop.shopper().await);
-        let read = "SELECT sum(sold) FROM stock";
         for statement in ["BEGIN", read, "UPDATE stock SET sold = 0", "COMMIT"].repeat(60) {
             slow.run(statement).await;
         }
@@ -518,7 +522,7 @@ fn a_read_waits_for_a_bounded_time_however_many_idle_transactions_are_ahead() {
 /// Under some seeds they begin away from their row, and would queue once more if they moved there.
 #[test]
 fn a_read_queues_only_once_wherever_its_transaction_began() {
-    in_a_shop(17..25, |shop| async move {
+    in_a_shop(10..40, |shop| async move {
         shop.split().await;
         idle_in_a_crowd(shop).await;
     });

@@ -153,6 +153,7 @@ fn one_large_commit_that_moves_each_row_twice_is_restored_across_a_merge() {
 }
 
 /// The insert asks no other partition, and its session has not heard the clock that stamped the delete.
+/// Under some seeds a clean cut spreads that clock first.
 #[test]
 fn an_id_that_is_drawn_again_follows_its_delete_at_a_partition_whose_clock_is_ahead() {
     let story = async |bank: Arc<Bank>, ahead: usize, format| {
@@ -185,7 +186,10 @@ fn an_id_that_is_drawn_again_follows_its_delete_at_a_partition_whose_clock_is_ah
         bank.check_replay_from(&backup).await;
     };
     for format in FORMATS {
-        (0..MACHINES).for_each(|ahead| play(0, |bank| story(bank, ahead, format), |_, _| {}));
+        for seed in 0..3 {
+            (0..MACHINES)
+                .for_each(|ahead| play(seed, |bank| story(bank, ahead, format), |_, _| {}));
+        }
     }
 }
 

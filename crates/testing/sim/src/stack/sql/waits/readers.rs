@@ -4,6 +4,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 
 use super::*;
+use crate::world::Wires;
 
 /// Commits that are later than the snapshot's timestamp always come before its seal, so it has to close the gates.
 /// No round trip fits into their first closure.
@@ -60,6 +61,40 @@ fn a_question_that_a_handover_cuts_short_is_put_to_the_heir() {
                 reader.batch_execute("COMMIT").await.unwrap();
             });
             join!(moving.clone(), join_all(asking));
+        }
+    });
+}
+
+/// The reader has given way, and its own node leads again when it is cut off.
+#[test]
+fn a_question_whose_leader_is_deposed_is_put_to_the_next() {
+    play(async |it| {
+        let holders = it.holders(it.home()).await;
+        let (own, other) = (holders[0], holders[1]);
+        it.lead(it.home(), own).await;
+        let reader = it.log_in(own).await;
+        let id = text(&reader, "SELECT pg_current_xact_id()").await;
+        let isolate = |change: fn(&Wires, usize, usize)| {
+            for machine in it.fleet.machines().filter(|&machine| machine != own) {
+                change(&it.fleet.wires, own, machine);
+                change(&it.fleet.wires, machine, own);
+            }
+        };
+        for question in
+            ["SELECT last_value FROM numbers", &format!("SELECT pg_xact_status('{id}')")]
+        {
+            it.lead(it.home(), own).await;
+            reader.batch_execute("BEGIN READ ONLY; TABLE t").await.unwrap();
+            it.lead(it.home(), other).await;
+            it.lead(it.home(), own).await;
+            isolate(Wires::cut);
+            let mending = async {
+                it.rest(1000).await;
+                isolate(Wires::mend);
+            };
+            let (answer, ()) = join!(it.within(30, &reader, question), mending);
+            assert_eq!(answer, "ok", "{question}");
+            reader.batch_execute("COMMIT").await.unwrap();
         }
     });
 }

@@ -1056,3 +1056,4 @@ All ran on quick builds, and most on a machine that was overloaded. A check that
 - `changed_roles` accepts three needless 40001s, which the one rule for readers brings.
 
 **Leads that nobody has tried:** a foreign key's validation, the search for orphans and a cascade may read a parent's index that is in doubt. Old disks in only one of two cells. `Rows::may_have_lost` feeds an index that nothing seems to read.
+In the simulator, a read of several partitions once waited twice its `lock_timeout` for update locks, and `pg_xact_status` got 40001 during a cut of 6 s.

@@ -349,6 +349,10 @@ fn each_cell_backs_its_own_up_and_any_node_restores_them() {
         cluster.run(&format!("db move shop --partition {home} --to {node} --wait"));
         sql(&url, "UPDATE t SET n = n + 1");
         cluster.run("db backup shop");
+        // The move's `--wait` ends with the leader's arrival, and the change of cells only later.
+        eventually("the change of cells", || {
+            (cluster.show("shop")["moves_running"] == 0).then_some(())
+        });
         let far = text(&cluster.node(5 - node)["api"]);
         let copy = cluster.run(&format!("db restore copy{round} --from shop --api {far}"));
         assert_eq!(

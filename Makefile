@@ -22,7 +22,7 @@ lint: prerequisites
 test: prerequisites
 	$(MAKE) --jobs 2 --output-sync --old-file prerequisites lint test-programs
 	tests/known-issues/run --check-list
-	cargo test --profile quick --workspace
+	cargo test --profile quick --workspace --no-fail-fast
 
 test-programs:
 	cargo build --profile quick --workspace --all-targets

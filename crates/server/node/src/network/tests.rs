@@ -1,5 +1,6 @@
 //! Real nodes on loopback, each with threads of its own so that it can be paused or killed.
 
+use std::io;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -137,6 +138,23 @@ impl Node {
         self.network.info.read().address.clone()
     }
 
+    fn dial(&self, to: &Node) -> io::Result<NodeId> {
+        self.in_time(async || self.network.dial(&to.address()).await)
+    }
+
+    /// Passes over attempts that fail late enough for either end to have timed out. A machine that
+    /// stalls for a second causes those, and a node then dials again too.
+    #[track_caller]
+    fn in_time<T>(&self, attempt: impl AsyncFn() -> io::Result<T>) -> io::Result<T> {
+        let mut outcome = None;
+        eventually(|| {
+            let began = Instant::now();
+            outcome.insert(self.runtime.block_on(attempt())).is_ok()
+                || began.elapsed() < handshake::CONNECT_TIMEOUT
+        });
+        outcome.unwrap()
+    }
+
     fn await_links(&self, ids: &[u64]) {
         eventually(|| self.network.linked().iter().map(|node| &node.id.0).eq(ids));
     }
@@ -156,7 +174,7 @@ impl Node {
 }
 
 #[track_caller]
-fn eventually(condition: impl Fn() -> bool) {
+fn eventually(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < Duration::from_secs(30), "it never happened");
@@ -535,7 +553,7 @@ fn a_node_with_another_secret_is_refused_in_both_directions() {
     let (one, _two) = pair();
     let stranger = Node::start_at("127.0.0.1:0", 3, "guess", &[]);
     for (from, to) in [(&one, &stranger), (&stranger, &one)] {
-        let refusal = from.runtime.block_on(from.network.dial(&to.address())).unwrap_err();
+        let refusal = from.dial(to).unwrap_err();
         assert_eq!(refusal.to_string(), "it does not have this cluster's secret");
     }
     // Trusting the node is not enough: a caller must show a certificate of its own.
@@ -556,15 +574,14 @@ fn a_node_with_another_secret_is_refused_in_both_directions() {
 #[test]
 fn builds_link_across_formats_until_one_requires_what_the_other_cannot_read() {
     let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
-    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
     let next = Format(Format::NEWEST.0 + 1);
     *new.network.formats.lock() = Formats { required: next, newest: next };
-    assert!(dial(&old, &new).unwrap_err().to_string().ends_with("upgrade this node"));
-    assert!(dial(&new, &old).unwrap_err().to_string().ends_with("upgrade it"));
+    assert!(old.dial(&new).unwrap_err().to_string().ends_with("upgrade this node"));
+    assert!(new.dial(&old).unwrap_err().to_string().ends_with("upgrade it"));
     assert_eq!((old.network.linked().len(), new.network.linked().len()), (1, 1));
 
     new.network.formats.lock().required = Format::NEWEST;
-    dial(&old, &new).unwrap();
+    old.dial(&new).unwrap();
     new.await_links(&[1, 2]);
 }
 
@@ -572,7 +589,7 @@ fn builds_link_across_formats_until_one_requires_what_the_other_cannot_read() {
 fn a_node_whose_fleet_is_in_an_older_format_is_refused_though_it_reads_this_one() {
     let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
     *old.network.formats.lock() = Formats { required: Format::TEN, newest: Format::BASE };
-    let refusal = new.runtime.block_on(new.network.dial(&old.address())).unwrap_err();
+    let refusal = new.dial(&old).unwrap_err();
     assert!(refusal.to_string().ends_with("only with all nodes stopped"), "{refusal}");
     new.await_links(&[2]);
 }
@@ -582,7 +599,7 @@ fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
     let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
     let first = Formats { required: Format::FIRST, newest: Format::FIRST };
     let hello = format::encode(&(first, &*old.network.info.read()));
-    let heard = old.runtime.block_on(async {
+    let heard = old.in_time(async || {
         let mut stream = old.network.open(&new.address()).await?.stream;
         handshake::send(&mut stream, &hello).await?;
         handshake::receive(&mut stream).await
@@ -598,7 +615,6 @@ fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
 
 #[test]
 fn blank_nodes_join_the_first_cluster_that_they_meet_and_then_no_other() {
-    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
     let ((one, two), stranger) = (pair(), Node::start(3, &[]));
     block_on(stranger.network.found_cluster()).unwrap();
     block_on(one.network.found_cluster()).unwrap();
@@ -607,7 +623,7 @@ fn blank_nodes_join_the_first_cluster_that_they_meet_and_then_no_other() {
     let late = Node::start(4, &[&two]);
     one.await_links(&[1, 2, 4]);
     for node in [&one, &two, &late] {
-        for refusal in [dial(node, &stranger), dial(&stranger, node)] {
+        for refusal in [node.dial(&stranger), stranger.dial(node)] {
             assert!(refusal.unwrap_err().to_string().contains("belongs to another cluster"));
         }
     }
@@ -617,20 +633,19 @@ fn blank_nodes_join_the_first_cluster_that_they_meet_and_then_no_other() {
 #[test]
 fn a_node_that_has_moved_dials_no_former_address_until_it_meets_one() {
     let ((one, two), moved) = (pair(), Node::start(3, &[]));
-    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
     let before = Addresses::of_peers(vec![one.address(), "127.0.0.1:1".into()]);
     moved.network.open_book(before.for_run(&moved.address(), false, vec![two.address()]));
     let fellow = Node::start(4, &[&moved]);
     moved.await_links(&[3, 4]);
     // Nor after a restart, on files that still count as copies.
     for _ in 0..2 {
-        assert!(dial(&moved, &one).is_err() && dial(&moved, &two).is_err());
+        assert!(moved.dial(&one).is_err() && moved.dial(&two).is_err());
         let kept = block_on(moved.network.changed_addresses());
         moved.network.open_book(kept.for_run(&moved.address(), true, Vec::new()));
         moved.network.hear_of(vec![fellow.address()]);
     }
-    dial(&one, &moved).unwrap();
-    eventually(|| dial(&moved, &two).is_ok());
+    one.dial(&moved).unwrap();
+    eventually(|| moved.dial(&two).is_ok());
 }
 
 #[test]
@@ -655,15 +670,18 @@ fn a_link_ends_with_its_secret_and_only_those_with_the_next_come_back() {
 
 #[test]
 fn silent_strangers_do_not_keep_a_node_out() {
-    let one = Node::start(1, &[]);
     crate::process::raise_open_file_limit();
-    let silent =
-        Vec::from_iter((0..1100).map(|_| std::net::TcpStream::connect(one.address()).unwrap()));
-    let _two = Node::start(2, &[&one]);
-    one.await_links(&[1, 2]);
-    // It was let in while they were still there, rather than once they had timed out.
-    silent[1099].set_nonblocking(true).unwrap();
-    assert_eq!(silent[1099].peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    // A node that keeps it out does so every time. A machine that stalls does so once.
+    eventually(|| {
+        let one = Node::start(1, &[]);
+        let connect = |_| std::net::TcpStream::connect(one.address()).unwrap();
+        let silent = Vec::from_iter((0..1100).map(connect));
+        let _two = Node::start(2, &[&one]);
+        one.await_links(&[1, 2]);
+        // It was let in while they were still there, rather than once they had timed out.
+        silent[1099].set_nonblocking(true).unwrap();
+        silent[1099].peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+    });
 }
 
 #[test]

@@ -21,6 +21,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::laps::Laps;
 use crate::latency::{Latencies, Percentiles};
 use crate::process::Processes;
 
@@ -62,6 +63,11 @@ pub trait Client: Send + 'static {
 
     /// Invites it to close its connection until its next request.
     fn hang_up(&mut self) {}
+
+    /// Of its attempts since the last call, if it times their stages.
+    fn take_laps(&mut self) -> Laps {
+        Laps::default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

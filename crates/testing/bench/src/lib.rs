@@ -22,6 +22,7 @@ pub mod failover;
 pub mod fleet;
 pub mod fuzz;
 pub mod handovers;
+pub mod laps;
 pub mod latency;
 pub mod local;
 pub mod moves;

@@ -23,6 +23,7 @@ use super::roll::{Class, Tenant};
 use super::session::{Row, Session, Statement, setback};
 use crate::database::{Database, Setback};
 use crate::driver::{self, Attempt};
+use crate::laps::{Laps, Stage};
 
 pub const ACCOUNTS: usize = 200;
 pub const LARGE_ACCOUNTS: usize = 20_000;
@@ -232,6 +233,7 @@ pub struct Teller {
     books: Arc<Books>,
     random: SmallRng,
     connection: Option<Session>,
+    laps: Laps,
 }
 
 const LOOK_UP: Statement =
@@ -274,16 +276,18 @@ impl Teller {
             _ => Some(connect(database, &books).await?),
         };
         let random = SmallRng::seed_from_u64(tenant.seed ^ u64::from(number + 1));
-        Ok(Teller { database: database.clone(), books, random, connection })
+        Ok(Teller { database: database.clone(), books, random, connection, laps: Laps::default() })
     }
 
     /// After an error nothing is applied, though a transaction may still be open.
-    async fn transact(&self, session: &mut Session, request: &Request) -> Result<Attempt> {
-        let books = &self.books;
+    async fn transact(&mut self, session: &mut Session, request: &Request) -> Result<Attempt> {
+        let Teller { books, laps, .. } = self;
         let account = match *request {
             Request::LookUp { account } | Request::Pay(Payment { account, .. }) => account,
             Request::Browse { product } => {
-                let row = session.query(BROWSE, &[&(product as i32).to_be_bytes()]).await?;
+                let row = laps
+                    .time(Stage::Read, session.query(BROWSE, &[&(product as i32).to_be_bytes()]))
+                    .await?;
                 let is_right = row.bytes(0)? == description(books.seed, product);
                 ensure!(is_right, "product {product} has another description");
                 return Ok(Attempt::Done);
@@ -291,21 +295,22 @@ impl Teller {
         };
         let (key, floor) = ((account as i32).to_be_bytes(), books.pages.lock().seen[account]);
         let &Request::Pay(payment) = request else {
-            let row = session.query(LOOK_UP, &[&key]).await?;
+            let row = laps.time(Stage::Read, session.query(LOOK_UP, &[&key])).await?;
             books.saw(account, books.check(&row, floor)?);
             return Ok(Attempt::Done);
         };
-        session.command("BEGIN").await?;
+        laps.time(Stage::Begin, session.command("BEGIN")).await?;
         books.pages.lock().unfinished += 1;
         let amount = payment.amount.to_be_bytes();
-        let row = session.query(CREDIT, &[&key, &amount]).await?;
+        let row = laps.time(Stage::Update, session.query(CREDIT, &[&key, &amount])).await?;
         let payments = books.check(&row, floor + 1)?;
-        let id = session.query(RECORD, &[&key, &amount]).await?.bigint(0)?;
+        let id =
+            laps.time(Stage::Insert, session.query(RECORD, &[&key, &amount])).await?.bigint(0)?;
         if books.document_bytes > 0 {
             let body = document(account, payments, books.document_bytes);
-            session.run(REWRITE, &[&key, body]).await?;
+            laps.time(Stage::Update, session.run(REWRITE, &[&key, body])).await?;
         }
-        match session.command("COMMIT").await {
+        match laps.time(Stage::Commit, session.command("COMMIT")).await {
             Err(error) if setback(&error) == Setback::Severed => {
                 books.pages.lock().in_doubt.push((id, payment));
                 return Ok(Attempt::Unknown);
@@ -349,7 +354,7 @@ impl driver::Client for Teller {
         self.connection.take_if(Session::is_closed);
         let connection = match self.connection.take() {
             Some(connection) => Ok(connection),
-            None => connect(&self.database, &self.books).await,
+            None => self.laps.time(Stage::Login, connect(&self.database, &self.books)).await,
         };
         let Ok(mut connection) = connection else {
             tokio::time::sleep(RECONNECT_PAUSE).await;
@@ -371,5 +376,9 @@ impl driver::Client for Teller {
 
     fn hang_up(&mut self) {
         self.connection = None;
+    }
+
+    fn take_laps(&mut self) -> Laps {
+        std::mem::take(&mut self.laps)
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::roll::{Class, Tenant};
 use crate::driver::{Attempt, Client};
+use crate::laps::{Laps, Stage};
 
 /// No transaction is pursued for longer. Every miss is counted as having taken so long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -47,7 +48,7 @@ pub struct Clock {
 }
 
 /// One transaction that was due while measuring.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Sample {
     /// When it was due, from the start.
     pub second: u16,
@@ -55,6 +56,7 @@ pub struct Sample {
     pub is_done: bool,
     /// How late this program sent it, though a connection was free.
     pub lag_micros: u32,
+    pub laps: Laps,
 }
 
 pub struct Traffic {
@@ -100,7 +102,7 @@ impl Traffic {
                 sleep_until(due).await;
                 lag_micros = due.elapsed().as_micros() as u32;
             }
-            let request = client.next_request();
+            let (request, queued) = (client.next_request(), due.elapsed());
             let (mut attempt, mut attempts) = (Attempt::Refused, 0);
             while attempt == Attempt::Refused && due.elapsed() < patience {
                 attempt = client.attempt(&request).await?;
@@ -111,9 +113,11 @@ impl Traffic {
             let was_refused = attempts > 1 && self.class != Class::Orders;
             let is_done = attempt == Attempt::Done;
             let took = if is_done && !was_refused { due.elapsed().min(PATIENCE) } else { PATIENCE };
+            let mut laps = client.take_laps();
+            laps.add(Stage::Queue, queued);
             if let Some(since) = due.checked_duration_since(self.clock.start) {
                 let (second, micros) = (since.as_secs() as u16, took.as_micros() as u32);
-                samples.push(Sample { second, micros, is_done, lag_micros });
+                samples.push(Sample { second, micros, is_done, lag_micros, laps });
             }
         }
         if self.class != Class::Waking {

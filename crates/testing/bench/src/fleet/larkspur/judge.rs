@@ -140,7 +140,7 @@ mod tests {
     /// Each tenant has so many transactions in time, and so many late.
     fn judge(counts: &[(usize, usize)]) -> Verdict {
         let roll = Roll::from_flags(&format!("--mix steady={}", counts.len())).unwrap();
-        let sample = |second, micros| Sample { second, micros, is_done: true, lag_micros: 0 };
+        let sample = |second, micros| Sample { second, micros, is_done: true, ..Sample::default() };
         let samples = counts.iter().map(|&(timely, late)| {
             let unjudged = vec![sample(0, 9 * LIMIT_MICROS); 50];
             let timely = vec![sample(1, LIMIT_MICROS); timely];
@@ -166,7 +166,7 @@ mod tests {
     #[test]
     fn late_logins_fail_the_pool_but_not_the_lasting_tenants() {
         let tenants = Roll::from_flags("--mix steady=1,waking=1").unwrap().call().tenants;
-        let sample = |micros| Sample { second: 0, micros, is_done: true, lag_micros: 0 };
+        let sample = |micros| Sample { second: 0, micros, is_done: true, ..Sample::default() };
         let judge = |steady, waking| {
             let samples = [vec![sample(steady); 100], vec![sample(waking); 3]];
             let verdict = Verdict::of(&tenants, &samples, 0..1);

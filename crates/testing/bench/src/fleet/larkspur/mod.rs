@@ -4,6 +4,7 @@
 //! Both sides stand on one [`rig`] and one [`network`]. A [`site`] is a side's cluster with the
 //! tenants in it. The [`search`] chooses trials to run there, and the [`judge`] says which pass.
 
+mod breakdown;
 mod failures;
 mod judge;
 mod network;
@@ -112,6 +113,8 @@ enum Part {
     Nodes,
     /// The nodes at which the autopilot settles.
     Autopilot,
+    /// Where the time goes on --nodes-min nodes: at a quarter of --rate, at it, and beyond until it fails.
+    Time,
     /// What tenants notice of restarts and lost nodes, at --rate on --nodes-min nodes in three zones.
     Failures,
 }
@@ -142,7 +145,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
     ensure!(!has_zones || parts.len() == 1, "--part failures goes with no other part");
     let nodes = match parts {
         [Part::Rate] => COPIES,
-        [Part::Failures] => nodes_min.into(),
+        [Part::Failures | Part::Time] => nodes_min.into(),
         _ => nodes_max.into(),
     };
     let shape = Shape { has_zones, ..options.shape.clone() };
@@ -162,6 +165,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
                 (Part::Nodes, _) => run.fewest_nodes(side).await?,
                 (Part::Autopilot, Side::Rookery) => run.autopilot().await?,
                 (Part::Autopilot, Side::Postgres) => Finding::NoAutopilot,
+                (Part::Time, _) => run.breakdowns(side).await?,
                 (Part::Failures, Side::Rookery) => run.failures().await?,
                 (Part::Failures, Side::Postgres) => continue,
             };

@@ -64,13 +64,19 @@ pub struct Running {
 }
 
 impl Running {
-    /// Waits for its end, and judges each of the stretches.
-    pub async fn judge(self, stretches: &[Range<u16>]) -> Result<Vec<Verdict>> {
+    /// Waits for its end, and returns the tenants with what each was given.
+    pub async fn samples(self) -> Result<(Vec<Tenant>, Vec<Vec<Sample>>)> {
         let mut samples = Vec::new();
         for (tenant, sent) in self.tenants.iter().zip(self.samples) {
             samples.push(sent.await?.with_context(|| tenant.name.clone())?);
         }
-        Ok(stretches.iter().map(|it| Verdict::of(&self.tenants, &samples, it.clone())).collect())
+        Ok((self.tenants, samples))
+    }
+
+    /// Waits for its end, and judges each of the stretches.
+    pub async fn judge(self, stretches: &[Range<u16>]) -> Result<Vec<Verdict>> {
+        let (tenants, samples) = self.samples().await?;
+        Ok(stretches.iter().map(|it| Verdict::of(&tenants, &samples, it.clone())).collect())
     }
 }
 
@@ -228,6 +234,19 @@ impl<'a> Site<'a> {
             Cluster::Rookery(cluster) => cluster.machines(),
             Cluster::Postgres(cluster) => cluster.machines(),
         }
+    }
+
+    /// Of each node, so far.
+    pub fn flushes(&self) -> Result<Vec<u64>> {
+        self.machines().iter().map(|(_, disk)| Ok(disk.counts()?.flushes)).collect()
+    }
+
+    /// The node that a new connection of that tenant would reach.
+    pub async fn node_of(&self, tenant: usize) -> Result<usize> {
+        let address = self.shops[tenant].0.resolved().await?.address();
+        let is_there =
+            |&node: &usize| address.starts_with(&format!("{}:", network::address_of(node)));
+        (0..self.machines().len()).find(is_there).with_context(|| format!("{address} is no node"))
     }
 
     fn cap_disks(&self, caps: Caps) -> Result<()> {

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Side;
+use super::breakdown::Breakdown;
 use super::failures::Episode;
 use super::judge::Verdict;
 use super::search::{NodeSearch, RateSearch, rate_at};
@@ -48,6 +49,10 @@ pub enum Finding {
         holds: bool,
     },
     NoAutopilot,
+    Time {
+        nodes: usize,
+        breakdowns: Vec<Breakdown>,
+    },
     Failures {
         tps: u32,
         nodes: usize,
@@ -116,6 +121,10 @@ impl fmt::Display for Finding {
             Finding::Failures { tps, nodes, episodes } => {
                 write!(f, "at {tps} tps on {nodes} nodes")?;
                 episodes.iter().try_for_each(|episode| write!(f, "\n{:12}{episode}", ""))
+            }
+            Finding::Time { nodes, breakdowns } => {
+                write!(f, "on {nodes} nodes")?;
+                breakdowns.iter().try_for_each(|breakdown| write!(f, "\n  {breakdown}"))
             }
             Finding::NoAutopilot => write!(f, "it has no autopilot, and stays on what it is given"),
         }

@@ -124,6 +124,8 @@ pub enum ServiceId {
     Checksum,
     /// The bytes of a link between two other nodes.
     Tunnel,
+    /// The files of a large replica. From format 12.
+    Files,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -14,6 +14,7 @@
 mod absent;
 mod aside;
 pub(crate) mod files;
+mod gaps;
 pub(crate) mod log;
 mod manifest;
 mod no_room;
@@ -139,7 +140,7 @@ impl Storage {
             scrubber,
             reserve,
             gauge,
-            cache_bytes: store::cache_bytes(&options),
+            cache_bytes: store::tuning::cache_bytes(&options),
         })
     }
 }

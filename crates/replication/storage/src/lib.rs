@@ -21,7 +21,8 @@ pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use spill::{SpillBlock, SpillSpace, TemporaryFile};
 pub use store::{
-    Fill, Merge, Order, Reach, Room, Snapshot, SortedFile, Store, StoreBatch, StoreWrite, Visit,
+    Fill, Merge, Order, Owner, Reach, Room, Snapshot, SortedFile, Store, StoreBatch, StoreWrite,
+    Visit,
 };
 
 pub type Result<T> = std::result::Result<T, Error>;

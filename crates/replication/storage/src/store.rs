@@ -19,6 +19,26 @@ pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 /// Writes the contents of a file.
 pub type Fill<'a> = dyn FnMut(&mut dyn std::io::Write) -> Result<()> + 'a;
 
+/// The keys that begin with the same eight bytes. That is a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Owner(pub u64);
+
+impl Owner {
+    pub(crate) fn of(key: &[u8]) -> Option<Owner> {
+        key.first_chunk().map(|&it| Owner(u64::from_be_bytes(it)))
+    }
+
+    /// `None` unless it has all of these keys.
+    pub(crate) fn of_range(keys: Range<&[u8]>) -> Option<Owner> {
+        Owner::of(keys.start).filter(|it| *keys.end <= it.keys().end[..])
+    }
+
+    /// The last owner has none.
+    pub(crate) fn keys(self) -> Range<[u8; 8]> {
+        self.0.to_be_bytes()..self.0.saturating_add(1).to_be_bytes()
+    }
+}
+
 pub trait Store: Send + Sync + 'static {
     /// Applies a batch atomically. Several threads may write at once.
     fn write(&self, batch: StoreBatch) -> Result<()>;
@@ -29,7 +49,7 @@ pub trait Store: Send + Sync + 'static {
         Ok(false)
     }
 
-    /// A cheaper write, for puts in ascending order, after all that `file` has. Nobody may read their keys
+    /// A cheaper write, for puts of one [`Owner`] in ascending order, after all that `file` has. Nobody may read their keys
     /// until it is ingested. If it is dropped instead, they may or may not be there.
     fn write_sorted(&self, _file: &mut SortedFile, batch: StoreBatch) -> Result<()> {
         self.write(batch)
@@ -196,6 +216,14 @@ impl<'a> StoreWrite<'a> {
         match *self {
             Self::Put { key, .. } | Self::Merge { key, .. } | Self::Delete { key } => Some(key),
             Self::DeleteRange { .. } => None,
+        }
+    }
+
+    /// `None` for a range of several.
+    pub(crate) fn owner(&self) -> Option<Owner> {
+        match *self {
+            Self::DeleteRange { start, end } => Owner::of_range(start..end),
+            _ => Owner::of(self.key()?),
         }
     }
 }

@@ -120,6 +120,11 @@ impl RowCache {
         WriteNumber(self.finished.load(SeqCst))
     }
 
+    /// For the writer.
+    pub fn under_way(&self) -> WriteNumber {
+        WriteNumber(self.finished().0 + 1)
+    }
+
     /// Says that RocksDB has all that was noted.
     pub fn finish_write(&self) {
         self.finished.fetch_add(1, SeqCst);
@@ -164,7 +169,7 @@ impl RowCache {
 
     /// K2 and K3, for the write that is under way.
     pub fn note(&self, write: StoreWrite<'_>) -> Option<Advice> {
-        let number = WriteNumber(self.finished().0 + 1);
+        let number = self.under_way();
         if let StoreWrite::DeleteRange { start, end } = write {
             let owners = match (start.first_chunk::<OWNER_BYTES>(), end.first_chunk()) {
                 (Some(first), Some(last)) if first == last => from_ref(self.erased_by(start)),

@@ -11,8 +11,10 @@
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
 pub(crate) mod ingestion;
+mod snapshot;
 #[cfg(test)]
 mod tests;
+pub(super) mod tuning;
 
 use std::ffi::CStr;
 use std::ops::Range;
@@ -24,63 +26,33 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{
-    BlockBasedOptions, BottommostLevelCompaction, Cache, DB, DBCompressionType, DataBlockIndexType,
-    ErrorKind, InfoLogger, LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch,
+    BottommostLevelCompaction, Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch,
     WriteOptions,
 };
 
-use super::absent::Endings;
+use self::snapshot::{Admission, DurableSnapshot};
+use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, cache_bytes, divide_cache, tuning};
+use super::gaps::Gaps;
 use super::pacing::{self, Intake, Pacer};
 use super::reclaim::{self, Reclaimer};
 use super::reserve::Footprint;
-use super::rows::{Advice, RowCache, WriteNumber};
+use super::rows::{Advice, RowCache};
 use super::shred::Backlog;
 use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{
-    Error, Merge, Order, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite,
-    TemporaryFile, Visit,
+    Error, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile, Visit,
 };
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
 /// Beside RocksDB's own files. It says what was found (S4).
 const DAMAGE_FILE: &str = "damage";
 
-const CACHE_PERCENT_OF_MEMORY: u64 = 40;
-/// A node needs about this much however small it is, so a small one has less for its cache.
-const UPKEEP_BYTES: u64 = 176 << 20;
-const CACHE_PERCENT_OF_SPARE: u64 = 60;
-const CACHE_BYTES_MIN: u64 = 16 << 20;
-/// A third of the cache holds single rows, and the rest blocks.
-const CACHE_BYTES_PER_ROW_BYTE: u64 = 3;
-const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
-const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
-const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
-const MEMTABLES_MAX: i32 = 4;
-/// Flushed files are compacted this many at a time. RocksDB slows all writers at five times as many.
-const FLUSHED_FILES: u64 = 4;
-/// Rows may compress to a tenth, and levels are measured after that.
-const FIRST_LEVEL_BYTES_MAX: u64 = 96 << 20;
-/// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
-const RANGE_DELETIONS_MAX: usize = 512;
-/// So does a scan that must cross this many deleted rows there, as at the head of a queue. Only files are compacted.
-const CROSSED_TOMBSTONES_MAX: usize = 16 << 10;
-/// The memtable remembers where it put the last key that began with the same so many bytes, which name an index.
-/// A rising key then needs no search.
-const HINTED_PREFIX_BYTES: usize = 13;
-
-/// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
-/// one pass over a large table neither fills the cache nor empties it.
-const SCAN_ADMISSION_BYTES: usize = 256 << 10;
-const SCAN_ADMISSION_PERIOD: Duration = Duration::from_millis(100);
-
 /// About what it costs to wake a thread and to be woken by it.
 const QUICK_READ_MAX: Duration = Duration::from_micros(60);
 /// The time of a read is a moving average over about so many. One of 10 ms is too slow by itself.
 const READS_AVERAGED: u64 = 128;
-/// A scan of one stem gives up after so many rows, or so many dead ones.
-const STEM_ROWS_MAX: u64 = 512;
 
 pub struct DurableStore {
     shared: Arc<Shared>,
@@ -112,6 +84,7 @@ struct Writer {
 struct Shared {
     db: DB,
     rows: RowCache,
+    gaps: Gaps,
     admission: Mutex<Admission>,
     blocks: Cache,
     block_bytes: AtomicUsize,
@@ -139,20 +112,6 @@ impl Shared {
                 _ = self.damage.try_send(error.clone());
             }
         })
-    }
-}
-
-struct Admission {
-    since: Instant,
-    bytes: usize,
-}
-
-impl Admission {
-    fn has_room(&mut self) -> bool {
-        if self.since.elapsed() >= SCAN_ADMISSION_PERIOD {
-            *self = Admission { since: Instant::now(), bytes: 0 };
-        }
-        self.bytes < SCAN_ADMISSION_BYTES
     }
 }
 
@@ -196,13 +155,14 @@ impl DurableStore {
         let mut unlogged_or_refused = WriteOptions::new();
         unlogged_or_refused.disable_wal(true);
         unlogged_or_refused.set_no_slowdown(true);
-        let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
+        let admission = Mutex::new(Admission::new());
         let stamp = stamp.map_or(0, u64::from_le_bytes);
         let rows = RowCache::new(row_bytes, options.merge);
         Ok(DurableStore {
             shared: Arc::new(Shared {
                 db,
                 rows,
+                gaps: Gaps::new(),
                 admission,
                 blocks,
                 block_bytes: block_bytes.into(),
@@ -325,84 +285,6 @@ impl DurableStore {
     }
 }
 
-pub fn cache_bytes(options: &StorageOptions) -> u64 {
-    let spare_bytes = options.memory_bytes.saturating_sub(UPKEEP_BYTES);
-    let usual_bytes = options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY;
-    usual_bytes.min(spare_bytes / 100 * CACHE_PERCENT_OF_SPARE).max(CACHE_BYTES_MIN)
-}
-
-/// Among rows and blocks.
-fn divide_cache(bytes: u64) -> (u64, usize) {
-    let row_bytes = bytes / CACHE_BYTES_PER_ROW_BYTE;
-    (row_bytes, (bytes - row_bytes) as usize)
-}
-
-fn table_format() -> BlockBasedOptions {
-    let mut table = BlockBasedOptions::default();
-    table.set_bloom_filter(10.0, false);
-    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
-    table
-}
-
-fn tuning(options: &StorageOptions, blocks: &Cache) -> Result<Options> {
-    let share = |percent| options.memory_bytes / 100 * percent;
-    let mut table = table_format();
-    table.set_block_cache(blocks);
-    table.set_cache_index_and_filter_blocks(true);
-    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
-
-    // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
-    // The third keeps a new file from taking, unseen, all the room that it might come to need.
-    let mut tuning = Options::default().get_options_from_string(format!(
-        "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
-         allow_fallocate=false;memtable_op_scan_flush_trigger={CROSSED_TOMBSTONES_MAX};\
-         memtable_insert_with_hint_prefix_extractor=capped:{HINTED_PREFIX_BYTES}"
-    ))?;
-    tuning.set_allow_concurrent_memtable_write(false);
-    tuning.set_block_based_table_factory(&table);
-    tuning.set_compression_type(DBCompressionType::Lz4);
-    let merge = options.merge;
-    tuning.set_merge_operator_associative(
-        "cells",
-        move |_: &[u8], base: Option<&[u8]>, patches: &MergeOperands| {
-            merge_all(merge, base.into_iter().chain(patches))
-        },
-    );
-
-    let memtable_bytes =
-        share(MEMTABLE_PERCENT_OF_MEMORY).clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
-    tuning.set_write_buffer_size(memtable_bytes as usize);
-    tuning.set_max_write_buffer_number(MEMTABLES_MAX);
-    tuning.set_memtable_whole_key_filtering(true);
-    tuning.set_memtable_prefix_bloom_ratio(0.02);
-    // Writers that wait for each other sleep: spinning would spend processor time that tenants need.
-    tuning.set_enable_write_thread_adaptive_yield(false);
-
-    // A file's filter and index are cached whole, so smaller memories get smaller files.
-    tuning.set_target_file_size_base(memtable_bytes / 2);
-    tuning.set_max_background_jobs(options.cores.clamp(2, 6) as i32);
-    // Flushed files span all keys, so compacting them rewrites the whole level beneath. That level
-    // is kept as small as they are, and the one compaction that all wait for gets several threads.
-    tuning.set_level_zero_file_num_compaction_trigger(FLUSHED_FILES as i32);
-    tuning.set_max_bytes_for_level_base(FIRST_LEVEL_BYTES_MAX.min(FLUSHED_FILES * memtable_bytes));
-    tuning.set_max_subcompactions((options.cores / 2).clamp(1, 4) as u32);
-    // A file that is written back as it grows does not hold up the log's syncs at its end.
-    tuning.set_bytes_per_sync(2 * pacing::STEP_BYTES);
-    tuning.set_writable_file_max_buffer_size(pacing::STEP_BYTES);
-    // A table used as a queue leaves runs of tombstones that every scan would have to cross.
-    tuning.add_compact_on_deletion_collector_factory(4096, 2048, 0.0);
-    tuning.set_avoid_unnecessary_blocking_io(true);
-    tuning.set_stats_dump_period_sec(0);
-    tuning.set_stats_persist_period_sec(0);
-    Ok(tuning)
-}
-
-fn merge_all<'a>(merge: Merge, mut layers: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
-    let lowest = layers.next()?;
-    let start = layers.next().map_or_else(|| lowest.to_vec(), |patch| merge(lowest, patch));
-    Some(layers.fold(start, |merged, patch| merge(&merged, patch)))
-}
-
 /// RocksDB reports each file on the thread that wrote it, before the file counts and with no lock
 /// held. That is the one place where the bindings let us make it wait for the simulated disk.
 /// It reports the start of a flush or a compaction on that thread too.
@@ -446,7 +328,9 @@ impl DurableStore {
         options: &WriteOptions,
     ) -> std::result::Result<(), rocksdb::Error> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
-        for write in batch.sorted() {
+        let sorted = batch.sorted();
+        self.shared.gaps.note(&sorted, self.shared.rows.under_way());
+        for write in sorted {
             let advice = self.shared.rows.note(write);
             if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
                 self.has_deleted.store(true, Ordering::Relaxed);
@@ -506,11 +390,7 @@ impl Store for DurableStore {
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(DurableSnapshot::new(self.shared.clone(), |shared| View {
-            gets: Default::default(),
-            holds: shared.rows.finished(),
-            snapshot: shared.db.snapshot(),
-        }))
+        Arc::new(DurableSnapshot::take(self.shared.clone()))
     }
 
     fn flush(&self) -> Result<()> {
@@ -585,131 +465,6 @@ impl Store for DurableStore {
     fn is_behind(&self) -> bool {
         self.flushed_files() >= 2 * FLUSHED_FILES
             || self.count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
-    }
-}
-
-self_cell::self_cell! {
-    struct DurableSnapshot {
-        owner: Arc<Shared>,
-        #[covariant]
-        dependent: View,
-    }
-}
-
-struct View<'a> {
-    /// By reach, each made on first use.
-    gets: [OnceLock<ReadOptions>; 4],
-    holds: WriteNumber,
-    snapshot: rocksdb::Snapshot<'a>,
-}
-
-impl View<'_> {
-    fn options(&self, reach: Reach) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(&self.snapshot);
-        if reach == Reach::Memory {
-            options.set_read_tier(ReadTier::BlockCache);
-        }
-        options.fill_cache(reach != Reach::DiskInPassing);
-        options
-    }
-}
-
-impl DurableSnapshot {
-    /// The last bytes of the keys that are one byte longer than `stem`, if they are quickly found.
-    fn endings(&self, stem: &[u8], reach: Reach) -> Option<Endings> {
-        let mut options = self.borrow_dependent().options(reach);
-        options.set_iterate_upper_bound([stem, &[u8::MAX, 0]].concat());
-        options.set_max_skippable_internal_keys(STEM_ROWS_MAX);
-        let (mut rows, mut endings) =
-            (self.borrow_owner().db.raw_iterator_opt(options), Endings::default());
-        rows.seek(stem);
-        for _ in 0..STEM_ROWS_MAX {
-            let Some(key) = rows.key() else { return rows.status().ok().map(|()| endings) }; // S3
-            if let Some(&[ending]) = key.strip_prefix(stem) {
-                endings.add(ending);
-            }
-            rows.next();
-        }
-        None
-    }
-}
-
-impl Snapshot for DurableSnapshot {
-    fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
-        let (view, shared) = (self.borrow_dependent(), self.borrow_owner());
-        if let Some(value) = shared.rows.get(key, view.holds) {
-            return Ok(Some(value));
-        }
-        if shared.rows.is_absent(key, view.holds) {
-            return Ok(None);
-        }
-        let began = (reach != Reach::Memory).then(Instant::now);
-        let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-        let value = shared.check(shared.db.get_pinned_opt(key, options))?;
-        let Some(value) = value else {
-            let reach = if shared.reads_quickly() { Reach::DiskInPassing } else { reach };
-            shared.rows.absent.note_miss(key, view.holds, |stem| self.endings(stem, reach));
-            return Ok(None);
-        };
-        began.inspect(|began| shared.note_read(began.elapsed()));
-        if reach != Reach::DiskInPassing {
-            shared.rows.fill(key, &value, view.holds);
-        }
-        Ok(Some(value.to_vec()))
-    }
-
-    fn scan(
-        &self,
-        keys: Range<&[u8]>,
-        order: Order,
-        reach: Reach,
-        visit: &mut Visit<'_>,
-    ) -> Result<()> {
-        let (start, end) = (keys.start, keys.end.min(STAMP_KEY));
-        if start >= end {
-            return Ok(());
-        }
-        let shared = self.borrow_owner();
-        let open = |fill_cache| {
-            let mut options = self.borrow_dependent().options(reach);
-            options.set_iterate_range(start..end);
-            options.fill_cache(fill_cache);
-            shared.db.raw_iterator_opt(options)
-        };
-        let is_free = reach == Reach::DiskEagerly
-            && shared.blocks.get_usage() < shared.block_bytes.load(Ordering::Relaxed) / 2;
-        let mut admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
-            && !is_free
-            && shared.admission.lock().has_room();
-        let mut rows = open(is_free || admitted);
-        match order {
-            Order::Ascending => rows.seek(start),
-            Order::Descending => rows.seek_to_last(),
-        }
-        let mut admitted_bytes = 0;
-        while let Some((key, value)) = rows.item() {
-            if visit(key, value).is_break() {
-                break;
-            }
-            if admitted {
-                admitted_bytes += key.len() + value.len();
-                if admitted_bytes >= SCAN_ADMISSION_BYTES {
-                    let mut rest = open(false);
-                    rest.seek(key);
-                    shared.check(rest.status())?;
-                    (rows, admitted) = (rest, false);
-                }
-            }
-            match order {
-                Order::Ascending => rows.next(),
-                Order::Descending => rows.prev(),
-            }
-        }
-        if admitted_bytes > 0 {
-            shared.admission.lock().bytes += admitted_bytes;
-        }
-        shared.check(rows.status()) // S3
     }
 }
 

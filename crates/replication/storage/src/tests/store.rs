@@ -305,13 +305,14 @@ fn a_sorted_file_is_there_once_ingested_and_otherwise_leaves_nothing() {
         let mut file = crate::SortedFile::default();
         for key in keys {
             let mut batch = StoreBatch::default();
-            batch.push(StoreWrite::Put { key: &[1, key], value: &[key] });
+            batch.push(StoreWrite::Put { key: &[1, 0, 0, 0, 0, 0, 0, 0, key], value: &[key] });
             store.write_sorted(&mut file, batch).unwrap();
         }
         file
     };
     let count = |view: &dyn crate::Snapshot| {
-        (0..99).filter(|&key| view.get(&[1, key], Reach::Disk).unwrap() == Some(vec![key])).count()
+        let get = |key| view.get(&[1, 0, 0, 0, 0, 0, 0, 0, key], Reach::Disk).unwrap();
+        (0..99).filter(|&key| get(key) == Some(vec![key])).count()
     };
     {
         let store = crate::Storage::create(directory.path(), options).unwrap().store;
@@ -325,4 +326,37 @@ fn a_sorted_file_is_there_once_ingested_and_otherwise_leaves_nothing() {
     assert_eq!(count(&*store.snapshot()), 50);
     let mut files = directory.path().join("store").read_dir().unwrap().flatten();
     assert!(!files.any(|it| it.file_name().to_string_lossy().starts_with("ingesting")));
+}
+
+/// Queues and stacks leave runs of deleted rows, into which rows come back. Old snapshots look too.
+#[test]
+fn scans_jump_only_over_rows_that_are_deleted_for_them() {
+    let mut random = StdRng::seed_from_u64(8);
+    let directory = tempfile::tempdir().unwrap();
+    let store = Storage::create(directory.path(), options()).unwrap().store;
+    let (model, mut pairs) = (MemoryStore::new(merge), Vec::new());
+    let key = |owner: u64, number: u64| [owner, number].map(u64::to_be_bytes).concat();
+    for _ in 0..1500 {
+        let (owner, first) = (random.random_range(1..3), random.random_range(0..6000));
+        let (mut batch, kind) = (StoreBatch::default(), random.random_range(0..10));
+        for number in first..first + [1, 1, 1, 700][random.random_range(0..4)] {
+            let (key, value) = (&key(owner, number), &[random.random()]);
+            batch.push(match kind {
+                0 => Put { key, value },
+                1 => Merge { key, patch: value },
+                _ => Delete { key },
+            });
+        }
+        model.write(batch.clone()).unwrap();
+        store.write(batch).unwrap();
+        pairs.insert(0, (store.snapshot(), model.snapshot()));
+        pairs.truncate(3);
+        for _ in 0..6 {
+            let (real, model) = &pairs[random.random_range(0..pairs.len())];
+            let (start, end) = (key(owner, random.random_range(0..3) * 2000), key(owner, 7000));
+            let order = if random.random() { Order::Ascending } else { Order::Descending };
+            let how = (order, Reach::Disk, [1, 5, 900][random.random_range(0..3)]);
+            assert!(scan(&**real, &start..&end, how) == scan(&**model, &start..&end, how));
+        }
+    }
 }

@@ -12,9 +12,10 @@ use std::sync::{Arc, LazyLock};
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
 use tempfile::TempPath;
 
-use super::{DurableStore, table_format};
+use super::DurableStore;
+use super::tuning::table_format;
 use crate::disk::Disk;
-use crate::{Result, SortedFile, StoreBatch, StoreWrite};
+use crate::{Owner, Result, SortedFile, StoreBatch, StoreWrite};
 
 const DRAFT_PREFIX: &str = "ingesting-";
 /// Each has a buffer, a filter and an index in memory.
@@ -36,6 +37,7 @@ pub(super) struct Ingestion {
 pub(crate) struct Draft {
     writer: SstFileWriter<'static>,
     path: TempPath,
+    owner: Owner,
     _open: Arc<()>,
 }
 
@@ -67,13 +69,16 @@ impl DurableStore {
                     .tempfile_in(self.shared.db.path());
                 let (path, writer) = (named?.into_temp_path(), SstFileWriter::create(&OPTIONS));
                 writer.open(&path)?;
-                none.insert(Box::new(Draft { writer, path, _open: self.ingestion.open.clone() }))
+                let owner = batch.iter().find_map(|it| it.owner()).expect("a file has an owner");
+                let _open = self.ingestion.open.clone();
+                none.insert(Box::new(Draft { writer, path, owner, _open }))
             }
         };
         for write in batch.iter() {
             let StoreWrite::Put { key, value } = write else {
                 panic!("a sorted file has only puts")
             };
+            assert!(Owner::of(key) == Some(draft.owner), "a sorted file has one owner");
             draft.writer.put(key, value)?;
         }
         let _writer = self.writer.lock();
@@ -89,6 +94,9 @@ impl DurableStore {
         options.set_move_files(true);
         // RocksDB holds all writes up meanwhile, and one that must not wait sees this lock.
         let _writer = self.writer.lock();
-        Ok(self.shared.db.ingest_external_file_opts(&options, vec![&draft.path])?)
+        self.shared.gaps.note_replacement(draft.owner, self.shared.rows.under_way());
+        self.shared.db.ingest_external_file_opts(&options, vec![&draft.path])?;
+        self.shared.rows.finish_write();
+        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! What only RocksDB has: its caches, stalls and compactions.
 
+use super::tuning::CACHE_BYTES_MIN;
 use super::*;
 
 fn new_store(directory: &Path) -> DurableStore {
@@ -112,4 +113,42 @@ fn a_dropped_range_is_freed_though_a_compaction_has_run_out_of_room() {
     store.compact();
     assert_eq!(store.footprint().live_bytes, 0);
     assert_eq!([-100, 0, -100].map(awaits_room), [true, false, false]);
+}
+
+#[test]
+fn the_head_of_a_busy_queue_is_found_without_crossing_what_was_taken() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    load(&store, 1, 100, 10);
+    let (start, end) = (key(1, 0), key(1, usize::MAX));
+    for taken in 0..20_000 {
+        let (snapshot, mut batch) = (store.snapshot(), StoreBatch::default());
+        batch.push(StoreWrite::Put { key: &key(1, taken + 100), value: b"" });
+        batch.push(StoreWrite::Delete { key: &key(1, taken) });
+        store.write(batch).unwrap();
+        let mut head = Vec::new();
+        let scan =
+            snapshot.scan(&start..&end, crate::Order::Ascending, Reach::Disk, &mut |it, _| {
+                head = it.to_vec();
+                std::ops::ControlFlow::Break(())
+            });
+        assert_eq!((scan, head), (Ok(()), key(1, taken)));
+    }
+    let held = store.shared.rows.finished();
+    let gap = store.shared.gaps.first(&start..&end, crate::Order::Ascending, held).unwrap();
+    assert!(gap.start == start && gap.end > key(1, 19_000), "{gap:?}");
+}
+
+#[test]
+fn a_read_that_misses_the_cache_fetches_only_a_part_of_a_filter_and_of_an_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    load(&store, 1, 200_000, 10);
+    store.rewrite(&(key(1, 0)..key(2, 0))).unwrap();
+    drop(store);
+    let store = new_store(directory.path());
+    let cached_before = store.shared.blocks.get_usage();
+    assert!(store.snapshot().get(&key(1, 77_777), Reach::Disk).unwrap().is_some());
+    let cached = store.shared.blocks.get_usage();
+    assert!(cached_before < cached && cached < 64 << 10, "{cached_before}, then {cached}");
 }

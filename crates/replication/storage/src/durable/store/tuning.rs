@@ -1,0 +1,118 @@
+//! How RocksDB is set up, by the node's memory and cores.
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DataBlockIndexType,
+    MergeOperands, Options,
+};
+
+use crate::durable::{StorageOptions, pacing};
+use crate::{Merge, Result};
+
+const CACHE_PERCENT_OF_MEMORY: u64 = 40;
+/// A node needs about this much however small it is, so a small one has less for its cache.
+const UPKEEP_BYTES: u64 = 176 << 20;
+const CACHE_PERCENT_OF_SPARE: u64 = 60;
+pub(super) const CACHE_BYTES_MIN: u64 = 16 << 20;
+/// A third of the cache holds single rows, and the rest blocks.
+const CACHE_BYTES_PER_ROW_BYTE: u64 = 3;
+const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
+const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
+const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
+pub(super) const MEMTABLES_MAX: i32 = 4;
+/// Flushed files are compacted this many at a time. RocksDB slows all writers at five times as many.
+pub(super) const FLUSHED_FILES: u64 = 4;
+/// Rows may compress to a tenth, and levels are measured after that.
+const FIRST_LEVEL_BYTES_MAX: u64 = 96 << 20;
+/// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
+const RANGE_DELETIONS_MAX: usize = 512;
+/// A file is compacted for a dense run of so many deletions. That rewrites about a hundred megabytes at
+/// each level, so scans jump over shorter runs instead (`gaps.rs`).
+const DELETIONS_MAX: usize = 256 << 10;
+/// Deletions leave the upper levels after this long at the latest, and so do the rows that they hide.
+const UPPER_FILE_SECONDS_MAX: u64 = 30 * 24 * 3600;
+/// The memtable remembers where it put the last key that began with the same so many bytes, which name an index.
+/// A rising key then needs no search.
+const HINTED_PREFIX_BYTES: usize = 13;
+
+pub fn cache_bytes(options: &StorageOptions) -> u64 {
+    let spare_bytes = options.memory_bytes.saturating_sub(UPKEEP_BYTES);
+    let usual_bytes = options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY;
+    usual_bytes.min(spare_bytes / 100 * CACHE_PERCENT_OF_SPARE).max(CACHE_BYTES_MIN)
+}
+
+/// Among rows and blocks.
+pub(super) fn divide_cache(bytes: u64) -> (u64, usize) {
+    let row_bytes = bytes / CACHE_BYTES_PER_ROW_BYTE;
+    (row_bytes, (bytes - row_bytes) as usize)
+}
+
+pub(super) fn table_format() -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_bloom_filter(10.0, false);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    // Whole ones outgrow the cache at five times the memory, and each miss then reads a megabyte.
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_pin_top_level_index_and_filter(true);
+    table
+}
+
+pub(super) fn tuning(options: &StorageOptions, blocks: &Cache) -> Result<Options> {
+    let share = |percent| options.memory_bytes / 100 * percent;
+    let mut table = table_format();
+    table.set_block_cache(blocks);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
+    // The third keeps a new file from taking, unseen, all the room that it might come to need.
+    let mut tuning = Options::default().get_options_from_string(format!(
+        "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
+         allow_fallocate=false;\
+         memtable_insert_with_hint_prefix_extractor=capped:{HINTED_PREFIX_BYTES}"
+    ))?;
+    tuning.set_allow_concurrent_memtable_write(false);
+    tuning.set_block_based_table_factory(&table);
+    tuning.set_compression_type(DBCompressionType::Lz4);
+    let merge = options.merge;
+    tuning.set_merge_operator_associative(
+        "cells",
+        move |_: &[u8], base: Option<&[u8]>, patches: &MergeOperands| {
+            merge_all(merge, base.into_iter().chain(patches))
+        },
+    );
+
+    let memtable_bytes =
+        share(MEMTABLE_PERCENT_OF_MEMORY).clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
+    tuning.set_write_buffer_size(memtable_bytes as usize);
+    tuning.set_max_write_buffer_number(MEMTABLES_MAX);
+    tuning.set_memtable_whole_key_filtering(true);
+    tuning.set_memtable_prefix_bloom_ratio(0.02);
+    // Writers that wait for each other sleep: spinning would spend processor time that tenants need.
+    tuning.set_enable_write_thread_adaptive_yield(false);
+
+    tuning.set_target_file_size_base(memtable_bytes / 2);
+    tuning.set_max_background_jobs(options.cores.clamp(2, 6) as i32);
+    // Flushed files span all keys, so compacting them rewrites the whole level beneath. That level
+    // is kept as small as they are, and the one compaction that all wait for gets several threads.
+    tuning.set_level_zero_file_num_compaction_trigger(FLUSHED_FILES as i32);
+    tuning.set_max_bytes_for_level_base(FIRST_LEVEL_BYTES_MAX.min(FLUSHED_FILES * memtable_bytes));
+    tuning.set_max_subcompactions((options.cores / 2).clamp(1, 4) as u32);
+    // A file that is written back as it grows does not hold up the log's syncs at its end.
+    tuning.set_bytes_per_sync(2 * pacing::STEP_BYTES);
+    tuning.set_writable_file_max_buffer_size(pacing::STEP_BYTES);
+    tuning.add_compact_on_deletion_collector_factory(2 * DELETIONS_MAX, DELETIONS_MAX, 0.0);
+    // For the pacer, which is a filter, RocksDB would rewrite every file each month. The scrubber reads them daily.
+    tuning.set_periodic_compaction_seconds(0);
+    tuning.set_ttl(UPPER_FILE_SECONDS_MAX);
+    tuning.set_avoid_unnecessary_blocking_io(true);
+    tuning.set_stats_dump_period_sec(0);
+    tuning.set_stats_persist_period_sec(0);
+    Ok(tuning)
+}
+
+fn merge_all<'a>(merge: Merge, mut layers: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
+    let lowest = layers.next()?;
+    let start = layers.next().map_or_else(|| lowest.to_vec(), |patch| merge(lowest, patch));
+    Some(layers.fold(start, |merged, patch| merge(&merged, patch)))
+}

@@ -97,7 +97,8 @@ impl Worker<'_, '_, '_> {
             self.sql().0.before_answer().await?;
         }
         self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
-        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement());
+        let has_crossed = self.open.kv.has_read_elsewhere();
+        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement(has_crossed));
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.open.kv.certify().await.map_err(kv_error)?;
             // It has all its locks, so the next in the queue need not wait for its flush.

@@ -1,5 +1,7 @@
-//! What a tenant's home keeps so that its transactions do not abort each other: the serial locks, and
-//! what was learned of them.
+//! What keeps a tenant's transactions from aborting each other: the serial locks, and what was learned of them.
+//!
+//! A transaction takes its serial lock at its anchor. One that may meet others at any partition takes it at
+//! the tenant's home first. What was learned is stored at the home too.
 //!
 //! No answer depends on either, so they are no part of a transaction's party, and whoever cannot
 //! reach the home goes on without them.
@@ -68,17 +70,33 @@ impl Ask {
     }
 }
 
+/// Whom a serial lock keeps out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SerialReach {
+    /// Those that have the same anchor.
+    Anchor,
+    /// Also those at any other that ask for as much.
+    Tenant,
+}
+
 /// Dropping it frees the lock, or ends the wait for it.
 pub struct SerialLock {
+    at_home: Option<Part>,
+    at_anchor: Part,
+}
+
+/// A serial lock at one partition.
+struct Part {
     owner: GlobalTxnId,
     anchor: Arc<Leader>,
-    home: Home,
+    keeper: Keeper,
     may_hold: bool,
     /// So a further request only adds to it.
     was_answered: bool,
 }
 
-enum Home {
+/// The leader that has it.
+enum Keeper {
     Here(Arc<Leader>, Arc<Coordinator>),
     Elsewhere {
         coordinator: Arc<Coordinator>,
@@ -92,14 +110,28 @@ enum Home {
 
 impl Coordinator {
     /// For a transaction that is anchored at `leader`, and is about to [take](SerialLock::take) it.
-    pub fn serial_lock(self: &Arc<Self>, leader: &Arc<Leader>, owner: GlobalTxnId) -> SerialLock {
-        let partition = leader.layout().home();
-        self.anchored_here(owner).inspect(|it| it.signals.has_serial_lock.store(true, Relaxed));
-        let home = match partition == leader.partition() {
-            true => Home::Here(leader.clone(), self.clone()),
-            false => Home::elsewhere(self, partition),
+    pub fn serial_lock(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        owner: GlobalTxnId,
+        reach: SerialReach,
+    ) -> SerialLock {
+        let part = |keeper| Part {
+            owner,
+            anchor: leader.clone(),
+            keeper,
+            may_hold: false,
+            was_answered: false,
         };
-        SerialLock { owner, anchor: leader.clone(), home, may_hold: true, was_answered: false }
+        let (home, is_for_tenant) = (leader.layout().home(), reach == SerialReach::Tenant);
+        if let Some(cell) = self.anchored_here(owner).filter(|_| is_for_tenant) {
+            cell.signals.has_serial_lock.store(true, Relaxed);
+        }
+        SerialLock {
+            at_home: (is_for_tenant && home != leader.partition())
+                .then(|| part(Keeper::elsewhere(self, home))),
+            at_anchor: part(Keeper::Here(leader.clone(), self.clone())),
+        }
     }
 
     /// Since the partition's leader began. There are none if it does not say.
@@ -143,10 +175,10 @@ impl Coordinator {
     }
 }
 
-impl Home {
-    fn elsewhere(coordinator: &Arc<Coordinator>, partition: PartitionId) -> Home {
+impl Keeper {
+    fn elsewhere(coordinator: &Arc<Coordinator>, partition: PartitionId) -> Keeper {
         let (coordinator, renewed_at) = (coordinator.clone(), coordinator.env.now());
-        Home::Elsewhere {
+        Keeper::Elsewhere {
             coordinator,
             partition,
             renewed_at,
@@ -155,36 +187,79 @@ impl Home {
         }
     }
 
+    fn now(&self) -> Moment {
+        let (Keeper::Here(_, coordinator) | Keeper::Elsewhere { coordinator, .. }) = self;
+        coordinator.env.now()
+    }
+
     /// A leader that hands over passes the serial locks on.
-    fn follow(&mut self) -> &mut Home {
-        if let Home::Here(leader, coordinator) = self
+    fn follow(&mut self) -> &mut Keeper {
+        if let Keeper::Here(leader, coordinator) = self
             && leader.has_moved()
         {
-            *self = Home::elsewhere(coordinator, leader.partition());
+            *self = Keeper::elsewhere(coordinator, leader.partition());
         }
         self
     }
 }
 
 impl SerialLock {
-    /// For one that is about to use `indexes`. It replaces an earlier wait. One that is
-    /// [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
+    /// For one that is about to use `indexes`. It replaces an earlier wait.
     pub async fn take(
+        &mut self,
+        mut applicant: SoftLockRequest,
+        scope: SerialScope,
+        indexes: Vec<IndexId>,
+    ) -> kv::Result<SoftWait> {
+        let Some(at_home) = &mut self.at_home else {
+            return self.at_anchor.take(applicant, scope, indexes).await;
+        };
+        let began = at_home.keeper.now();
+        let first = at_home.take(applicant, scope, indexes.clone()).await?;
+        if matches!(first, SoftWait::Skipped | SoftWait::Expired(_) | SoftWait::Unrelated) {
+            return Ok(first);
+        }
+        applicant.waited += at_home.keeper.now() - began;
+        let second = self.at_anchor.take(applicant, scope, indexes).await?;
+        Ok(if matches!(second, SoftWait::None | SoftWait::Queued(_)) { first } else { second })
+    }
+
+    /// For one whose wait was dropped, and may have been granted. The home has heard this before the next request.
+    pub async fn give_back(&mut self) {
+        self.at_anchor.give_back().await;
+        if let Some(at_home) = &mut self.at_home {
+            at_home.give_back().await;
+        }
+    }
+
+    /// Says that its holder is not idle, and uses these indexes too.
+    pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
+        let Some(at_home) = &mut self.at_home else { return self.at_anchor.renew(used) };
+        let used = Vec::from_iter(used);
+        at_home.renew(used.iter().copied());
+        self.at_anchor.renew(used.into_iter());
+    }
+}
+
+impl Part {
+    /// One that is [`SoftWait::Unrelated`] has nothing to free, and a late word to do so could end its next wait.
+    async fn take(
         &mut self,
         applicant: SoftLockRequest,
         scope: SerialScope,
         indexes: Vec<IndexId>,
     ) -> kv::Result<SoftWait> {
         let mut here = None;
-        if let Home::Here(leader, _) = &self.home {
+        self.may_hold = true;
+        if let Keeper::Here(leader, _) = &self.keeper {
             here = Some(leader.take_serial_lock(applicant, scope, &indexes).await);
         }
         if here.as_ref().is_some_and(Result::is_err) {
-            self.home.follow();
+            self.keeper.follow();
         }
-        let wait = match &self.home {
-            Home::Here(..) => here.expect("it was here before"),
-            Home::Elsewhere { coordinator, partition, .. } => {
+        let wait = match &self.keeper {
+            Keeper::Here(..) => here.expect("it was here before"),
+            Keeper::Elsewhere { coordinator, partition, .. } => {
                 let ask = Ask::TakeScopedSerialLock(applicant, scope, indexes);
                 Box::pin(
                     self.anchor.queue_at_home(self.owner, coordinator.ask_briefly(*partition, ask)),
@@ -197,11 +272,10 @@ impl SerialLock {
         wait
     }
 
-    /// For one whose wait was dropped, and may have been granted. The home has heard this before the next request.
-    pub async fn give_back(&mut self) {
-        match self.home.follow() {
-            Home::Here(leader, _) => leader.free_serial_lock(self.owner),
-            Home::Elsewhere { coordinator, partition, .. } => {
+    async fn give_back(&mut self) {
+        match self.keeper.follow() {
+            Keeper::Here(leader, _) => leader.free_serial_lock(self.owner),
+            Keeper::Elsewhere { coordinator, partition, .. } => {
                 _ = coordinator
                     .ask_briefly::<()>(*partition, Ask::FreeSerialLock(self.owner, false))
                     .await;
@@ -209,11 +283,10 @@ impl SerialLock {
         }
     }
 
-    /// Says that its holder is not idle, and uses these indexes too.
-    pub fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
-        match self.home.follow() {
-            Home::Here(leader, _) => leader.renew_serial_lock(self.owner, used),
-            Home::Elsewhere { coordinator, partition, renewed_at, is_renewed, indexes } => {
+    fn renew(&mut self, used: impl Iterator<Item = IndexId>) {
+        match self.keeper.follow() {
+            Keeper::Here(leader, _) => leader.renew_serial_lock(self.owner, used),
+            Keeper::Elsewhere { coordinator, partition, renewed_at, is_renewed, indexes } => {
                 indexes.extend(used);
                 if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
                     (*renewed_at, *is_renewed) = (coordinator.env.now(), true);
@@ -225,12 +298,12 @@ impl SerialLock {
     }
 }
 
-impl Drop for SerialLock {
+impl Drop for Part {
     fn drop(&mut self) {
-        match self.home.follow() {
+        match self.keeper.follow() {
             _ if !self.may_hold => {}
-            Home::Here(leader, _) => leader.free_serial_lock(self.owner),
-            Home::Elsewhere { coordinator, partition, is_renewed, .. } => {
+            Keeper::Here(leader, _) => leader.free_serial_lock(self.owner),
+            Keeper::Elsewhere { coordinator, partition, is_renewed, .. } => {
                 coordinator
                     .ask_in_background(*partition, Ask::FreeSerialLock(self.owner, *is_renewed));
             }

@@ -47,7 +47,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-pub use contention::SerialLock;
+pub use contention::{SerialLock, SerialReach};
 pub use export::{Export, Inventory};
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};

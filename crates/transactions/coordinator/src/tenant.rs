@@ -460,6 +460,15 @@ impl TenantTransaction {
         leader.await_stand_in(self.owner(), Until::Ended)
     }
 
+    /// Whether it has locked something that it read at another partition than its anchor.
+    pub fn has_read_elsewhere(&self) -> bool {
+        matches!(&self.kind, Kind::Split(split) if split.has_read_elsewhere())
+    }
+
+    pub fn split_layout(&self) -> Option<&Arc<Layout>> {
+        if let Kind::Split(split) = &self.kind { Some(split.layout()) } else { None }
+    }
+
     pub fn is_split(&self) -> bool {
         matches!(self.kind, Kind::Split(_))
     }

@@ -129,7 +129,6 @@ pub(crate) struct Shared {
     pub locks: LockTable,
     pub waiting: LockWaiters,
     pub update_locks: SoftLocks,
-    /// Only a tenant's home uses it.
     pub serial_lock: SoftLocks,
     pub searched: crate::contention::searched::Searched,
     /// In the order of the log.

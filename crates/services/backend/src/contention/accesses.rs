@@ -136,6 +136,7 @@ impl Accesses {
             ended,
             statements: self.statements,
             upgrades,
+            divisions: 1,
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Near misses are counted against the pairs of concurrent transactions that were compared. That share
 //! is the same for any number of clients, and whether or not they queue, so a queue is no evidence for itself.
+//! It is also the same however the tenant is split (`locality`).
 //!
 //! Most near misses are within one family of rows, which both transactions name in the arguments of the
 //! statement at which they begin to be in each other's way. Those arguments are then the lock's *key*.
@@ -225,11 +226,12 @@ impl Collisions {
 
     pub fn learn(&mut self, ours: &Observation, concurrent: &[&Observation]) -> News {
         let (tables, mut before) = (ours.tables(), BTreeMap::new());
+        let pairs = concurrent.iter().map(|it| usize::from(ours.pairs_with(it))).sum();
         for &(context, _) in &ours.statements {
             before.entry(context).or_insert_with(|| {
                 let evidence = self.0.entry(context).or_default();
                 let verdict = evidence.verdict();
-                evidence.count_run(tables, concurrent.len());
+                evidence.count_run(tables, pairs);
                 verdict
             });
         }

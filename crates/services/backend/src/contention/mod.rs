@@ -15,12 +15,15 @@
 //! - one of which too little is known holds one to its end, on each table that it comes to. The very first
 //!   of a kind also keeps out the first of any other, and takes an update lock on all that it reads.
 //!
+//! In a split tenant, a kind that keeps to its anchor takes its serial lock only there (`locality`).
+//!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
 //! statement and a read-only transaction are left alone: the gateway retries the one, and the other
 //! cannot fail. See `journal/avoiding-aborts.md` and `journal/serial-locks-by-key.md`.
 
 mod accesses;
 mod collisions;
+mod locality;
 mod model;
 mod near_miss;
 mod predictor;
@@ -33,8 +36,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use rookery_coordinator::SerialLock;
+use rookery_coordinator::{SerialLock, SerialReach};
 use rookery_kv::{Access, Advice, ColumnSet, IndexId};
+use rookery_layout::Layout;
 use rookery_sql::Prepared;
 use rookery_transaction::{GlobalTxnId, SerialKey, SerialScope, SoftLockRequest, SoftWait};
 use rookery_value::{Result, Value};
@@ -86,6 +90,11 @@ pub(crate) struct Scheduling {
     has_update_locks: bool,
     /// The tables in which it has taken some without a serial lock.
     entered_freely: ColumnSet,
+    /// That of its present statement: see [`locality::Locality::divisions`].
+    divisions: u16,
+    /// It has read at another partition.
+    has_crossed: bool,
+    split_layout: Option<Arc<Layout>>,
 }
 
 #[derive(Clone, Copy)]
@@ -115,8 +124,12 @@ impl Worker<'_, '_, '_> {
         if !is_alone && !self.session.undoable.summary.is_read_only {
             let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
             let is_first = self.begins && self.open.kv.scheduling.is_none();
-            let new =
-                || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
+            let layout = self.open.kv.split_layout().filter(|_| self.open.kv.scheduling.is_none());
+            let layout = layout.cloned();
+            let new = || {
+                let surroundings = self.session.surroundings();
+                Box::new(Scheduling::new(predictor.clone(), surroundings, owner, layout))
+            };
             let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
             // THROTTLE-5. It comes before any soft lock, which the wait would cost it.
             let leader = &self.open.leader;
@@ -145,6 +158,7 @@ impl Scheduling {
         predictor: Arc<Predictor>,
         surroundings: Surroundings,
         owner: GlobalTxnId,
+        split_layout: Option<Arc<Layout>>,
     ) -> Scheduling {
         let now = surroundings.env.now();
         predictor.open.fetch_add(1, Relaxed);
@@ -170,6 +184,9 @@ impl Scheduling {
             has_queried: false,
             has_update_locks: false,
             entered_freely: ColumnSet::NONE,
+            divisions: 1,
+            has_crossed: false,
+            split_layout,
         }
     }
 
@@ -282,6 +299,13 @@ impl Scheduling {
         seen | Access::new(ColumnSet::NONE, table_set(may_write))
     }
 
+    fn reach(&self, prediction: &Prediction) -> SerialReach {
+        match self.divisions > 1 && self.knows_its_tables(prediction) {
+            true => SerialReach::Anchor,
+            false => SerialReach::Tenant,
+        }
+    }
+
     /// To widen it could deadlock, so it covers all that is expected to follow.
     fn scope(&self, prediction: &Prediction, prepared: &Prepared) -> SerialScope {
         let tables = self.tables(prediction, prepared);
@@ -294,8 +318,10 @@ impl Scheduling {
         }
         let has_hazard =
             prediction.has_hazard_ahead || self.has_unordered_hazard(prediction, prepared);
-        let slot =
-            |slots| SerialKey::Slot((FxBuildHasher.hash_one(self.owner) % u64::from(slots)) as u16);
+        let slot = |slots: u16| {
+            let slots = u64::from(slots.div_ceil(self.divisions));
+            SerialKey::Slot((FxBuildHasher.hash_one(self.owner) % slots) as u16)
+        };
         let key = match self.span {
             _ if has_hazard => None,
             Some(span) => span.key.map(SerialKey::Family),
@@ -325,8 +351,8 @@ impl Scheduling {
         self.has_queried && !prediction.hazards.is_empty() && !can_sort
     }
 
-    pub fn end_statement(&mut self) {
-        self.is_cut_short = false;
+    pub fn end_statement(&mut self, has_crossed: bool) {
+        (self.is_cut_short, self.has_crossed) = (false, has_crossed);
         self.serial_lock.iter_mut().for_each(|it| it.renew(std::iter::empty()));
     }
 
@@ -365,6 +391,9 @@ impl Scheduling {
     fn predict(&mut self, Statement { context, prepared, arguments }: Statement) -> Prediction {
         let suspects = prepared.indexes().filter(|_| self.has_queried);
         let prediction = self.predictor.model.read().predict(context, suspects);
+        if let Some(layout) = &self.split_layout {
+            self.divisions = self.predictor.model.read().locality.divisions(context, layout);
+        }
         if prediction.is_new || prediction.collisions.is_on_trial {
             self.predictor.watch_closely();
         }
@@ -424,7 +453,8 @@ impl Scheduling {
     ) -> Duration {
         let Surroundings { coordinator, leader, env } = self.surroundings.clone();
         let (predictor, prepared, began) = (self.predictor.clone(), statement.prepared, env.now());
-        let mut lock = coordinator.serial_lock(&leader, self.owner);
+        let reach = self.reach(&prediction);
+        let mut lock = coordinator.serial_lock(&leader, self.owner, reach);
         let mut is_guess = !self.expects_conflict(&prediction, prepared);
         let wait = 'asking: loop {
             is_guess &= !(prediction.is_familiar && self.expects_conflict(&prediction, prepared));
@@ -449,7 +479,7 @@ impl Scheduling {
             lock.give_back().await;
         };
         let queued = env.now() - began;
-        self.has_queued_long |= queued >= MOOR_AFTER;
+        self.has_queued_long |= queued >= MOOR_AFTER && reach == SerialReach::Tenant;
         if wait == Some(Ok(SoftWait::Unrelated)) {
             self.waited_unrelated += queued;
             return queued;
@@ -481,9 +511,13 @@ impl Drop for Scheduling {
             self.predictor.watch_closely();
         }
         let Some(accesses) = self.accesses.take() else { return };
-        let observation = accesses.into_observation(self.surroundings.env.now());
+        let mut observation = accesses.into_observation(self.surroundings.env.now());
         if observation.writes() || !self.is_cut_short {
             let mut model = self.predictor.model.write();
+            if let Some(layout) = self.split_layout.as_ref().filter(|_| !self.is_cut_short) {
+                observation.divisions =
+                    model.locality.count(&observation.statements, self.has_crossed, layout);
+            }
             let news = model.count_turn(open).max(model.learn(observation));
             drop(model);
             self.predictor.hear(news, &self.surroundings);

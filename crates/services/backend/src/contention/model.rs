@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use super::accesses::Lock;
 use super::collisions::{Arguments, Collisions, Verdict};
+use super::locality::Locality;
 
-const CONTEXTS_MAX: usize = 4096;
+pub(super) const CONTEXTS_MAX: usize = 4096;
 const UPGRADES_MAX: usize = 1024;
 const UPGRADES_PER_CONTEXT_MAX: usize = 16;
 /// What a context leads to is expected for this many more runs each time. They add up, because clients
@@ -76,6 +77,8 @@ pub(super) struct Observation {
     pub upgrades: Vec<UpgradedRead>,
     /// By index.
     pub locks: Vec<Lock>,
+    /// See [`Locality::divisions`].
+    pub divisions: u16,
 }
 
 /// A read that a later statement wrote.
@@ -127,6 +130,7 @@ pub(super) struct Model {
     pub knowledge: Knowledge,
     /// From format 5 it is stored too.
     pub collisions: Collisions,
+    pub locality: Locality,
     /// Only those that wrote, in the order in which they began.
     recent: VecDeque<Observation>,
     /// Contexts have been forgotten for want of room, so a new one is no surprise.
@@ -259,17 +263,23 @@ impl Conflicts {
         self.sorted_runs.is_none() || self.expects_spread > 0
     }
 
-    fn count_pair(&mut self, shares: bool) {
+    fn count_pair(&mut self, shares: bool, weight: u16) {
         if self.pairs >= PAIRS_MAX || self.pairs_sharing >= PAIRS_SHARING_MAX {
             (self.pairs, self.pairs_sharing) = (self.pairs / 2, self.pairs_sharing / 2);
         }
-        (self.pairs, self.pairs_sharing) = (self.pairs + 1, self.pairs_sharing + u16::from(shares));
+        (self.pairs, self.pairs_sharing) =
+            (self.pairs + weight, self.pairs_sharing + u16::from(shares));
     }
 }
 
 impl Observation {
     pub fn writes(&self) -> bool {
         self.statements.iter().any(|it| it.1)
+    }
+
+    /// How many of the tenant's pairs the two stand for.
+    pub fn pairs_with(&self, other: &Observation) -> u16 {
+        self.divisions.min(other.divisions)
     }
 
     /// Of those that began nearest to it. Those that ended nearest would be the ones that it waited for.
@@ -506,7 +516,8 @@ impl Model {
             for other in observation.concurrent(&self.recent) {
                 let mut theirs = other.reads_for(upgrade).peekable();
                 if theirs.peek().is_some() {
-                    conflicts.count_pair(theirs.any(|it| keys.contains(&it.keys)));
+                    let shares = theirs.any(|it| keys.contains(&it.keys));
+                    conflicts.count_pair(shares, observation.pairs_with(other));
                 }
             }
             if conflicts.is_hazard() != was_hazard {
@@ -535,6 +546,7 @@ mod tests {
             arguments: vec![Arguments::default(); 2],
             upgrades: rows.iter().map(read).collect(),
             locks: Vec::new(),
+            divisions: 1,
         });
     }
 

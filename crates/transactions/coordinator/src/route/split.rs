@@ -11,7 +11,7 @@ use rookery_kv::{
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
-use rookery_layout::{Destination, Owners, PartitionId, Placement};
+use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, ReadyCommit, unless_moved};
 use serde::de::DeserializeOwned;
@@ -141,6 +141,16 @@ impl SplitTransaction {
 
     pub fn report_idle(&self) {
         _ = self.cell.branches.try_lock().map(|branches| branches.report_idle());
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.router.layout
+    }
+
+    pub fn has_read_elsewhere(&self) -> bool {
+        self.cell.branches.try_lock().is_ok_and(|branches| {
+            branches.members.iter().any(|(&it, member)| it != self.router.anchor && member.read)
+        })
     }
 
     /// Stops looking for a better anchor, and says whether one was found.

@@ -14,6 +14,7 @@ mod queues;
 mod restless;
 mod revocations;
 mod sequences;
+mod serial_locks;
 mod snapshots;
 mod transfers;
 mod variations;

@@ -35,4 +35,4 @@ While a cell carries anything, it reads the other cells' changed lists and asks 
 - That two cells could each drop a database once the other lists it. Both may be former cells. The other's list must be the later.
 - That refusing a name with two live ids is enough. An operator who restores a lost database under its name would be refused for good, so `--partial` takes the one that was served last.
 
-Before format 12 a list cannot say what it carries or what has ended. It still carries, and is named by its cursor, so that a leader of the earlier build comes after it.
+Before format 12 a list is named by its cursor, so that a leader of the earlier build comes after it. At first it could not say what it carries or what has ended; [now it does](old-directory.md).

@@ -78,10 +78,10 @@ pub(crate) enum Inheritance {
     Suspension,
     /// In place of an id it notes the [`rookery_backup::Hold::order`] of the rewind that made it. From format 10 on.
     Rewind,
-    /// A state that took its place in a history which its disks have lost (LIST-5). From format 12 on.
+    /// A state that took its place in a history which its disks have lost (BEHIND-4).
     Successor,
-    /// In place of an id it notes the [`PasswordId`] of a retired password (LIST-6). Only in a list, from format 12 on.
-    Retired,
+    /// It was dropped in such a history.
+    Ended,
 }
 
 impl Verifier {
@@ -100,7 +100,7 @@ impl Verifier {
 
     pub fn is_note(&self) -> bool {
         use Inheritance::*;
-        [Login, History, Lineage, Suspension, Rewind, Successor, Retired]
+        [Login, History, Lineage, Suspension, Rewind, Successor, Ended]
             .into_iter()
             .any(|it| self.inherited(it).is_some())
     }

@@ -170,6 +170,16 @@ impl TenantRecord {
         self.inherited(Inheritance::Successor).last().unwrap_or(self.id)
     }
 
+    /// Whether its disks are from before its drop (BEHIND-4).
+    pub(crate) fn has_ended_in_archive(&self) -> bool {
+        self.inherited(Inheritance::Ended).next().is_some()
+    }
+
+    /// Oldest first.
+    pub(crate) fn passwords(&self) -> Vec<Verifier> {
+        self.former_passwords().chain([&self.verifier]).cloned().collect()
+    }
+
     /// The other tenants that have had its URL, the latest last.
     pub(crate) fn other_states(&self) -> impl Iterator<Item = TenantId> {
         self.inherited(Inheritance::History).chain(self.inherited(Inheritance::Successor))
@@ -338,6 +348,10 @@ impl TenantRecord {
     pub fn failure(&self) -> Option<&str> {
         match self.backup_job.as_deref()? {
             BackupJob::FailedBackup(reason) | BackupJob::FailedRestore(reason) => Some(reason),
+            BackupJob::LacksArchivedCommits if self.has_ended_in_archive() => Some(
+                "it has gone on from disks that are older than its drop, and is stopped; \
+                 `rookery db drop NAME` ends it again, and `rookery db rewind NAME --to present` keeps it",
+            ),
             BackupJob::LacksArchivedCommits => Some(
                 "it has gone on from older disks, lacks commits that its archive has, and is stopped; \
                  `rookery db rewind NAME --to latest` brings those back, and `--to present` goes on without them",

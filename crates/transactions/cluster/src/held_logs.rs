@@ -21,7 +21,7 @@ pub(crate) struct Archiving {
 }
 
 impl Cluster {
-    /// Says whether tenants' logs are to be kept until they have been archived.
+    /// Says whether tenants' logs are to be kept until the archiver lets go of them.
     pub fn hold_logs(&self, holds: bool) {
         self.archiving.is_on.store(holds, Relaxed);
         self.tell(Event::HoldLogs(holds));

@@ -268,8 +268,7 @@ impl Backups {
         let cutter = Arc::new(tokio::sync::Mutex::new(()));
         loop {
             if !archiver.policy.is_on() {
-                (*archiver.tracks.lock(), *archiver.behind_since.lock()) = Default::default();
-                self.cluster.archive_awaited().await;
+                Box::pin(self.witness_while_paused(&mut folder)).await;
             }
             if let Ok(turn) = cutter.clone().try_lock_owned() {
                 env.spawn(self.clone().keep_cutting().map(|()| drop(turn)));
@@ -281,10 +280,7 @@ impl Backups {
                 continue;
             }
             archiver.behind_since.lock().get_or_insert(began);
-            let Some(present) = archiver.policy.folder().await else { continue };
-            if folder.replace(present.clone()).is_some_and(|former| former != present) {
-                archiver.tracks.lock().clear();
-            }
+            let Some(present) = self.follow_folder(&mut folder).await else { continue };
             // An election may fail, and nobody else wakes a partition that has been merged away.
             if unread.as_ref().is_none_or(|it| !it.is_empty()) {
                 let is_left = |it: &PartitionId| {
@@ -296,6 +292,40 @@ impl Backups {
                 Ok(()) => *archiver.behind_since.lock() = None,
                 Err(error) => tracing::info!(%error, "the log will be archived later"),
             }
+        }
+    }
+
+    /// What the tracks know is of the `last` one.
+    async fn follow_folder(&self, last: &mut Option<Address>) -> Option<Address> {
+        let present = self.archiver.policy.folder().await?;
+        if last.replace(present.clone()).is_some_and(|former| former != present) {
+            self.archiver.tracks.lock().clear();
+        }
+        Some(present)
+    }
+
+    /// WITNESS-5. Returns once logs are to be archived.
+    async fn witness_while_paused(&self, folder: &mut Option<Address>) {
+        let Archiver { tracks, behind_since, policy, .. } = &self.archiver;
+        (*tracks.lock(), *behind_since.lock()) = Default::default();
+        while !policy.is_on() {
+            if policy.terms().is_none() {
+                self.cluster.archive_awaited().await;
+                continue;
+            }
+            if let Some(present) = self.follow_folder(folder).await {
+                match self.witnessed_logs(&present).await {
+                    Ok(logs) if !policy.is_on() => {
+                        let ends = logs.iter().map(|it| (it.partition, it.state.applied.index));
+                        self.cluster.note_archived(ends.collect());
+                    }
+                    Ok(_) => break,
+                    Err(error) => {
+                        tracing::info!(%error, "logs will be held against the archive later")
+                    }
+                }
+            }
+            _ = self.cluster.env().timeout(ROUND, self.cluster.archive_awaited()).await;
         }
     }
 

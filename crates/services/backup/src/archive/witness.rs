@@ -11,6 +11,7 @@
 //!            history has them backed up into a folder of their own, where nothing takes that for the latest.
 //! WITNESS-4. Machines that all restart on snapshots begin a new branch. So the witness is the last of the cluster's
 //!            branches that has anything of the partition. A test bed has left its original on purpose, and asks only its own.
+//! WITNESS-5. Without a schedule too, a log is not cut before it has passed, if there is a place. Old disks may have missed one.
 
 use std::collections::BTreeMap;
 

@@ -222,7 +222,7 @@ impl Control {
                     restore: Some(restore),
                     check: None,
                 });
-                let mut former_verifiers = old.bequest();
+                let mut former_verifiers = old.former_verifiers.clone();
                 former_verifiers.push(old.verifier.noting(Inheritance::Lineage, TenantId(lineage)));
                 former_verifiers.extend(
                     old.is_suspended.then(|| old.verifier.noting(Inheritance::Suspension, old.id)),

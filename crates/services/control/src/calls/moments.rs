@@ -72,6 +72,8 @@ impl Control {
         let id = moment.tenant_among(&backups)?;
         let tenant = match record.filter(|it| it.id == id) {
             Some(record) => Ok(reach(record, None)),
+            // Any replicas that it has here are old too.
+            None if record.is_some_and(|it| it.latest_state() == id) => Ok(None),
             None => self
                 .find_tenant(&backups, |it| it == id)
                 .await

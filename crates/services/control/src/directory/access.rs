@@ -26,7 +26,7 @@ impl DirectoryLeader {
         if record.verifier == verifier || record.former_verifiers.contains(&verifier) {
             return rows.conclude(Ok(())).await;
         }
-        if record.former_passwords().count() + 1 == PASSWORDS_MAX {
+        if record.former_passwords().count() + 1 >= PASSWORDS_MAX {
             let reason = format!(
                 "database {name:?} has {PASSWORDS_MAX} passwords; retire the older ones with `rookery db password --retire`"
             );

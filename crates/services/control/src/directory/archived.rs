@@ -19,10 +19,10 @@ use super::{Archive, DirectoryLeader, DropRequest, DroppedTenant, Request};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
 use crate::node::node_sync::PATIENCE;
-use crate::record::{BackupJob, Change, Subject, TenantRecord, Version};
+use crate::record::{Change, Subject, TenantRecord, Version};
 use crate::{Error, Result, Scope};
 
-/// Each [`PurgedArrival`], by its tenant. From format 12 on.
+/// Each [`PurgedArrival`], by its tenant.
 const PURGED_ARRIVALS: IndexId = IndexId(SUBJECTS.0 + 86);
 
 const SAVE_PAUSE: Duration = Duration::from_secs(2);
@@ -68,6 +68,7 @@ struct Contents {
 /// Notes of its backups from before its last rewind or branch, and from clusters that were lost.
 fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
     let states = record.inherited(Inheritance::History).chain([record.id]);
+    let states = states.chain(record.inherited(Inheritance::Successor));
     let own = states.flat_map(|it| archive.series_of(&record.name, it).lineage_ids());
     let all = Vec::from_iter(record.inherited(Inheritance::Lineage).chain(own.map(TenantId)));
     let earlier = &all[all.len().saturating_sub(LINEAGES_MAX)..all.len() - 1];
@@ -87,7 +88,7 @@ fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List
         let login = it.verifier.noting(Inheritance::Login, it.login_id());
         ArchivedTenant {
             name: it.name.to_string(),
-            id: it.id,
+            id: it.latest_state(),
             customer: it.customer.as_deref().map(String::from),
             quota: it.quota,
             verifier: it.verifier.clone(),
@@ -101,16 +102,25 @@ fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List
         }
     };
     let (cursor, records) = (mirror.cursor(), mirror.tenants());
-    let ended = records.iter().filter(|it| it.is_dropped()).map(|it| it.id).collect();
     let served = records.iter().filter(|it| !it.is_dropped() && !it.is_restoring());
-    let (tenants, state) = (served.map(describe).collect(), mirror.read());
+    let tenants = Vec::from_iter(served.filter(|it| !it.has_ended_in_archive()).map(describe));
+    let mut ended =
+        BTreeSet::from_iter(records.iter().filter(|it| it.is_dropped()).map(|it| it.id));
+    tenants.iter().for_each(|it| _ = ended.remove(&it.id));
+    let state = mirror.read();
+    let (suspended, retire_policies) = (state.suspended.clone(), state.retire_policies.clone());
     let (tokens, quotas) =
         (state.tokens.values().cloned().collect(), Vec::from_iter(state.quotas.clone()));
     List {
         directory: ArchivedDirectory { tenants, tokens, quotas, ..Default::default() },
         edition: edition.unwrap_or_default(),
-        sequel: Sequel { cursor, ended, ..Default::default() },
+        sequel: Sequel { cursor, ended, suspended, retire_policies, ..Default::default() },
     }
+}
+
+pub(super) fn decode_list(bytes: &[u8]) -> Result<List> {
+    List::decode(bytes)
+        .map_err(|error| Error::Refused(format!("cannot read a list of databases: {error}")))
 }
 
 impl DirectoryLeader {
@@ -161,10 +171,7 @@ impl DirectoryLeader {
         tenant: TenantId,
     ) -> Result<()> {
         let has_place = self.agent().mirror.read().fleet_settings.backups.is_some();
-        if has_place
-            && self.cluster().format() >= Format::TWELVE
-            && rows.has_arrived(tenant).await?
-        {
+        if has_place && rows.has_arrived(tenant).await? {
             let purged = PurgedArrival { tenant, purged_at: self.agent().cell_time().await };
             rows.set(PURGED_ARRIVALS, &tenant.0.to_be_bytes(), Some(&purged)).await?;
         }
@@ -198,7 +205,7 @@ impl DirectoryLeader {
         let generation = mirror.generation();
         if keeper.seen != Some(generation) {
             let (_, contents) = self.present_list(edition).await?;
-            if keeper.saved.as_ref() != Some(&contents) || self.lacks_sequel(keeper) {
+            if keeper.saved.as_ref() != Some(&contents) || self.lacks_version(keeper) {
                 self.save_list(keeper, &self.directory.backups.own_shelf().await?).await?;
             }
             let fleet = (contents.archive, self.agent().cells());
@@ -212,7 +219,7 @@ impl DirectoryLeader {
     }
 
     /// Whether its list is from before `fleet upgrade`.
-    fn lacks_sequel(&self, keeper: &Keeper) -> bool {
+    fn lacks_version(&self, keeper: &Keeper) -> bool {
         self.cluster().format() >= Format::TWELVE
             && keeper.lists.get(&self.cell()).is_some_and(|it| it.1.sequel.version == 0)
     }
@@ -228,7 +235,7 @@ impl DirectoryLeader {
         let is_settled = |(version, list): &(u64, List)| {
             shelf.latest().get(&self.cell()) == Some(version) && list.sequel.carried.is_empty()
         };
-        if !own.is_some_and(is_settled) || self.lacks_sequel(keeper) {
+        if !own.is_some_and(is_settled) || self.lacks_version(keeper) {
             self.save_list(keeper, &shelf).await?;
         }
         let old = self.agent().cell_time().await - END_LIFETIME_MIN;
@@ -252,14 +259,14 @@ impl DirectoryLeader {
         let archive = Archive::of(&mirror.read()).ok_or_else(Error::no_vault)?;
         let mut list = list_of(mirror, &archive, edition);
         list.sequel.ended.extend(self.purged_arrivals().await?.iter().map(|it| it.tenant));
-        let (has_schedule, digest) =
-            (archive.policy.period.is_some(), list.digest(self.cluster().format()));
+        let (has_schedule, digest) = (archive.policy.period.is_some(), list.digest());
         Ok((list, Contents { archive: archive.folder(), has_schedule, digest }))
     }
 
     /// Without a schedule it only keeps an archive current that there is, so that a restore from there lacks no later database.
     async fn save_list(&self, keeper: &mut Keeper, shelf: &Shelf) -> Result<()> {
         let (backups, cell) = (&self.directory.backups, self.cell());
+        let serial = self.draw_serial(shelf).await?;
         // In this order, so that what it writes is later than all that is on the shelf (LIST-2).
         self.agent().mirror.catch_up(PATIENCE).await?;
         self.leader.confirm().await?;
@@ -278,21 +285,18 @@ impl DirectoryLeader {
             };
             let carried = self.still_carried(keeper, shelf, &previous, &list).await?;
             let format = self.cluster().format();
-            let has_sequel = format >= Format::TWELVE;
-            if has_sequel {
-                list.keep_passwords_retired(&previous);
-                self.keep_tokens_revoked(&mut list, &previous).await?;
-            }
+            let has_version = format >= Format::TWELVE;
             list.carry(&previous, carried);
             if version > 0
-                && has_sequel == (previous.sequel.version > 0)
-                && list.digest(format) == previous.digest(format)
+                && previous.sequel.serial > 0
+                && has_version == (previous.sequel.version > 0)
+                && list.digest() == previous.digest()
             {
                 list.directory.saved_at = previous.directory.saved_at;
                 list.sequel = Sequel { carried: list.sequel.carried, ..previous.sequel };
             } else {
                 let latest = shelf.latest();
-                version = match has_sequel {
+                version = match has_version {
                     true => {
                         version_after(latest.into_values().max().unwrap_or(0), self.leader.term())
                     }
@@ -303,40 +307,20 @@ impl DirectoryLeader {
                         .0
                         .max(latest.get(&cell).map_or(0, |it| it.saturating_add(1))),
                 };
-                list.sequel.version = if has_sequel { version } else { 0 };
+                list.sequel.version = if has_version { version } else { 0 };
+                list.sequel.serial = serial;
                 list.directory.saved_at = self.agent().cell_time().await;
                 backups.save_list(shelf, cell, version, list.encode(format)).await?;
             }
             backups.retire_lists(shelf, cell, version).await?;
-            if has_sequel {
-                self.stop_superseded(&list).await?;
-            }
+            self.stop_superseded(&list).await?;
             keeper.lists.insert(cell, (version, list));
         }
         keeper.saved = Some(contents);
         Ok(())
     }
 
-    /// LIST-6. A list that came after a token, by the feed and by the time, lacks it only if it was revoked.
-    async fn keep_tokens_revoked(&self, list: &mut List, previous: &List) -> Result<()> {
-        let listed = BTreeSet::from_iter(previous.directory.tokens.iter().map(|it| it.hash.id()));
-        let mut rows = Rows::snapshot(&self.leader)?;
-        for token in std::mem::take(&mut list.directory.tokens) {
-            let mut was_revoked =
-                !listed.contains(&token.hash.id()) && token.issued_at < previous.directory.saved_at;
-            if was_revoked {
-                let key = token.subject().key();
-                let version: Option<Version> = rows.get(SUBJECTS, &key, SHARED).await?;
-                was_revoked = version.is_some_and(|it| it <= previous.sequel.cursor);
-            }
-            if !was_revoked {
-                list.directory.tokens.push(token);
-            }
-        }
-        Ok(())
-    }
-
-    /// LIST-5.
+    /// LIST-5. It needs no serial, so a list of release 0.2.0 shows it too.
     async fn stop_superseded(&self, list: &List) -> Result<()> {
         let archive = Archive::of(&self.agent().mirror.read()).ok_or_else(Error::no_vault)?;
         for successor in Vec::from_iter(list.carried()) {
@@ -347,10 +331,7 @@ impl DirectoryLeader {
             };
             if self.agent().mirror.tenant(&successor.name).is_some_and(|it| is_unaware(&it)) {
                 let (rows, mut record) = self.lock_tenant(&successor.name, is_unaware).await?;
-                tracing::error!(tenant = %record.id, "a database's disks are from before a rewind, so it is stopped");
-                let note = record.verifier.noting(Inheritance::Successor, successor.id);
-                record.former_verifiers.push(note);
-                record.backup_job = Some(Box::new(BackupJob::LacksArchivedCommits));
+                record.stop_for(Some(successor));
                 rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
             }
         }
@@ -374,24 +355,33 @@ impl DirectoryLeader {
         let bytes = self.directory.backups.read_list(shelf, cell, version).await?;
         let bytes =
             bytes.inspect_err(|flaw| tracing::warn!(flaw, "a list of databases is damaged"));
-        let list = bytes.ok().map(|it| List::decode(&it)).transpose();
-        list.map_err(|error| Error::Refused(format!("cannot read a list of databases: {error}")))
+        bytes.ok().map(|it| decode_list(&it)).transpose()
     }
 
-    /// What a branch's first list goes on from (WITNESS-4).
-    async fn parents_list(&self, own: &Shelf) -> Result<List> {
+    /// This cell's, in the last of its cluster's branches that has one (WITNESS-4), with that one's archive.
+    pub(super) async fn last_list(&self, own: &Shelf) -> Result<Option<(Address, List)>> {
         let (backups, cell) = (&self.directory.backups, self.cell());
-        for archive in backups.parent_archives(own.archive()).iter().rev() {
-            let shelf = backups.shelf(archive).await?;
+        let (mut parents, mut parent) = (backups.parent_archives(own.archive()), None);
+        loop {
+            let shelf = parent.as_ref().unwrap_or(own);
             if let Some(&version) = shelf.latest().get(&cell) {
-                let mut list = self.read_list(&shelf, cell, version).await?.unwrap_or_default();
-                // Versions count from the start in each archive.
-                list.sequel.version = 0;
-                list.sequel.carried.values_mut().for_each(|it| it.version = 0);
-                return Ok(list);
+                let list = self.read_list(shelf, cell, version).await?;
+                return Ok(list.map(|it| (shelf.archive().clone(), it)));
+            }
+            match parents.pop().filter(|_| !own.cells().contains(&cell)) {
+                Some(archive) => parent = Some(backups.shelf(&archive).await?),
+                None => return Ok(None),
             }
         }
-        Ok(List::default())
+    }
+
+    /// What a branch's first list goes on from.
+    async fn parents_list(&self, own: &Shelf) -> Result<List> {
+        let mut list = self.last_list(own).await?.map(|it| it.1).unwrap_or_default();
+        // Versions count from the start in each archive.
+        list.sequel.version = 0;
+        list.sequel.carried.values_mut().for_each(|it| it.version = 0);
+        Ok(list)
     }
 
     async fn lists_abroad_on<'a>(
@@ -445,8 +435,11 @@ impl DirectoryLeader {
         let records = self.agent().mirror.tenants();
         let dropped = records.iter().filter(|it| it.is_dropped());
         let dropped = BTreeMap::from_iter(dropped.map(|it| (it.id, it.name.clone())));
-        let served = records.iter().filter(|it| !it.is_dropped());
-        let rewound = BTreeSet::from_iter(served.flat_map(|it| it.inherited(Inheritance::History)));
+        let served = || records.iter().filter(|it| !it.is_dropped());
+        let left = served().filter(|it| it.latest_state() != it.id || it.has_ended_in_archive());
+        let rewound = served().flat_map(|it| it.inherited(Inheritance::History));
+        let replaced = BTreeSet::from_iter(rewound.chain(left.map(|it| it.id)));
+        missing.retain(|id, _| !replaced.contains(id));
         let mut rows = Rows::snapshot(&self.leader)?;
         for (id, mut carried) in std::mem::take(missing) {
             if let Some(name) = dropped.get(&id) {
@@ -456,9 +449,7 @@ impl DirectoryLeader {
                 carried.was_undropped |= version.is_some_and(|it| it <= listed_in.sequel.cursor)
                     && rows.dropped_at(id).await? < listed_in.directory.saved_at;
             }
-            let has_ended = dropped.contains_key(&id)
-                || rewound.contains(&id)
-                || self.was_purged(&mut rows, id).await?;
+            let has_ended = dropped.contains_key(&id) || self.was_purged(&mut rows, id).await?;
             if carried.was_undropped || !has_ended {
                 missing.insert(id, carried);
             }
@@ -487,7 +478,7 @@ impl DirectoryLeader {
         Ok(())
     }
 
-    /// The ends that a cell's list may lack, as far as it answers. Its list forgets purges, and has none before format 12.
+    /// The ends that a cell's list may lack, as far as it answers. Its list forgets purges, and one of release 0.2.0 has none.
     async fn ended_in(&self, cell: CellId, homes: &[PartitionId]) -> Vec<TenantId> {
         let (agent, request) = (self.agent(), Request::Dropped(homes.to_vec()));
         let purged =

@@ -6,9 +6,12 @@
 //! Stamps live in memory: those of an earlier leader have all ended before this one serves.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_runtime::UnixMicros;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -16,6 +19,7 @@ use super::DirectoryLeader;
 use super::precedence::Instant;
 use super::rows::Rows;
 use crate::Result;
+use crate::node::agent::Agent;
 use crate::record::{Change, Version};
 
 /// How long a mirror's request for news is kept waiting when there is none.
@@ -42,8 +46,10 @@ pub struct Page {
     pub sent_at: Instant,
 }
 
-#[derive(Default)]
 pub struct Feed {
+    agent: Arc<Agent>,
+    /// The latest term in which the directory has been held against its list (BEHIND-2).
+    compared_in: AtomicU64,
     unfinished: Mutex<BTreeSet<Version>>,
     finishing: Notify,
 }
@@ -62,6 +68,25 @@ impl Drop for Stamp<'_> {
 }
 
 impl Feed {
+    pub fn new(agent: Arc<Agent>) -> Feed {
+        let (compared_in, unfinished, finishing) = Default::default();
+        Feed { agent, compared_in, unfinished, finishing }
+    }
+
+    /// Whether the archive may yet show that the directory is on old disks.
+    pub fn is_in_doubt(&self, term: u64) -> bool {
+        self.compared_in.load(SeqCst) < term
+            && self.agent.mirror.read().fleet_settings.backups.is_some()
+    }
+
+    pub fn end_doubt(&self, term: u64) {
+        self.compared_in.fetch_max(term, SeqCst);
+    }
+
+    pub fn wall_clock(&self) -> UnixMicros {
+        self.agent.cluster.env().wall_clock()
+    }
+
     pub fn stamp(&self, rows: &mut Rows) -> Result<Stamp<'_>> {
         // Drawn under the lock, or a fence could pass between the drawing and the noting.
         let mut unfinished = self.unfinished.lock();

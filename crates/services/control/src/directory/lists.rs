@@ -11,7 +11,8 @@
 //!         list that last had it served.
 //! LIST-5. A tenant that has the URL of a carried one, and knows nothing of that, is on disks from before a rewind.
 //!         It is stopped, like one that lacks commits of its own (WITNESS-2).
-//! LIST-6. A list has no token or password that the one before shows to have ended. Old disks still have those.
+//! LIST-6. A directory on old disks first follows the lists (`behind.rs`). A tenant that it has stopped for a successor
+//!         is listed as that one.
 //! LIST-7. A tenant that `fleet restore` has made from a carried one is not stopped, and ends that once it is listed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,13 +26,11 @@ use serde::{Deserialize, Serialize};
 
 use super::root_sync::Edition;
 use crate::api::{RetirePolicy, Totals};
-use crate::credentials::{Inheritance, Verifier, password_id};
-use crate::record::{LoginKey, TokenRecord, Version};
+use crate::credentials::{Inheritance, Verifier};
+use crate::record::{Change, LoginKey, TokenRecord, Version};
 
 /// The low bits of a version. They put a leader's list after one that its predecessor has yet to write.
 const TERM_MASK: u64 = 0xffff;
-/// A list notes so many of each tenant's retired passwords.
-const RETIRED_MAX: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ArchivedDirectory {
@@ -50,7 +49,7 @@ pub struct ArchivedTenant {
     pub customer: Option<String>,
     pub quota: Quota,
     pub verifier: Verifier,
-    /// As the tenant that takes its place is to have them, and then the notes of retired passwords.
+    /// As the tenant that takes its place is to have them.
     pub former_verifiers: Vec<Verifier>,
     pub is_suspended: bool,
     pub retire_policy: RetirePolicy,
@@ -64,14 +63,19 @@ pub struct List {
     pub(super) sequel: Sequel,
 }
 
-/// How a list stands to the others. Before format 12 it is not stored, and every version in it is zero.
+/// What release 0.2.0 does not write, and passes over at a list's end. Before format 12 every version in it is zero.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sequel {
     pub version: u64,
+    /// BEHIND-1.
+    pub serial: u64,
     /// The list has every change of its cell's feed up to here.
     pub cursor: Version,
     pub carried: BTreeMap<TenantId, Carried>,
     pub ended: BTreeSet<TenantId>,
+    /// These two are the whole fleet's.
+    pub suspended: BTreeSet<TenantId>,
+    pub retire_policies: BTreeMap<TenantId, RetirePolicy>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -88,40 +92,11 @@ impl ArchivedTenant {
         (login.unwrap_or(self.id), self.verifier.nonce())
     }
 
-    /// The `former_verifiers` of the tenant that takes its place.
-    pub fn bequest(&self) -> Vec<Verifier> {
-        self.former_verifiers.iter().filter(|it| !is_retirement(it)).cloned().collect()
-    }
-
     /// Oldest first.
-    fn passwords(&self) -> Vec<Verifier> {
+    pub(super) fn passwords(&self) -> Vec<Verifier> {
         let former = self.former_verifiers.iter().filter(|it| !it.is_note());
         former.chain([&self.verifier]).cloned().collect()
     }
-
-    /// LIST-6. Passwords are added at one end and retired from the other. So those that `before` has ahead
-    /// of the first that is still here were retired, and any that it has beyond that are only unknown here.
-    fn keep_retired(&mut self, before: &ArchivedTenant) {
-        let note = |it: &Verifier| {
-            it.noting(Inheritance::Retired, TenantId(password_id(&it.to_string()).0))
-        };
-        let notes = before.former_verifiers.iter().filter(|it| is_retirement(it));
-        let mut retired = Vec::from_iter(notes.cloned());
-        let (mut valid, listed) = (self.passwords(), before.passwords());
-        valid.retain(|it| !retired.contains(&note(it)));
-        if valid.is_empty() {
-            valid.clone_from(&listed);
-        }
-        retired.extend(listed.iter().take_while(|it| !valid.contains(it)).map(note));
-        retired.drain(..retired.len().saturating_sub(RETIRED_MAX));
-        self.verifier = valid.pop().expect("every tenant has a password");
-        self.former_verifiers.retain(Verifier::is_note);
-        self.former_verifiers.extend(valid.into_iter().chain(retired));
-    }
-}
-
-fn is_retirement(note: &Verifier) -> bool {
-    note.inherited(Inheritance::Retired).is_some()
 }
 
 /// LIST-2.
@@ -131,31 +106,40 @@ pub(super) fn version_after(highest: u64, term: u64) -> u64 {
 
 impl List {
     pub fn decode(bytes: &[u8]) -> Result<List, FormatError> {
-        let (directory, edition, sequel) = match Format::of(bytes)? >= Format::TWELVE {
-            true => format::decode(bytes)?,
-            // Only a fleet of several cells in format 11 has an edition.
-            false => match format::decode(bytes) {
+        // Of the lists of earlier releases, only those of several cells have an edition.
+        let (directory, edition, sequel) = match format::decode(bytes) {
+            Err(_) if Format::of(bytes)? < Format::TWELVE => match format::decode(bytes) {
                 Ok((directory, edition)) => (directory, edition, Sequel::default()),
                 Err(_) => (format::decode(bytes)?, Edition::default(), Sequel::default()),
             },
+            whole => whole?,
         };
         Ok(List { directory, edition, sequel })
     }
 
     pub(super) fn encode(&self, in_force: Format) -> Vec<u8> {
         let List { directory, edition, sequel } = self;
-        match in_force >= Format::TWELVE {
-            true => format::encode_in(Format::TWELVE, &(directory, edition, sequel)),
-            false => format::encode_in(Format::SIX, &(directory, edition)),
-        }
+        let format = if in_force >= Format::TWELVE { Format::TWELVE } else { Format::SIX };
+        format::encode_in(format, &(directory, edition, sequel))
     }
 
-    /// Of what it would store, but for when it was saved.
-    pub(super) fn digest(&self, in_force: Format) -> [u8; 32] {
-        let (ArchivedDirectory { tenants, tokens, quotas, .. }, sequel) =
-            (&self.directory, &self.sequel);
-        let words = (in_force >= Format::TWELVE).then_some((&sequel.carried, &sequel.ended));
+    /// Of what it says, but for when it was saved.
+    pub(super) fn digest(&self) -> [u8; 32] {
+        let ArchivedDirectory { tenants, tokens, quotas, .. } = &self.directory;
+        let Sequel { carried, ended, suspended, retire_policies, .. } = &self.sequel;
+        let words = (carried, ended, suspended, retire_policies);
         hash(&format::encode(&(tenants, tokens, quotas, self.edition, words)))
+    }
+
+    /// Its copies of the root's records.
+    pub(super) fn fleet_wide(&self) -> impl Iterator<Item = Change> {
+        let (ArchivedDirectory { tokens, quotas, .. }, sequel) = (&self.directory, &self.sequel);
+        (tokens.iter().cloned().map(Change::Token))
+            .chain(
+                quotas.iter().cloned().map(|(customer, limit)| Change::Quota { customer, limit }),
+            )
+            .chain(sequel.suspended.iter().copied().map(Change::Suspension))
+            .chain(sequel.retire_policies.iter().map(|(&id, &it)| Change::RetirePolicy(id, it)))
     }
 
     pub(super) fn ids(&self) -> BTreeSet<TenantId> {
@@ -180,18 +164,6 @@ impl List {
         missing.into_iter().map(|id| (id, *carried.get(&id).unwrap_or(&served))).collect()
     }
 
-    /// LIST-6, before it carries any tenant.
-    pub(super) fn keep_passwords_retired(&mut self, previous: &List) {
-        let key = |it: &ArchivedTenant| (it.login_key().0, it.login_key().1.0);
-        let listed = previous.directory.tenants.iter().map(|it| (key(it), it));
-        let listed = BTreeMap::from_iter(listed);
-        for tenant in &mut self.directory.tenants {
-            if let Some(before) = listed.get(&key(tenant)) {
-                tenant.keep_retired(before);
-            }
-        }
-    }
-
     /// LIST-1.
     pub(super) fn carry(&mut self, from: &List, carried: BTreeMap<TenantId, Carried>) {
         assert!(self.ids().iter().all(|it| !carried.contains_key(it)), "it serves none of them");
@@ -206,7 +178,7 @@ impl List {
         lists.sort_by_key(|it| it.directory.saved_at);
         let mut words = Vec::<(u64, TenantId, Option<ArchivedTenant>)>::new();
         for List { directory: ArchivedDirectory { tenants, .. }, sequel, .. } in lists {
-            // Before format 12 nothing shows an end, and a name is the tenant's that was last listed with it.
+            // Without versions, a name is the tenant's that was last listed with it.
             let names = BTreeSet::from_iter(tenants.iter().map(|it| &it.name));
             words.retain(|(version, _, it)| {
                 *version > 0 || it.as_ref().is_none_or(|it| !names.contains(&it.name))
@@ -228,7 +200,6 @@ impl List {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::credentials::Password;
 
     fn list(version: u64, saved_at: i64, served: &[(&str, u64)], ended: &[u64]) -> List {
         let tenant = |&(name, id): &(&str, u64)| ArchivedTenant {
@@ -279,37 +250,6 @@ mod tests {
         assert_eq!(restored(Format::ELEVEN, &lists), [[3], [8]]);
         let on_old_disks = carrying(list(0, 3, &[("shop", 7)], &[]), &lists[0]);
         assert_eq!(restored(Format::ELEVEN, &[on_old_disks]), [[8, 7]]);
-    }
-
-    /// The passwords in the last list, if the directory has had each of these in turn.
-    fn listed_after(states: &[&str]) -> String {
-        let verifier = |letter: char| Password::example(letter.into()).verifier();
-        let mut previous = List::default();
-        for state in states {
-            let mut next = list(1, 0, &[("shop", 7)], &[]);
-            let tenant = &mut next.directory.tenants[0];
-            tenant.former_verifiers = state.chars().map(verifier).collect();
-            tenant.verifier = tenant.former_verifiers.pop().unwrap();
-            next.keep_passwords_retired(&previous);
-            previous = next;
-        }
-        let letter = |it: &Verifier| ('a'..='d').find(|&letter| verifier(letter) == *it).unwrap();
-        previous.directory.tenants[0].passwords().iter().map(letter).collect()
-    }
-
-    #[test]
-    fn a_password_that_was_retired_is_never_listed_again_and_one_that_was_only_missing_is() {
-        for (states, expected) in [
-            (&["a", "ab", "b", "bc"][..], "bc"),
-            (&["a", "b", "a"], "b"),
-            (&["a", "ab", "b", "ab"], "b"),
-            (&["a", "b", "c", "cd", "ab", "ab"], "cd"),
-            (&["a", "b", "a", "ac"], "c"),
-            (&["a", "b", "a", "b"], "b"),
-            (&["a", "ab", "a", "ab"], "ab"),
-        ] {
-            assert_eq!(listed_after(states), expected, "{states:?}");
-        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod archived;
 mod authority;
 mod autopilot;
 mod backup_scheduler;
+mod behind;
 mod branches;
 mod cancellation;
 mod dropped;
@@ -470,7 +471,8 @@ impl Directory {
         coordinator: Arc<Coordinator>,
         backups: Arc<Backups>,
     ) -> Arc<dyn LeaderService> {
-        let (feed, reconciler, census, packing, reserved) = Default::default();
+        let (reconciler, census, packing, reserved) = Default::default();
+        let feed = Feed::new(agent.clone());
         Arc::new(Service(Arc::new(Directory {
             agent,
             coordinator,

@@ -74,8 +74,13 @@ impl DirectoryLeader {
         if record.inherited(Inheritance::Suspension).next().is_none() {
             return Ok(());
         }
+        self.suspend_once(record.id).await
+    }
+
+    /// It is not suspended again if it has been resumed since.
+    pub(super) async fn suspend_once(&self, tenant: rookery_layout::TenantId) -> Result<()> {
         let request =
-            Request::Archive(ArchiveRequest::RestoreOnce(Box::new(Change::Suspension(record.id))));
+            Request::Archive(ArchiveRequest::RestoreOnce(Box::new(Change::Suspension(tenant))));
         self.agent().ask_directory::<()>(self.agent().root(), &request, PATIENCE).await?;
         if self.is_root() { Ok(()) } else { self.report_to_root().await }
     }

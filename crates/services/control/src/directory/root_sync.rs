@@ -147,6 +147,17 @@ impl DirectoryLeader {
         Ok(Edition { succession, version: rows.single(single).await?.unwrap_or_default() })
     }
 
+    /// At a root that was on old disks, since the other cells may have copies of that edition.
+    pub(super) async fn outrun(&self, lost: Edition) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        if rows.succession().await? != lost.succession {
+            return Ok(());
+        }
+        let raise = |own: Option<Version>| own.unwrap_or_default().max(Version(lost.version.0 + 1));
+        rows.replace_single(Single::FleetWide, raise).await?;
+        rows.commit().await
+    }
+
     pub(super) async fn news_since(&self, copied: Edition) -> Result<Option<News>> {
         let mut rows = Rows::snapshot(&self.leader)?;
         let edition = self.edition(&mut rows).await?;

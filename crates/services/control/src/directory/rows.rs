@@ -54,7 +54,7 @@ pub enum Single {
     Spare,
     /// `Peaks`: what the cell's latest busy minutes needed.
     Peaks = 8,
-    /// `Version`: of the latest change to a fleet-wide record.
+    /// `Version`: of the latest change to a fleet-wide record, or more, so that it grows after old disks too.
     FleetWide = 16,
     /// `Version`: the root's `FleetWide`, when its records were last copied.
     Copied,
@@ -70,20 +70,22 @@ pub enum Single {
     IsUnreviewed = 40,
     /// `BTreeSet<NodeId>`: the nodes that are known to have no replica of the directory. From format 10 on.
     Bystanders = 64,
+    /// `u64`: the last that was drawn for a list (BEHIND-1).
+    Serial = 72,
     // A directory of format 4 may have a row at 56, which nothing reads.
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
 pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
 
-pub struct Rows(LocalTransaction, IdRange, Option<Arc<PendingOrder>>);
+pub struct Rows(LocalTransaction, IdRange, Option<Arc<PendingOrder>>, u64);
 
 impl Rows {
     /// Reads one committed state, and waits for no writer.
     pub fn snapshot(leader: &Arc<Leader>) -> Result<Rows> {
         let mut transaction = leader.begin(None)?;
         transaction.declare_read_only();
-        Ok(Rows(transaction, IdRange::of(leader), None))
+        Ok(Rows(transaction, IdRange::of(leader), None, leader.term()))
     }
 
     /// Reads under locks that it keeps, and so waits for writers.
@@ -91,7 +93,11 @@ impl Rows {
         let mut transaction = leader.begin(None)?;
         transaction.begin_statement();
         transaction.intend_to_write().await?;
-        Ok(Rows(transaction, IdRange::of(leader), leader.order.clone()))
+        Ok(Rows(transaction, IdRange::of(leader), leader.order.clone(), leader.term()))
+    }
+
+    pub fn term(&self) -> u64 {
+        self.3
     }
 
     /// Ends a transaction that changes nothing, and vouches for what it concluded (R1).
@@ -135,17 +141,21 @@ impl Rows {
     /// Readers of the feed wait for the commit only as long as the result is kept.
     pub async fn append<'a>(&mut self, feed: &'a Feed, change: Change) -> Result<Stamp<'a>> {
         let key = change.subject().key();
+        if change.subject().is_listed() && feed.is_in_doubt(self.term()) {
+            Box::pin(self.leave_undo(change.subject(), feed.wall_clock())).await?;
+        }
         if let Some(former) = self.take::<Version>(SUBJECTS, &key).await? {
             self.take::<Version>(FEED, &former.key()).await?;
         }
-        let is_fleet_wide = change.subject().is_fleet_wide();
+        let (is_fleet_wide, mut reached) = (change.subject().is_fleet_wide(), Version::default());
         if is_fleet_wide {
-            self.take::<Version>(SINGLES, &[Single::FleetWide as u8]).await?;
+            reached = self.take(SINGLES, &[Single::FleetWide as u8]).await?.unwrap_or_default();
         }
         // Readers of the feed wait for this stamp, so every contended lock is taken before it.
         let stamp = feed.stamp(self)?;
         if is_fleet_wide {
-            self.put(SINGLES, &[Single::FleetWide as u8], &stamp.version).await?;
+            let next = stamp.version.max(Version(reached.0 + 1));
+            self.put(SINGLES, &[Single::FleetWide as u8], &next).await?;
         }
         if !matches!(change, Change::Removed { .. }) {
             self.put(SUBJECTS, &key, &stamp.version).await?;

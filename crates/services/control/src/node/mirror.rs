@@ -98,7 +98,7 @@ pub struct State {
     /// Of all cells.
     pub suspended: BTreeSet<TenantId>,
     /// Likewise, and only those that are not the default.
-    retire_policies: BTreeMap<TenantId, RetirePolicy>,
+    pub retire_policies: BTreeMap<TenantId, RetirePolicy>,
     cursor: Version,
 }
 
@@ -263,7 +263,7 @@ impl Mirror {
             cluster.take_up_format(state.fleet_settings.format);
         }
         cluster.refuse_sessions(state.own_dropped().collect());
-        if state.fleet_settings.archives_logs() {
+        if state.fleet_settings.backups.is_some() {
             cluster.hold_logs(true);
         }
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
@@ -576,7 +576,7 @@ impl Mirror {
         if changes.iter().any(|change| {
             matches!(change.subject(), Subject::Member(_) | Subject::Cell(_) | Subject::Succession)
 // A node that restarts must hold its logs from the first.
-|| matches!(change, Change::FleetSettings(it) if it.archives_logs())
+|| matches!(change, Change::FleetSettings(it) if it.backups.is_some())
         }) {
             self.local_state.flush().await?;
         } else if !changes.iter().all(|change| self.only_moves_leaders(change)) {
@@ -584,7 +584,8 @@ impl Mirror {
         }
         let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
         let mut state = self.state.write();
-        let archived_logs = state.fleet_settings.archives_logs();
+        let archiving = |it: &FleetSettings| (it.backups.is_some(), it.archives_logs());
+        let archived = archiving(&state.fleet_settings);
         if base == Base::Discarded {
             *state = State::default();
         }
@@ -597,8 +598,8 @@ impl Mirror {
             state.apply(change, &self.owner);
         }
         state.cursor = cursor;
-        if state.fleet_settings.archives_logs() != archived_logs {
-            self.cluster.hold_logs(!archived_logs);
+        if archiving(&state.fleet_settings) != archived {
+            self.cluster.hold_logs(state.fleet_settings.backups.is_some());
         }
         self.cluster.refuse_sessions(state.own_dropped().collect());
         self.generation.fetch_add(1, Ordering::Release);

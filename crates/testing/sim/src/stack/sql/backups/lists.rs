@@ -47,9 +47,9 @@ impl Bank {
         renewed.await.url.parse().unwrap()
     }
 
-    async fn purge_dropped(&self, id: &str) {
+    pub(super) async fn call_with_id(&self, method: &str, path: &str, id: &str) {
         let token = self.issue("").await.token;
-        let request = Request::delete(format!("/v1/databases/{}?purge=true", name(0)))
+        let request = (Request::builder().method(method).uri(format!("/v1/databases/{path}")))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::IF_MATCH, id)
             .body(Body::empty());
@@ -57,6 +57,10 @@ impl Bank {
         assert!(
             self.stack.control(&self.fleet, call).await.unwrap().unwrap().status().is_success()
         );
+    }
+
+    async fn is_suspended(&self) -> bool {
+        self.call("show", async |it| it.show_database(&Operator, &name(0)).await).await.suspended
     }
 
     async fn undrop_bank(&self) {
@@ -78,6 +82,16 @@ impl Bank {
         let fleet = &self.fleet;
         fleet.insist("leave", async || self.stack.about(fleet, name(0), send).await?.ok()).await;
         fleet.insist("arrive", || self.stack.is_at_home(fleet, 0)).await;
+    }
+
+    /// Makes each list read like one of release 0.2.0, since its last part is no longer whole.
+    fn cut_sequels_off(&self) {
+        for (name, bytes) in self.lists() {
+            let (body, _checksum) = bytes.split_last_chunk::<32>().unwrap();
+            let cut = &body[..body.len() - 1];
+            let sealed = [cut, &rookery_auth::hash(cut)].concat();
+            self.stack.listing.files.by_address.lock().insert(name, sealed.into());
+        }
     }
 
     /// Of every cell.
@@ -184,7 +198,7 @@ fn a_drop_that_the_lost_history_undid_ends_nothing() {
         };
         bank.put_disks_back_after(lost).await;
         bank.wait(30).await;
-        bank.purge_dropped(&id).await;
+        bank.call_with_id("DELETE", &format!("{}?purge=true", name(0)), &id).await;
         bank.wait(30).await;
         lose(&bank)
     };
@@ -242,17 +256,11 @@ async fn leave_a_stale_list(bank: Arc<Bank>, fate: &'static str) -> Remains {
 #[test]
 fn a_former_cells_list_brings_back_no_database_that_has_ended_since() {
     for (fate, left) in [("dropped", vec![]), ("purged", vec![]), ("undropped", vec![name(0)])] {
-        let remains = play_in(Format::TWELVE, 2, |bank| leave_a_stale_list(bank, fate));
-        assert_eq!(restored(remains), left, "{fate}");
+        for format in [Format::ELEVEN, Format::TWELVE] {
+            let remains = play_in(format, 2, |bank| leave_a_stale_list(bank, fate));
+            assert_eq!(restored(remains), left, "{fate} in {format:?}");
+        }
     }
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "a dropped database is back")]
-fn before_format_12_a_former_cells_list_brings_back_no_dropped_database() {
-    let remains = play_in(Format::ELEVEN, 2, |bank| leave_a_stale_list(bank, "dropped"));
-    assert!(!restored(remains).contains(&name(0)), "a dropped database is back");
 }
 
 #[test]
@@ -277,80 +285,216 @@ fn a_cell_stops_carrying_a_database_that_has_ended_before_its_new_cell_listed_it
     }
 }
 
-/// What a new cluster has, after old disks have lost the end of a token and of the first password.
-/// That is the labels of its tokens, and whether each password is taken, the oldest first.
-fn access_after_old_disks(format: Format, renews_again: bool) -> (Vec<String>, Vec<bool>) {
-    let story = async move |bank: Arc<Bank>| {
+/// The labels of the tokens, whether each password is taken, and the database's rate.
+async fn access(bank: &Bank, logins: &[Config]) -> (Vec<String>, Vec<bool>, u32) {
+    let mut taken = Vec::new();
+    for login in logins {
+        taken.push(bank.stack.listing.log_in(&bank.fleet, login, 0).await.is_ok());
+    }
+    let tokens = bank.call("list tokens", async |it| it.list_tokens(&Operator).await).await;
+    let mut labels = Vec::from_iter(tokens.into_iter().map(|it| it.label));
+    labels.sort();
+    (labels, taken, bank.show(0).await.tps)
+}
+
+/// While the place is away, the directory takes orders, and goes through elections, before it can tell.
+#[test]
+fn old_disks_list_no_token_or_password_that_has_ended_since() {
+    let story = async |bank: Arc<Bank>, is_place_away: bool| {
         bank.open_lightly(1).await;
         bank.archive().await;
         bank.issue("kept").await;
-        let id: &str = bank.issue("revoked").await.about.id.leak();
+        let revoke = async |id: &'static str| {
+            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await
+        };
+        let revoked = bank.issue("revoked").await.about.id.leak();
+        let revoked_since = bank.issue("revoked since").await.about.id.leak();
+        let closed = &bank.stack.listing.files.closed_place;
         let lost = async {
             bank.hold_elections(2).await;
             let renewed = bank.renew_password().await;
             bank.call("retire", async |it| it.retire_passwords(&Operator, &name(0)).await).await;
-            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+            revoke(revoked).await;
+            bank.issue("added").await;
+            bank.set_rate(777).await;
+            bank.wait(5).await;
+            *closed.lock() = is_place_away.then_some("/vault/");
             renewed
         };
         let mut logins = vec![bank.stack.listing.credentials(0)];
         logins.push(bank.put_disks_back_after(lost).await);
         bank.issue("since").await;
-        if renews_again {
-            logins.push(bank.renew_password().await);
-        }
-        bank.hold_elections(2).await;
-        (lose(&bank), logins)
+        revoke(revoked_since).await;
+        logins.push(bank.renew_password().await);
+        bank.crash(bank.fleet.machines().collect());
+        bank.wait(15).await;
+        *closed.lock() = None;
+        bank.wait(30).await;
+        (access(&bank, &logins).await, lose(&bank), logins)
     };
-    let (remains, logins) = play_in(format, 1, story);
-    let story = async move |bank: Arc<Bank>| {
-        succeed(&bank, remains).await;
-        bank.restore_fleet(false).await.unwrap();
-        bank.wait(5).await;
-        let mut taken = Vec::new();
-        for login in &logins {
-            taken.push(bank.stack.listing.log_in(&bank.fleet, login, 0).await.is_ok());
+    let expected =
+        (["added", "kept", "since"].map(String::from).into(), vec![false, true, true], 777);
+    for format in [Format::ELEVEN, Format::TWELVE] {
+        for is_place_away in [false, true] {
+            let (running, remains, logins) = play_in(format, 1, |bank| story(bank, is_place_away));
+            let restore = async move |bank: Arc<Bank>| {
+                succeed(&bank, remains).await;
+                bank.restore_fleet(false).await.unwrap();
+                bank.wait(5).await;
+                access(&bank, &logins).await
+            };
+            assert_eq!(running, expected, "{format:?}, {is_place_away}");
+            assert_eq!(play(1, restore, |_, _| {}), expected, "{format:?}, {is_place_away}");
         }
-        let tokens = bank.call("list tokens", async |it| it.list_tokens(&Operator).await).await;
-        (tokens.into_iter().map(|it| it.label).collect(), taken)
-    };
-    play(1, story, |_, _| {})
+    }
+}
+
+/// Whether the database is stopped, and how many tokens there are, if 0.2.0 has listed a revocation and maybe a rewind.
+fn after_a_list_of_the_last_release(is_rewound: bool) -> (bool, usize) {
+    play_in(Format::ELEVEN, 1, async move |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let id: &str = bank.issue("revoked").await.about.id.leak();
+        let lost = async {
+            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+            if is_rewound {
+                bank.rewind("latest").await;
+            }
+            bank.wait(10).await;
+            bank.cut_sequels_off();
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.wait(30).await;
+        (bank.show(0).await.failure.is_some(), access(&bank, &[]).await.0.len())
+    })
 }
 
 #[test]
-fn old_disks_list_no_token_or_password_that_has_ended_since() {
-    for (renews_again, taken) in [(false, vec![false, true]), (true, vec![false, false, true])] {
-        let tokens = vec!["kept".to_owned(), "since".to_owned()];
-        assert_eq!(access_after_old_disks(Format::TWELVE, renews_again), (tokens, taken));
-    }
+fn a_list_of_the_last_release_stops_disks_from_before_a_rewind() {
+    assert!(after_a_list_of_the_last_release(true).0);
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "a revoked token is back")]
-fn before_format_12_old_disks_list_no_token_that_has_ended_since() {
-    let (tokens, _) = access_after_old_disks(Format::ELEVEN, false);
-    assert!(!tokens.contains(&"revoked".to_owned()), "a revoked token is back");
+fn a_list_of_the_last_release_keeps_a_token_revoked() {
+    assert_eq!(after_a_list_of_the_last_release(false).1, 0, "a revoked token is back");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the suspension is lost")]
 fn old_disks_unlist_no_suspension() {
+    let story = async |bank: Arc<Bank>, is_rewound: bool| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let lost = async {
+            if is_rewound {
+                bank.rewind("latest").await;
+            }
+            bank.call("suspend", async |it| it.set_suspended(&name(0), true).await).await;
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.wait(30).await;
+        assert!(bank.is_suspended().await, "it serves");
+        lose(&bank)
+    };
+    for is_rewound in [false, true] {
+        let remains = play(0, |bank| story(bank, is_rewound), |_, _| {});
+        let story = async move |bank: Arc<Bank>| {
+            succeed(&bank, remains).await;
+            bank.restore_fleet(false).await.unwrap();
+            bank.is_suspended().await
+        };
+        assert!(play(1, story, |_, _| {}), "the suspension is lost");
+    }
+}
+
+/// The other cell's copies are of a later term than any that the root's old disks reach.
+#[test]
+fn a_root_on_old_disks_revives_no_token_and_its_next_revocation_reaches_every_list() {
     let story = async |bank: Arc<Bank>| {
         bank.open_lightly(1).await;
         bank.archive().await;
-        let suspend = bank.call("suspend", async |it| it.set_suspended(&name(0), true).await);
-        bank.put_disks_back_after(suspend).await;
+        let (fleet, root) = (&bank.fleet, bank.fleet.machines_in(CellId(0)));
+        let revoke = async |id: &'static str| {
+            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await
+        };
+        let first = bank.issue("first").await.about.id.leak();
+        let second = bank.issue("second").await.about.id.leak();
+        bank.issue("kept").await;
+        bank.wait(10).await;
+        let disks = Vec::from_iter(root.iter().map(|&it| (it, fleet.back_up(it))));
+        bank.hold_elections(6).await;
+        revoke(first).await;
+        bank.wait(10).await;
+        disks.iter().for_each(|(it, disk)| fleet.restore(*it, disk));
+        root.iter().for_each(|&it| fleet.start(it));
+        bank.wait(5).await;
+        root.iter().for_each(|&it| fleet.accept(fleet.id(it)));
+        bank.wait(30).await;
+        revoke(second).await;
         bank.wait(30).await;
         lose(&bank)
     };
-    let remains = play(0, story, |_, _| {});
+    let remains = play_in(Format::TWELVE, 2, story);
     let story = async move |bank: Arc<Bank>| {
         succeed(&bank, remains).await;
         bank.restore_fleet(false).await.unwrap();
-        bank.call("show", async |it| it.show_database(&Operator, &name(0)).await).await.suspended
+        access(&bank, &[]).await.0
     };
-    assert!(play(1, story, |_, _| {}), "the suspension is lost");
+    assert_eq!(play(1, story, |_, _| {}), ["kept"]);
+}
+
+#[test]
+fn newer_disks_that_are_put_back_keep_what_was_revoked_on_the_old_ones() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let fleet = &bank.fleet;
+        let lost = async {
+            let id: &str = bank.issue("revoked").await.about.id.leak();
+            bank.issue("kept").await;
+            bank.wait(10).await;
+            (id, Vec::from_iter(fleet.machines().map(|it| fleet.back_up(it))))
+        };
+        let (id, newer) = bank.put_disks_back_after(lost).await;
+        bank.wait(15).await;
+        bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+        bank.put_back(&newer).await;
+        bank.wait(30).await;
+        (access(&bank, &[]).await.0, bank.show(0).await.failure)
+    };
+    assert_eq!(play(0, story, |_, _| {}), (vec!["kept".to_owned()], None));
+}
+
+#[test]
+fn old_disks_serve_no_database_that_has_ended_since_and_erase_none() {
+    let story = async |bank: Arc<Bank>, is_purge: bool, is_kept: bool| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        let closed = &bank.stack.listing.files.closed_place;
+        let lost = async {
+            bank.end(name(0).leak(), is_purge).await;
+            bank.wait(5).await;
+            *closed.lock() = Some("/vault/");
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.create("was-made-since").await;
+        *closed.lock() = None;
+        bank.await_stop().await;
+        assert!(bank.show(0).await.failure.unwrap().contains("older than its drop"));
+        if is_kept {
+            bank.rewind("present").await;
+            assert_eq!(bank.entries(0).await, 1);
+        }
+        bank.wait(100).await;
+        lose(&bank)
+    };
+    for (is_purge, is_kept) in [(false, false), (true, false), (true, true)] {
+        let left = is_kept.then(|| name(0)).into_iter().chain(["was-made-since".into()]);
+        let remains = play(0, |bank| story(bank, is_purge, is_kept), |_, _| {});
+        assert_eq!(restored(remains), Vec::from_iter(left));
+    }
 }
 
 #[test]

@@ -14,12 +14,17 @@ impl Bank {
         self.wait(200).await;
         let disks = Vec::from_iter(fleet.machines().map(|it| fleet.back_up(it)));
         let outcome = lost.await;
+        self.put_back(&disks).await;
+        outcome
+    }
+
+    pub(super) async fn put_back(&self, disks: &[crate::fleet::Disk]) {
+        let fleet = &self.fleet;
         self.wait(5).await;
         fleet.machines().for_each(|it| fleet.restore(it, &disks[it]));
         fleet.machines().for_each(|it| fleet.start(it));
         self.wait(5).await;
         fleet.machines().for_each(|it| fleet.accept(fleet.id(it)));
-        outcome
     }
 
     pub(super) async fn await_stop(&self) {
@@ -235,11 +240,15 @@ fn old_disks_are_judged_in_a_pause_of_the_schedule_whatever_their_term() {
             }
         };
         bank.put_disks_back_after(lost).await;
-        // The log is cut meanwhile, since nothing holds it.
-        bank.entries(0).await;
-        bank.wait(100).await;
-        bank.order_backup(true).await;
-        assert!(bank.await_backup().await.unwrap().contains("that its archive has"));
+        bank.await_stop().await;
+        let order = async |it: Arc<Control>| {
+            it.back_up(&Operator, &name(0), OrderBackup { force: true }).await
+        };
+        assert!(
+            bank.call_at(0, order)
+                .await
+                .is_err_and(|it| it.to_string().contains("that its archive has"))
+        );
     };
     for (seed, elections) in (0..3).flat_map(|seed| (0..4).map(move |it| (seed, it))) {
         play(seed, |bank| story(bank, elections), |_, _| {});
@@ -254,9 +263,66 @@ async fn is_stopped_after(bank: &Bank, lost: impl Future<Output = ()>) -> bool {
     bank.show(0).await.failure.is_some()
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it serves without the commits since the rewind")]
+fn old_disks_without_a_schedule_are_stopped_however_much_they_write() {
+    let story = async |bank: Arc<Bank>, is_place_away: bool| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.schedule(0).await;
+        let closed = &bank.stack.listing.files.closed_place;
+        let lost = async {
+            bank.schedule(DAY_SECONDS).await;
+            bank.back_up_anew().await;
+            bank.pay().await;
+            bank.wait(5).await;
+            *closed.lock() = is_place_away.then_some("/vault/");
+        };
+        bank.put_disks_back_after(lost).await;
+        if is_place_away {
+            for _ in 0..20 {
+                bank.pay().await;
+            }
+            bank.wait(200).await;
+            *closed.lock() = None;
+        }
+        bank.await_stop().await;
+        bank.rewind("latest").await;
+        bank.entries(0).await
+    };
+    for is_place_away in [false, true] {
+        assert_eq!(play(0, |bank| story(bank, is_place_away), |_, _| {}), 1);
+    }
+}
+
+#[test]
+fn disks_from_before_a_rewind_was_undone_are_stopped_and_latest_has_the_commits_since() {
+    let story = async |bank: Arc<Bank>, to: Option<&'static str>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let former = bank.show(0).await.id;
+        bank.rewind("latest").await;
+        let lost = async {
+            bank.drop_bank().await;
+            bank.call_with_id("POST", &format!("{}/undrop", name(0)), &former).await;
+            bank.stack.listing.pool.lock().clear();
+            bank.wait(5).await;
+            bank.pay().await;
+        };
+        bank.put_disks_back_after(lost).await;
+        bank.await_stop().await;
+        if let Some(to) = to {
+            bank.rewind(to).await;
+        }
+        bank.wait(30).await;
+        lose(&bank)
+    };
+    for (to, entries) in [(None, 1), (Some("latest"), 1), (Some("present"), 0)] {
+        let remains = play(0, |bank| story(bank, to), |_, _| {});
+        assert_eq!(recovered(remains, false), Ok(entries), "{to:?}");
+    }
+}
+
+#[test]
 fn before_format_12_disks_from_before_a_rewind_are_stopped() {
     let story = async |bank: Arc<Bank>| {
         bank.open_lightly(1).await;

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""While a database is stopped for disks from before a rewind, `fleet restore` refuses it, and `--partial` gives those disks' state.
+"""While a database is stopped for disks from before a rewind, `fleet restore` from the branch that they began does not bring it back.
 
-Cause: the list does not say that it is stopped, so it counts as served last (LIST-4).
+Cause: the list names the later state (LIST-6), whose backups are in the former branch.
 """
 from _disks import *
 

@@ -184,18 +184,41 @@ impl Writer<'_> {
         Ok(answer)
     }
 
-    /// Whether an upsert's WHERE would be shown a row that policies hide. It leaves nothing changed.
-    fn tests_a_hidden_row(&mut self, sql: &str) -> io::Result<bool> {
-        let Some(probe) = reference::taking_hidden_rows(sql) else { return Ok(false) };
+    /// It leaves nothing changed.
+    fn probe(&mut self, sql: &str) -> io::Result<Option<Answer>> {
         let (begin, undo) = match self.reference.block {
             Block::Outside => ("begin", "rollback"),
             Block::Open => ("savepoint probe", "rollback to probe; release probe"),
-            Block::Failed => return Ok(false),
+            Block::Failed => return Ok(None),
         };
         self.reference.rows(begin)?;
-        let answer = self.reference.ask(&probe, Protocol::Simple)?;
+        let answer = self.reference.ask(sql, Protocol::Simple)?;
         self.reference.rows(undo)?;
-        Ok(is_refusal_of_a_hidden_row(&answer))
+        Ok(Some(answer))
+    }
+
+    /// Whether an upsert's WHERE would be shown a row that policies hide.
+    fn tests_a_hidden_row(&mut self, sql: &str) -> io::Result<bool> {
+        let Some(probe) = reference::taking_hidden_rows(sql) else { return Ok(false) };
+        Ok(self.probe(&probe)?.is_some_and(|it| is_refusal_of_a_hidden_row(&it)))
+    }
+
+    /// See [`Expected::names_a_conflict`]. A table can have one only in a policy.
+    fn names_a_conflict(&mut self, sql: &str) -> io::Result<bool> {
+        let has_policies = self.author.features.policies;
+        let is_numbered = |word: &str, kind| {
+            word.strip_prefix(kind).is_some_and(|it: &str| it.parse::<u32>().is_ok())
+        };
+        let words = sql.split(|it: char| !it.is_ascii_alphanumeric());
+        let names =
+            words.filter(|it| is_numbered(it, "view") || has_policies && is_numbered(it, "t"));
+        for name in std::collections::BTreeSet::from_iter(names) {
+            let answer = self.probe(&format!("select count(*) from {name}"))?;
+            if answer.is_some_and(|it| it.state() == Some("42P22")) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn say(&mut self, sql: String, strictness: Strictness) -> io::Result<()> {
@@ -209,6 +232,7 @@ impl Writer<'_> {
         let checks_keys = sql.starts_with("alter table")
             && (sql.contains(" foreign key ") || sql.contains(" type "));
         let tests_a_hidden_row = self.author.features.policies && self.tests_a_hidden_row(&sql)?;
+        let names_a_conflict = self.names_a_conflict(&sql)?;
         let answer = match checks_keys && self.reference.block != Block::Failed {
             true => self.ask_without_policies(&sql, protocol)?,
             false => self.reference.ask(&reference::spelling(&sql), protocol)?,
@@ -242,6 +266,7 @@ impl Writer<'_> {
             protocol,
             strictness,
             tests_a_hidden_row,
+            names_a_conflict,
             modifiers: modifiers.clone(),
             answer: answer.clone(),
         };

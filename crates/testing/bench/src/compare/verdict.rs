@@ -15,6 +15,8 @@ pub struct Expected {
     pub strictness: Strictness,
     /// PostgreSQL has shown the WHERE of its DO UPDATE a row that policies hide, which gives its values away. Rookery refuses first.
     pub tests_a_hidden_row: bool,
+    /// PostgreSQL cannot count the rows of a table or a view that it names, for a conflict of collations. Its plan may never read that.
+    pub names_a_conflict: bool,
     /// Those of the types of the answer's columns.
     pub modifiers: Vec<i32>,
     pub answer: Answer,
@@ -57,6 +59,7 @@ impl Expected {
             (Some("23505"), None) | (None, Some("23505")) if self.may_shuffle_keys(given) => {
                 return Verdict::Parted;
             }
+            (None, Some("42P22")) if self.names_a_conflict => return Verdict::Parted,
             _ if self.tests_a_hidden_row && is_refusal_of_a_hidden_row(given) => {
                 return Verdict::Parted;
             }
@@ -133,7 +136,15 @@ mod tests {
 
     fn expecting(answer: Answer, strictness: Strictness, tests_a_hidden_row: bool) -> Expected {
         let (sql, protocol) = (String::new(), Protocol::Simple);
-        Expected { sql, protocol, strictness, tests_a_hidden_row, modifiers: Vec::new(), answer }
+        Expected {
+            sql,
+            protocol,
+            strictness,
+            tests_a_hidden_row,
+            names_a_conflict: false,
+            modifiers: Vec::new(),
+            answer,
+        }
     }
 
     #[test]
@@ -141,6 +152,17 @@ mod tests {
         let done = Answer::Done { tag: "INSERT 0 0".into(), columns: None, rows: Vec::new() };
         let judge = |is_hidden| {
             expecting(done.clone(), Strictness::AnyRowsError, is_hidden).judge(&failed("42501"))
+        };
+        assert!(matches!(judge(true), Verdict::Parted));
+        assert!(matches!(judge(false), Verdict::Different(_)));
+    }
+
+    #[test]
+    fn a_conflict_beside_a_success_is_excused_only_if_postgres_meets_it_in_a_named_relation() {
+        let done = Answer::Done { tag: "UPDATE 0".into(), columns: None, rows: Vec::new() };
+        let judge = |names_a_conflict| {
+            let usual = expecting(done.clone(), Strictness::AnyRowsError, false);
+            Expected { names_a_conflict, ..usual }.judge(&failed("42P22"))
         };
         assert!(matches!(judge(true), Verdict::Parted));
         assert!(matches!(judge(false), Verdict::Different(_)));

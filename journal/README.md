@@ -136,6 +136,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Restoring a split database only to a clean cut](clean-cuts.md)
 - [What a restore can know](what-a-restore-can-know.md)
 - [The archive's lists of databases](lists-of-databases.md)
+- [A directory on old disks follows the archive](old-directory.md)
+- [What a table's formulas mean, and who builds an index again](meanings-of-formulas.md)
 - [An import runs in the command](importing.md)
 
 ## Speed

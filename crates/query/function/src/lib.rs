@@ -31,8 +31,8 @@ pub use context::Context;
 pub use effort::Effort;
 pub use library::{
     SORT_KEY_VERSION, check_json_path, check_locale, disagreement, ilike_under,
-    indeterminate_collation, is_ordered_set, makes_lexemes, quote_identifier, trigrams,
-    trigrams_of_pattern,
+    indeterminate_collation, is_ordered_set, makes_lexemes, may_disagree, quote_identifier,
+    trigrams, trigrams_of_pattern,
 };
 pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{

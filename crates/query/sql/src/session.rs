@@ -47,6 +47,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// The name and the value of each, as SHOW ALL gives them.
     fn all_settings(&self) -> Vec<(&str, &str)>;
 
+    /// The names of the application's own that it has.
+    fn custom_settings(&self) -> Vec<String>;
+
     /// What the literals of the statement that now begins are read by. Those of a prepared one keep their
     /// meaning for as long as its plan has the same [`basis`](crate::Prepared::basis).
     fn literal_settings(&mut self, basis: u64) -> Result<Settings>;

@@ -302,6 +302,11 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.view.settings.all()
     }
 
+    fn custom_settings(&self) -> Vec<String> {
+        let all = self.settings();
+        all.pairs().filter(|it| settings::is_custom(it.0)).map(|it| it.0.to_owned()).collect()
+    }
+
     fn literal_settings(&mut self, basis: u64) -> Result<value::Settings> {
         match self.prepared.take() {
             Some(Some(reading)) if reading.basis.is_none_or(|then| then == basis) => {

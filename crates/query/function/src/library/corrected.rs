@@ -1,4 +1,4 @@
-//! Results in which earlier releases differed from PostgreSQL. The binder chooses between these and the former functions, which stored formulas keep.
+//! Results in which earlier releases differed from PostgreSQL. The binder chooses between these and those that fail where the two differ.
 
 use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_locale_core::Locale;
@@ -42,13 +42,20 @@ fn register_conditions(r: &mut Registry) {
     }
 }
 
+/// Whether it may fail with a [`disagreement`].
+pub fn may_disagree(call: &Call) -> bool {
+    let name = call.name();
+    name.starts_with("_pg_") && (name.contains("agreed") || name == "_pg_order_keys")
+}
+
 pub fn disagreement(feature: &str) -> Error {
     Error::unsupported(format!(
-        "in a function that an index or a generated column may call, this use of {feature}"
+        "in an earlier release's index or generated column, or in a function that any may call, this use of {feature}"
     ))
     .with_detail(
         "Earlier releases gave another result than PostgreSQL does, and that may be stored.",
     )
+    .with_hint("After `rookery fleet upgrade`, drop the table's indexes and generated columns that have it, and add them again without a function around it.")
     .with_kind(rookery_value::ErrorKind::Uncatchable)
 }
 

@@ -30,7 +30,7 @@ use crate::registry::Registry;
 
 pub use aggregate::is_ordered_set;
 pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
-pub use corrected::{disagreement, ilike_under};
+pub use corrected::{disagreement, ilike_under, may_disagree};
 pub use json::path::check_json_path;
 pub use search::makes_lexemes;
 pub use string::quote_identifier;

@@ -87,6 +87,14 @@ impl Binder<'_> {
             AExprKind::AexprNotDistinct => Ok(self.is_distinct(left, right)?.negated_if(true)),
             AExprKind::AexprNullif => {
                 let (left, right) = (self.bind(left)?, self.bind(right)?);
+                let is_moment = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz);
+                if left.ty != right.ty
+                    && is_moment(left.ty)
+                    && is_moment(right.ty)
+                    && self.nullif_keeps_its_type()?
+                {
+                    return self.nullif_of_moments(left, right);
+                }
                 let (equal, mut sides) = self.test("=", left.clone(), right)?;
                 // What stands for a moment in a comparison must not become the result.
                 if left.ty.category() == Category::DateTime && sides[0].ty != left.ty {
@@ -115,6 +123,15 @@ impl Binder<'_> {
             }
             _ => self.binary(symbol, left, right),
         }
+    }
+
+    /// They are compared as the wider type, which must not become the result's.
+    fn nullif_of_moments(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        self.computed_once(left, |binder, left| {
+            let equal = binder.operator("=", vec![left.clone(), right], -1)?;
+            let null = Expr::null_like(std::slice::from_ref(&left));
+            Ok(Expr::apply(Op::Case, vec![equal, null, left.clone()], left.ty).typed_like(&left))
+        })
     }
 
     pub(super) fn operator(

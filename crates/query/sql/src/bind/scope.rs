@@ -62,6 +62,8 @@ pub(super) struct Scope {
     /// If `matches_keys`, the first subquery with each outline.
     pub subqueries: BTreeMap<String, CacheId>,
     pub clause: Clause,
+    /// That of a table in it.
+    pub has_present_formulas: bool,
     pub aggregates: Vec<(Slot, AggregateCall)>,
     /// The calls of GROUPING.
     pub groupings: Vec<(Slot, Vec<Expr>)>,

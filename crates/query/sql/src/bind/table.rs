@@ -93,6 +93,7 @@ impl<'a> Binder<'a> {
         let name = alias.unwrap_or(&row.table.name).to_owned();
         let schema = Some(row.table.schema).filter(|_| name == row.table.name);
         let item = Item { name, schema, ..table_item(self.catalog, row) };
+        self.scope_mut().has_present_formulas |= row.table.has_present_formulas;
         self.scope_mut().items.push(item);
     }
 

@@ -52,6 +52,7 @@ enum Extension {
     Settings(BTreeMap<SettingScope, SettingList>),
     /// Since format 12.
     Compared(super::ComparedColumns),
+    PresentFormulas,
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -98,6 +99,7 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                 Extension::ColumnDomain(id, domain) => table.column_mut(id).domain = Some(domain),
                 Extension::CheckedKeys => table.has_checked_keys = true,
                 Extension::Compared(compared) => table.compared = Some(compared),
+                Extension::PresentFormulas => table.has_present_formulas = true,
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
@@ -155,7 +157,7 @@ impl Extension {
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
             CheckedKeys => Format::TEN,
-            Compared(_) => Format::TWELVE,
+            Compared(_) | PresentFormulas => Format::TWELVE,
             Settings(_) => Format::TWELVE,
         }
     }
@@ -191,6 +193,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         )
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
         .chain(table.compared.clone().map(Extension::Compared))
+        .chain(table.has_present_formulas.then_some(Extension::PresentFormulas))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -229,6 +232,7 @@ mod tests {
                 triggers: Vec::new(),
                 has_checked_keys: false,
                 compared: None,
+                has_present_formulas: false,
                 has_row_security: false,
             }));
             let bytes = encode(&entry);

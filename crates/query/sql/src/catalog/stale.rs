@@ -126,7 +126,7 @@ impl Index {
         self.names_zone() || self.calls_routine()
     }
 
-    pub(super) fn calls_routine(&self) -> bool {
+    pub(crate) fn calls_routine(&self) -> bool {
         self.formulas().any(|formula| formula.sql.contains(Routine::PINNED_SCHEMA))
     }
 

@@ -40,6 +40,9 @@ pub struct Table {
     /// From format 12. `None` until its generated columns have been compared with their formulas.
     #[serde(skip)]
     pub compared: Option<ComparedColumns>,
+    /// From format 12. No formula of it has stored a result that PostgreSQL's differs from (CORRECTED-1).
+    #[serde(skip)]
+    pub has_present_formulas: bool,
     /// It binds the table's owner too.
     #[serde(skip)]
     pub forces_row_security: bool,
@@ -352,6 +355,7 @@ impl Table {
             triggers,
             has_checked_keys: false,
             compared: None,
+            has_present_formulas: false,
             has_row_security: false,
             forces_row_security: false,
             clauses: InertClauses::default(),

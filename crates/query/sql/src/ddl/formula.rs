@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rookery_budget::{Reservation, checkpoint, reserve};
 use rookery_function::{Volatility, quote_identifier};
+use rookery_runtime::format::Format;
 use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Value, text};
@@ -15,9 +16,10 @@ use serde_json::Value as Json;
 use super::editor::Editor;
 use super::respell::Edits;
 use crate::Context;
-use crate::bind::{Binder, Bound, Survey, Usage};
+use crate::bind::{Binder, Bound, Clause, Survey, Usage};
 use crate::catalog::{Entry, Form, Formula, Oid, Routine, StoredSql, Table};
 use crate::expr::{Expr, Kind};
+use crate::plan::TableRow;
 use crate::tree::{self, each};
 
 const PREFIX: &str = "SELECT ";
@@ -34,6 +36,7 @@ impl Editor<'_, '_> {
         node: &Node,
         bind: impl Fn(&mut Binder<'_>, &Node) -> Result<Expr>,
     ) -> Result<(Formula, Expr)> {
+        let table = &self.marked_for(table, |binder| bind(binder, node));
         let bind_text = |binder: &mut Binder<'_>, text: &str| {
             binder.add_table(table, None);
             bind(binder, &parse_expression(&text[PREFIX.len()..])?)
@@ -53,6 +56,35 @@ impl Editor<'_, '_> {
         let expr = bind_text(&mut self.binder(), &text)?;
         let (sql, columns) = (text.split_off(PREFIX.len()), columns.into_iter().collect());
         Ok((Formula { sql, columns, sequences }, expr))
+    }
+
+    /// CORRECTED-1. Marks the table if that changes the meaning of a new formula, and of none that it has.
+    fn marked_for(
+        &mut self,
+        table: &Arc<Table>,
+        bind: impl Fn(&mut Binder<'_>) -> Result<Expr>,
+    ) -> Arc<Table> {
+        if table.has_present_formulas || self.context.session.format() < Format::TWELVE {
+            return table.clone();
+        }
+        let marked = Arc::new(Table { has_present_formulas: true, ..Table::clone(table) });
+        let differs = |bind: &dyn Fn(&mut Binder<'_>, &TableRow) -> Result<Expr>| {
+            let [former, present] = [table, &marked].map(|table| {
+                let mut binder = self.binder();
+                let row = binder.add_table(table, None);
+                bind(&mut binder, &row).ok()
+            });
+            former != present
+        };
+        let generations = table.columns.iter().filter_map(|it| it.generation());
+        let mut stored = generations.chain(table.indexes.iter().flat_map(|it| it.formulas()));
+        if !differs(&|binder, _| bind(binder))
+            || stored.any(|it| differs(&|binder, row| binder.formula(&it.sql, row, Clause::Index)))
+        {
+            return table.clone();
+        }
+        self.change_table(table.oid, |table| table.has_present_formulas = true);
+        marked
     }
 
     /// An expression as it is stored, for one that is no formula of a table.

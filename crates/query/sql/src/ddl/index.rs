@@ -327,7 +327,15 @@ impl Editor<'_, '_> {
         for oid in stale.into_iter().filter(|it| tables.contains(it)) {
             self.permitted.insert(oid);
             let table = self.table(oid);
-            if table.clustered().is_some_and(|key| key.is_stale) {
+            let rewrites = table.clustered().is_some_and(|key| key.is_stale);
+            for index in table.indexes.iter().filter(|it| it.has_entries() && it.calls_routine()) {
+                if rewrites || index.needs_building() {
+                    super::editor::lock(self.context, oid).await?;
+                    Box::pin(super::unasked_build::admit_build(self.context, &table, index))
+                        .await?;
+                }
+            }
+            if rewrites {
                 self.rewrite(oid, None)?;
                 continue;
             }

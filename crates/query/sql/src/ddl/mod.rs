@@ -47,6 +47,7 @@ mod stored_settings;
 mod table;
 mod temporary;
 mod trigger;
+mod unasked_build;
 mod verification;
 mod view;
 

@@ -123,6 +123,7 @@ impl Editor<'_, '_> {
             }
             other => return Err(other.is_not("a table or view")),
         };
+        self.change_table(oid, |table| table.has_present_formulas |= model.has_present_formulas);
         let comment = |original: Option<String>| original.filter(|_| includes(LIKE_COMMENTS));
         let old_ids: Vec<ColumnId> = model.columns.iter().map(|column| column.id).collect();
         let first = self.table(oid).next_column.0;

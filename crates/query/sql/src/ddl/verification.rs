@@ -181,7 +181,7 @@ async fn have_entries(
 }
 
 /// Those of the entries that a row should have, or `None` if a formula fails on it.
-fn keys_of(
+pub(super) fn keys_of(
     context: &mut Context<'_>,
     table: &Table,
     index: &IndexWriter,

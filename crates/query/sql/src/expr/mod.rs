@@ -285,6 +285,7 @@ impl Expr {
         self.as_apply().is_some_and(|(op, operands)| {
             let may_make_text = self.ty != Type::Bool && !self.ty.is_float();
             matches!(op, Op::Routine(_) | Op::Domain(_))
+                || matches!(op, Op::Call(call) if rookery_function::may_disagree(call))
                 || operands
                     .iter()
                     .any(|it| may_make_text && has_settable_text(it.ty) || it.is_fickle())

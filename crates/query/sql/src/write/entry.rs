@@ -65,12 +65,13 @@ impl IndexWriter {
                 .map(|it| binder.formula(&it.sql, row, Clause::Index))
                 .transpose()
         })?;
+        let has_fickle_predicate = predicate.iter().any(Expr::is_fickle);
         Ok(IndexWriter {
             index: index.clone(),
             inputs: index.inputs().collect(),
-            is_intricate: index.is_intricate(),
+            is_intricate: index.is_intricate() || has_fickle_predicate,
             has_fickle_part: parts.iter().any(Expr::is_fickle),
-            has_fickle_predicate: predicate.iter().any(Expr::is_fickle),
+            has_fickle_predicate,
             parts,
             predicate,
             guards: [of_predicate, of_parts],

@@ -36,6 +36,8 @@ pub struct Link {
     /// For each column of the key, its position in the child and in the parent.
     pairs: Vec<(usize, usize)>,
     to_parent: Route,
+    /// See [`may_lie`].
+    is_in_doubt: bool,
     /// The first pins the most columns, and no other pins only columns that an earlier one does.
     to_children: Vec<Route>,
 }
@@ -62,6 +64,20 @@ impl Route {
             row::push_part(bytes, part, &key[*place]);
         }
     }
+}
+
+/// An earlier build may have left it an entry too many or too few, so the parent's rows have the last word.
+fn may_lie(parents: &Index) -> bool {
+    parents.needs_building() && !parents.clusters()
+}
+
+/// What it means if such an index shows no parent.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    /// By reading the whole table.
+    IsSettled,
+    /// For a key that has just gone, as nearly all do for good. Its children are then looked for.
+    MeansNo,
 }
 
 impl Link {
@@ -97,6 +113,7 @@ impl Link {
             child_columns: key.columns.iter().copied().collect(),
             parent_columns: key.parent_columns.iter().copied().collect(),
             pairs: columns.map(|(&a, &b)| (child.position(a), parent.position(b))).collect(),
+            is_in_doubt: index.is_some_and(may_lie),
             to_parent,
             to_children,
         }
@@ -120,7 +137,7 @@ impl Link {
     ) -> Result<()> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
         self.note_pending(context);
-        let has_parent = self.parent_exists(context, &key, buffer).await?;
+        let has_parent = self.parent_exists(context, &key, Doubt::IsSettled, buffer).await?;
         if has_parent && !(context.state.rechecks_children && self.key.cascades()) {
             return Ok(());
         }
@@ -141,7 +158,7 @@ impl Link {
 
     pub async fn is_orphan(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
         let Some(key) = self.needed_parent(context, values)? else { return Ok(false) };
-        Ok(!self.parent_exists(context, &key, &mut Vec::new()).await?)
+        Ok(!self.parent_exists(context, &key, Doubt::IsSettled, &mut Vec::new()).await?)
     }
 
     /// PostgreSQL would make a deferred check later, and let nobody alter the child until then.
@@ -209,7 +226,7 @@ impl Link {
                 .await?;
             for key in keys {
                 context.take_turns(CHILD_STEPS).await;
-                if !self.parent_exists(context, &key, &mut buffer).await? {
+                if !self.parent_exists(context, &key, Doubt::IsSettled, &mut buffer).await? {
                     return Err(self.orphan_error(context, &key));
                 }
             }
@@ -232,7 +249,7 @@ impl Link {
         key: &[Value],
         had_parent: bool,
     ) -> Result<()> {
-        if self.parent_exists(context, key, &mut Vec::new()).await? {
+        if self.parent_exists(context, key, Doubt::IsSettled, &mut Vec::new()).await? {
             return Ok(());
         }
         // The child is almost always where it was written, which saves looking for it.
@@ -322,7 +339,7 @@ impl Link {
             Action::Restrict => true,
             // The default may be the very key that went.
             Action::Refuse | Action::SetDefault => {
-                !self.parent_exists(context, old, &mut Vec::new()).await?
+                !self.parent_exists(context, old, Doubt::MeansNo, &mut Vec::new()).await?
             }
         };
         if at_risk && self.has_children(context, old).await? {
@@ -473,18 +490,55 @@ impl Link {
         &self,
         context: &mut Context<'_>,
         key: &[Value],
+        doubt: Doubt,
         buffer: &mut Vec<u8>,
     ) -> Result<bool> {
         self.to_parent.encode(key, buffer);
         // A nested statement may have given the parent other storage.
         let index =
             context.has_nested_writes().then(|| context.catalog().relation(self.key.parent_index));
-        let entries = match index.flatten() {
-            Some(crate::catalog::Relation::Index(_, index)) => index.entries,
-            _ => self.to_parent.entries,
+        let (entries, is_in_doubt) = match index.flatten() {
+            Some(crate::catalog::Relation::Index(_, index)) => (index.entries, may_lie(index)),
+            _ => (self.to_parent.entries, self.is_in_doubt),
         };
         let found = context.kv.get(entries, buffer, Access::REFERENCE, Sees::Everything);
-        Ok(found.await.sql()?.is_some())
+        match found.await.sql()? {
+            found if !is_in_doubt => Ok(found.is_some()),
+            Some(entry) if Box::pin(self.is_parent(context, &entry, buffer)).await? => Ok(true),
+            _ if doubt == Doubt::MeansNo => Ok(false),
+            _ => Box::pin(self.search_parent(context, buffer)).await,
+        }
+    }
+
+    /// Whether the row that an entry points to is there, and has the entry's `key`.
+    async fn is_parent(&self, context: &mut Context<'_>, entry: &[u8], key: &[u8]) -> Result<bool> {
+        let (rows, access) = (self.parent.rows, Access::read(self.parent_columns));
+        let stored = context.kv.get(rows, row::pointer(entry), access, Sees::Everything);
+        stored.await.sql()?.map_or(Ok(false), |stored| self.has_key(&stored, key))
+    }
+
+    async fn search_parent(&self, context: &mut Context<'_>, key: &[u8]) -> Result<bool> {
+        let (index, access) = (self.parent.rows, Access::read(self.parent_columns));
+        let (range, direction, sees) = (KeyRange::ALL, Direction::Forward, Sees::Everything);
+        let mut scan = Scan { index, range, direction, access, sees, limit: None };
+        while let batch @ [_, ..] = &context.kv.scan(&mut scan).await.sql()?[..] {
+            for (_, stored) in batch {
+                context.take_turns(CHILD_STEPS).await;
+                if self.has_key(stored, key)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Of a row of the parent, and a key of its index.
+    fn has_key(&self, stored: &[u8], key: &[u8]) -> Result<bool> {
+        let (mut values, mut own) = (vec![Value::Null; self.parent.columns.len()], Vec::new());
+        row::decode(&self.parent, stored, self.parent_columns, &mut values)?;
+        let columns = Vec::from_iter(self.pairs.iter().map(|&(_, at)| values[at].clone()));
+        self.to_parent.encode(&columns, &mut own);
+        Ok(own == key)
     }
 
     fn refers(&self, context: &Context<'_>, stored: &[u8], key: &[Value]) -> Result<bool> {

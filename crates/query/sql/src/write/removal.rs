@@ -1,7 +1,8 @@
 //! Finding the index entries that a row has, in order to remove them.
 //!
 //! They are found by computing them again. A formula is *fickle* if that can give another answer than it did: it calls one of the
-//! tenant's functions, which is only said to be immutable, or it makes text in a way that a setting decides.
+//! tenant's functions, which is only said to be immutable, it makes text in a way that a setting decides,
+//! or it refuses a result that an earlier release gave.
 //!
 //! REMOVAL-1. No entry is removed that points to another row, and no formula's error keeps a row from going.
 //! REMOVAL-2. An ordered index keeps no entry of a row's former values. One that is not where it should be is searched for.

@@ -180,14 +180,15 @@ fn what_would_fold_letters_beyond_ascii_is_refused_under_the_locale_c() {
 }
 
 #[test]
-fn jsonb_is_ordered_by_the_locale_and_an_earlier_formula_keeps_its_meaning() {
+fn jsonb_is_ordered_by_the_locale_and_a_check_finds_words_by_it() {
     let (cluster, postgres) = (Cluster::start(), Postgres::start());
     let creation = "CREATE DATABASE shop LOCALE_PROVIDER icu ICU_LOCALE 'en' TEMPLATE template0";
     try_sql(&postgres.url("postgres", "postgres"), creation).unwrap();
     let (url, reference) = (cluster.create("shop"), postgres.url("postgres", "shop"));
     sql(&url, "CREATE DOMAIN surname AS text CHECK (VALUE = initcap(VALUE))");
     sql(&url, "ALTER DATABASE shop SET rookery.locale = 'en'");
-    assert_eq!(sql(&url, "SELECT 'O''Neil'::surname || initcap(' o''neil')"), "O'Neil O'neil");
+    assert_eq!(sql(&url, "SELECT 'O''neil'::surname || initcap(' o''neil')"), "O'neil O'neil");
+    assert_eq!(state(try_sql(&url, "SELECT 'O''Neil'::surname")), "23514");
     for statement in [
         r#"CREATE TABLE t (j jsonb); CREATE INDEX ON t (j);
            INSERT INTO t VALUES ('"B"'), ('"a"'), ('["B"]'), ('["a"]'), ('{"B": 1}'), ('{"a": 2}'), ('{"a": "Z"}'), ('1'), ('[]')"#,

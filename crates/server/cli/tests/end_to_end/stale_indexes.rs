@@ -168,6 +168,86 @@ fn an_index_that_reaches_a_zone_through_a_function_is_right_whichever_format_vou
 }
 
 #[test]
+fn a_write_builds_no_index_whose_keys_would_depend_on_its_own_settings() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "vouched", "vouched");
+    let (tokyo, write) = (r#"SET "as.if" = 'Asia/Tokyo'"#, "UPDATE birth SET id = 2 WHERE false");
+    assert_eq!(state(&url, &format!("{tokyo}; {write}")), "55000");
+    let noon = "SELECT id FROM birth WHERE oslo(at) = '1960-07-01 14:00'";
+    assert_eq!(sql(&url, noon), "1");
+    sql(&url, &format!(r#"SET "app.user" = 7; SET TIME ZONE 'Asia/Tokyo'; {write}"#));
+    assert!(sql(&url, &format!("EXPLAIN {noon}")).contains("birth_expr_idx"));
+    assert_eq!(sql(&url, noon), "1");
+
+    // Its row is of the same day in Lima as in UTC, and of the next in Tokyo.
+    let (url, write) =
+        (restore(&cluster, "daily", "stale-daily"), "UPDATE visit SET id = 2 WHERE false");
+    assert_eq!(state(&url, &format!("SET TIME ZONE 'Asia/Tokyo'; {write}")), "55000");
+    let kept = format!("SET TIME ZONE 'America/Lima'; {write}; SHOW TIME ZONE");
+    assert_eq!(sql(&url, &kept), "America/Lima");
+    assert_eq!(state(&url, "INSERT INTO visit VALUES (2, '2024-01-01 12:00+00')"), "23505");
+}
+
+#[test]
+fn a_foreign_key_believes_its_parents_rows_and_not_their_stale_index() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "misleading", "misleading");
+    let refer = |code: &str| {
+        format!(
+            "CREATE TABLE child AS SELECT text '{code}' AS code;
+            ALTER TABLE child ADD FOREIGN KEY (code) REFERENCES parent (code); DROP TABLE child"
+        )
+    };
+    for code in ["phantom", "absent"] {
+        assert_eq!(state(&url, &refer(code)), "23503", "{code}");
+    }
+    sql(&url, &refer("lacking"));
+    sql(&url, &refer("sound"));
+    let cascade = |code: &str| {
+        format!(
+            "BEGIN; CREATE TABLE source (code text PRIMARY KEY); INSERT INTO source VALUES ('sound');
+            CREATE TABLE child AS TABLE source;
+            ALTER TABLE child ADD FOREIGN KEY (code) REFERENCES parent (code),
+                ADD FOREIGN KEY (code) REFERENCES source ON UPDATE CASCADE;
+            UPDATE source SET code = '{code}'; ROLLBACK"
+        )
+    };
+    assert_eq!(state(&url, &cascade("phantom")), "23503");
+    sql(&url, &cascade("lacking"));
+}
+
+#[test]
+fn an_earlier_formula_stores_no_former_result_and_its_rows_can_still_go() {
+    let cluster = Cluster::start();
+    let url = restore(&cluster, "folded", "folded");
+    for statement in [
+        "INSERT INTO word VALUES (3, 'Isparta')",
+        r#"INSERT INTO doc VALUES (3, '"C"')"#,
+        // Its other formulas keep the table from PostgreSQL's meaning.
+        "ALTER TABLE word ADD ends bool GENERATED ALWAYS AS (w ILIKE 'ı%k') STORED",
+    ] {
+        assert_eq!(state(&url, statement), "0A000", "{statement}");
+    }
+    sql(&url, "INSERT INTO word VALUES (3, 'incir')");
+    assert_eq!(state(&url, "INSERT INTO word VALUES (4, 'incir')"), "23505");
+    assert_eq!(sql(&url, r#"SELECT count(*) FROM doc WHERE j < '"a"'"#), "0");
+    sql(&url, "DELETE FROM doc WHERE id = 2; DROP INDEX doc_early");
+    sql(&url, r#"INSERT INTO doc VALUES (3, '"C"', '2020-01-03', '2020-01-01')"#);
+    let days = "SELECT nullif(d, at) FROM doc WHERE nullif(d, at) > '2020-01-01' ORDER BY 1";
+    assert_eq!(sql(&url, days), "2020-01-02\n2020-01-03");
+    sql(&url, "DELETE FROM word WHERE id = 1");
+    sql(
+        &url,
+        "DROP INDEX word_dotted; ALTER TABLE word DROP is_dotless;
+        ALTER TABLE word ADD is_dotless bool GENERATED ALWAYS AS (w ILIKE 'ı%') STORED",
+    );
+    assert_eq!(
+        sql(&url, "INSERT INTO word VALUES (1, 'Irmak') RETURNING is_dotless::text"),
+        "true"
+    );
+}
+
+#[test]
 fn a_verified_index_stays_trusted_if_no_function_names_a_zone() {
     let cluster = Cluster::start();
     let url = restore(&cluster, "daily", "daily");

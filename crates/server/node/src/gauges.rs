@@ -1,10 +1,14 @@
-//! The metrics of the layers that the control plane knows nothing of.
+//! The metrics of the layers that the control plane knows nothing of, and what the shares measure by.
+
+use std::sync::Arc;
 
 use rookery_control::Gauge;
 
+use crate::machine::{NodeGauges, RealMachine};
 use crate::{Node, process};
 
-pub fn add(node: &Node) {
+pub fn add(node: &Node, machine: Arc<RealMachine>) {
+    node.shares.connect(Box::new(NodeGauges(machine, Arc::downgrade(&node.cluster))));
     let add = |name, help, read| node.control.add_gauge(Gauge { name, help, read });
     let (gateway, shares) = (node.gateway.clone(), node.shares.clone());
     let memory_bytes = shares.resources().memory_bytes;

@@ -1,10 +1,12 @@
 //! The [`Machine`] of a server.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rookery_admission::{Gauges, LogUse};
+use rookery_cluster::Cluster;
 use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_control::{FormerFiles, Machine};
 use rookery_packer::{Capacity, CpuUse, DiskLearner, SavedDiskModel, Written};
@@ -18,6 +20,7 @@ use crate::threads::cpu::CpuMeter;
 
 const LESSONS_FILE: &str = "disk-lessons";
 const SAVE_PAUSE: Duration = Duration::from_secs(20);
+const UNLEARNED_FLUSHES_MAX: usize = 1 << 15;
 
 /// The pause before each probe of the disk. One alone might fall in a busy moment.
 const PROBE_PAUSES: [Duration; 3] =
@@ -35,6 +38,26 @@ pub struct RealMachine {
     scrubber: Arc<Scrubber>,
     audit: Audit,
     learner: Mutex<(DiskLearner, Instant)>,
+    unlearned: Mutex<Unlearned>,
+}
+
+/// What the shares have taken from the gauge since the learner's last lesson, and that lesson's knee.
+#[derive(Default)]
+struct Unlearned {
+    activity: DiskActivity,
+    knee_bytes: Option<f64>,
+}
+
+pub struct NodeGauges(pub Arc<RealMachine>, pub Weak<Cluster>);
+
+impl Gauges for NodeGauges {
+    fn take_log_use(&self) -> LogUse {
+        self.0.take_log_use()
+    }
+
+    fn format_in_force(&self) -> Format {
+        self.1.upgrade().map_or(Format::BASE, |cluster| cluster.format())
+    }
 }
 
 impl RealMachine {
@@ -58,6 +81,7 @@ impl RealMachine {
             scrubber: scrubber.clone(),
             audit,
             learner,
+            unlearned: Mutex::default(),
         });
         let student = machine.clone();
         std::thread::spawn(move || {
@@ -65,6 +89,20 @@ impl RealMachine {
             student.keep_lessons()
         });
         machine
+    }
+
+    fn take_log_use(&self) -> LogUse {
+        let (new, Unlearned { activity, knee_bytes }) =
+            (self.gauge.take_activity(), &mut *self.unlearned.lock());
+        let mean_write = new.flush_seconds.iter().sum::<f32>() / new.flush_seconds.len() as f32;
+        let room = UNLEARNED_FLUSHES_MAX - activity.flush_seconds.len();
+        activity.flush_seconds.extend(new.flush_seconds.iter().take(room));
+        activity.log_bytes += new.log_bytes;
+        activity.bulk_bytes += new.bulk_bytes;
+        activity.squared_bytes = activity.squared_bytes.saturating_add(new.squared_bytes);
+        activity.all_bytes += new.all_bytes;
+        let mean_write = Duration::try_from_secs_f32(mean_write).unwrap_or_default();
+        LogUse { bytes: new.log_bytes, mean_write, knee_bytes: *knee_bytes }
     }
 
     /// Lessons can be learned again, so a file that cannot be read holds none.
@@ -152,17 +190,20 @@ impl Machine for RealMachine {
 
     fn capacity(&self) -> Option<Capacity> {
         let (learner, since) = &mut *self.learner.lock();
+        self.take_log_use();
         let DiskActivity { flush_seconds, log_bytes, bulk_bytes, squared_bytes, all_bytes } =
-            self.gauge.take_activity();
+            std::mem::take(&mut self.unlearned.lock().activity);
         let seconds = std::mem::replace(since, Instant::now()).elapsed().as_secs_f64();
         let written = Written { log_bytes, bulk_bytes, squared_bytes, all_bytes };
         tracing::trace!(seconds, ?written, ?flush_seconds);
         learner.observe(seconds, &flush_seconds, written);
+        let disk = learner.model()?;
+        self.unlearned.lock().knee_bytes = Some(disk.knee_bytes());
         Some(Capacity {
             cores: self.cpu.cores(),
             cache_bytes: self.cache_bytes,
             free_bytes: self.room_bytes(),
-            disk: learner.model()?,
+            disk,
         })
     }
 

@@ -115,8 +115,8 @@ impl Server {
         let disk_bytes = config.disk.size_bytes;
         let machine =
             RealMachine::start(cores, cache_bytes, &directory, disk_bytes, gauge, &scrubber);
-        let (site, sql_port) = (site(&directory, files, &info.address)?, own.sql.address().port());
-        let settings = settings(&config, sql_port, names, keyring, network.clone(), machine, site);
+        let (site, gauged) = (site(&directory, files, &info.address)?, machine.clone());
+        let settings = settings(&config, &own, names, keyring, network.clone(), machine, site);
         let parts = Parts {
             cutter: crate::cutter::in_child,
             is_tracing: config.tracing,
@@ -133,7 +133,7 @@ impl Server {
         };
         let node = Node::assemble(parts)
             .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
-        gauges::add(&node);
+        gauges::add(&node, gauged);
         memory_limit::start(&node.shares, store.clone()).context("cannot start threads")?;
         huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
             .context("cannot start threads")?;
@@ -294,7 +294,7 @@ fn announce(config: &Config, id: NodeId, listening: SocketAddr, own: &Listeners)
 
 fn settings(
     config: &Config,
-    sql_port: u16,
+    own: &Listeners,
     names: Option<NameSettings>,
     keyring: Keyring,
     network: Arc<TcpNetwork>,
@@ -303,7 +303,7 @@ fn settings(
 ) -> Settings {
     let own_address = || match config.shared {
         Some(shared) => shared.sql.to_string(),
-        None => port::complete(port::split(&config.advertise).0, sql_port),
+        None => port::complete(port::split(&config.advertise).0, own.sql.address().port()),
     };
     let public_address = config.public_address.clone().unwrap_or_else(own_address);
     Settings {

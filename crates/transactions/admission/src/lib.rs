@@ -7,11 +7,12 @@
 //! A node's `watch` notices when it is strained while a glutton shares the cell with a more modest
 //! tenant. It then declares a `ration`: the greatest appetite that it will serve, which only ever
 //! binds the greediest. The ration holds for every tenant that has a replica or a connection on that
-//! node, wherever it is led, and it grows back by itself. A rationed tenant's transactions wait at
-//! its `buckets` before they begin. Whatever the ration, long statements take `turns`, and a
+//! node, wherever it is led, and it grows back by itself. If that is not enough, the node cuts its `budget`
+//! for the log or the processor. A rationed tenant's transactions wait at its `buckets` before they begin. Whatever the ration, long statements take `turns`, and a
 //! tenant whose tasks hold threads without pausing meets a `throttle`.
 //!
-//! SHARE-1. A tenant within its declared rate never waits to begin.
+//! SHARE-1. A tenant within its declared rate waits to begin only while a node has less than its tenants are due.
+//!          Then those within their recent use come first.
 //! SHARE-2. A commit or a rollback never waits here (R10), but for its turn to free much memory.
 //! SHARE-3. A tenant that is alone in its cell is never limited.
 //! SHARE-4. A tenant that has been idle for a few seconds has no share, and an idle node no task (R8).
@@ -19,6 +20,7 @@
 //! This crate knows nothing of SQL or connections. No answer depends on it, only when one comes.
 
 mod buckets;
+mod budget;
 mod permit;
 mod ration;
 mod throttle;
@@ -27,11 +29,12 @@ mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use rookery_budget::{Budget, NodeMemory};
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_memory::{Allowance, Pool};
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_transaction::Leader;
@@ -39,12 +42,12 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use buckets::TokenBuckets;
+pub use budget::LogUse;
 pub use permit::{Permit, RequestKind};
-use ration::RateLimit;
 pub use throttle::SessionShare;
 use throttle::{Permits, Throttles};
 use turns::Turns;
-use watch::Watch;
+use watch::{Limits, Watch};
 
 /// The store's cache and memtables have most of the rest.
 const POOL_PERCENT_OF_MEMORY: u64 = 20;
@@ -71,6 +74,14 @@ impl Resources {
     }
 }
 
+/// What the rest of a node can tell its shares.
+pub trait Gauges: Send + Sync {
+    /// It is asked twenty times a second while tenants are active, and must not block.
+    fn take_log_use(&self) -> LogUse;
+
+    fn format_in_force(&self) -> Format;
+}
+
 /// All the shares of one node.
 pub struct Shares {
     env: SharedEnv,
@@ -81,8 +92,9 @@ pub struct Shares {
     /// Of the tenants that have a share or a session here.
     throttles: Mutex<BTreeMap<TenantId, Weak<Throttles>>>,
     active: RwLock<FxHashMap<Place, Arc<Share>>>,
-    /// By the node that declared each. Empty unless `is_rationed`.
-    rations: RwLock<BTreeMap<NodeId, RateLimit>>,
+    /// Empty unless `is_rationed`.
+    limits: RwLock<Limits>,
+    gauges: OnceLock<Box<dyn Gauges>>,
     is_rationed: AtomicBool,
     /// A tenant has used a second's worth of its rate since the watch last looked.
     is_one_hungry: AtomicBool,
@@ -128,7 +140,8 @@ impl Shares {
             memory: NodeMemory::new(resources.budgets_bytes_max()),
             throttles: Mutex::default(),
             active: RwLock::default(),
-            rations: RwLock::default(),
+            limits: RwLock::default(),
+            gauges: OnceLock::new(),
             is_rationed: AtomicBool::new(false),
             is_one_hungry: AtomicBool::new(false),
             permits: Permits::new(turns.in_a_crowd()),
@@ -139,6 +152,11 @@ impl Shares {
         });
         network.serve(ServiceId::Share, Arc::new(watch::LoadReceiver(shares.clone())));
         shares
+    }
+
+    /// Without them the log has no budget, and other nodes are not told of the processor's.
+    pub fn connect(&self, gauges: Box<dyn Gauges>) {
+        _ = self.gauges.set(gauges);
     }
 
     pub fn resources(&self) -> Resources {

@@ -14,7 +14,8 @@ use rookery_kv as kv;
 use rookery_memory::Allowance;
 use rookery_runtime::{Env, Moment, NodeId};
 
-use crate::buckets::{CREDIT_CPU, CREDIT_LOG_BYTES, Purchase};
+use crate::buckets::{CREDIT_CPU, CREDIT_LOG_BYTES, Grant, Purchase};
+use crate::budget::Resource;
 use crate::throttle::note_time_at_leader;
 use crate::{Line, Share, log_bytes};
 
@@ -31,8 +32,6 @@ const TURN: Duration = Duration::from_millis(2);
 const LONG_CREDITS: f64 = 8.0;
 /// The head of a line looks at the purse this often.
 const NAP: Duration = Duration::from_millis(2);
-/// Work that goes through no rationed node pays off whatever its tenant owes.
-const UNRATIONED_MULTIPLE: f64 = 1e6;
 
 #[derive(Clone, Copy)]
 pub enum RequestKind {
@@ -83,10 +82,14 @@ impl Permit {
         let waiting = self.env().timeout(WAIT_MAX, self.wait_to_buy(purchase));
         if Box::pin(waiting).await.is_err() {
             let (tps, millis) = (self.share.tps.load(Relaxed), CREDIT_CPU.as_millis());
+            let is_short = self.share.grant(self.env().now(), self.caller).levels != [None; 2];
+            let rest = match is_short {
+                true => "or more than it lately did on a node that is now full; slow down",
+                false => "and there is no more to lend; slow down, or resize it",
+            };
             return Err(kv::Error::Overloaded(format!(
                 "it is using more than its share of {tps} transactions a second, each of \
-                 {millis} ms of CPU and {CREDIT_LOG_BYTES} bytes of log, and there is no more to \
-                 lend; slow down, or resize it"
+                 {millis} ms of CPU and {CREDIT_LOG_BYTES} bytes of log, {rest}"
             )));
         }
         // A leader that has begun to hand over meanwhile wants no new work.
@@ -248,12 +251,12 @@ impl Permit {
 
     fn buy_in_turn(&self, purchase: Purchase) -> bool {
         let (share, now) = (&self.share, self.env().now());
-        let multiple = share.ration(now, self.caller);
+        let grant = share.grant(now, self.caller);
         let (tps, log_bytes) = (share.tps.load(Relaxed).into(), log_bytes(share.leader.as_ref()));
         let mut buckets = share.buckets.lock();
         buckets.count_log(log_bytes);
-        buckets.fill(now, tps, multiple.unwrap_or(UNRATIONED_MULTIPLE));
-        let is_bought = buckets.buy(purchase) || multiple.is_none();
+        buckets.fill(now, tps, grant);
+        let is_bought = buckets.buy(purchase) || grant == Grant::default();
         if is_bought {
             self.count(purchase);
         }
@@ -278,12 +281,18 @@ impl Permit {
 }
 
 impl Share {
-    /// The least ration of the nodes that its work goes through.
-    fn ration(&self, now: Moment, caller: NodeId) -> Option<f64> {
+    pub(crate) fn grant(&self, now: Moment, caller: NodeId) -> Grant {
         let state = self.leader.as_ref().map(|leader| leader.state());
         let voters = state.iter().flat_map(|state| &state.members.voters);
-        let rations = self.shares.rations.read();
-        let rations = voters.chain([&caller]).filter_map(|node| rations.get(node));
-        rations.map(|ration| ration.at(now)).min_by(f64::total_cmp)
+        let limits = self.shares.limits.read();
+        let rations = voters.clone().chain([&caller]).filter_map(|node| limits.rations.get(node));
+        let level = |resource| {
+            // A gateway writes no log, and a login is no growth.
+            let nodes = voters.clone().chain((resource == Resource::Processor).then_some(&caller));
+            let budgets = nodes.filter_map(|&node| limits.budgets.get(&(node, resource)));
+            budgets.filter_map(|it| it.level(now)).reduce(f64::min).filter(|_| state.is_some())
+        };
+        let multiple = rations.map(|ration| ration.at(now)).reduce(f64::min);
+        Grant { multiple, levels: Resource::ALL.map(level) }
     }
 }

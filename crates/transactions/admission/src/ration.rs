@@ -10,7 +10,7 @@ use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 
 /// Above one, so that a tenant at its full rate can catch up after a delay.
-const MULTIPLE_MIN: f64 = 1.5;
+pub const MULTIPLE_MIN: f64 = 1.5;
 /// Nobody is rationed for the sake of a tenant that is nearly as greedy.
 const MULTIPLE_PER_MODEST: f64 = 2.0;
 const DOUBLING: Duration = Duration::from_secs(1);

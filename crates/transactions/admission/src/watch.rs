@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId, Service, ServiceId, format};
 use serde::{Deserialize, Serialize};
 
-use crate::ration::{RateLimit, Table, UsageRatio};
+use crate::budget::{Budget, Governor, Resource, Symptoms, is_swamped};
+use crate::ration::{MULTIPLE_MIN, RateLimit, Table, UsageRatio};
 use crate::{Share, Shares, log_bytes};
 
 const ROUND: Duration = Duration::from_millis(50);
@@ -48,6 +50,13 @@ struct LoadReport {
     cut_to: Option<f64>,
 }
 
+/// By the node that declared each.
+#[derive(Default)]
+pub(crate) struct Limits {
+    pub rations: BTreeMap<NodeId, RateLimit>,
+    pub budgets: BTreeMap<(NodeId, Resource), Budget>,
+}
+
 #[derive(Default)]
 pub(crate) struct Watch {
     is_running: bool,
@@ -78,13 +87,17 @@ pub(crate) struct LoadReceiver(pub Arc<Shares>);
 
 impl Service for LoadReceiver {
     fn receive(&self, from: NodeId, message: Bytes) {
-        let Ok(LoadReport { table, cut_to }) = format::decode(&message) else { return };
         let (shares, now) = (&self.0, self.0.env.now());
-        if shares.resources.is_fair {
+        if !shares.resources.is_fair {
+            return;
+        } else if Format::of(&message) == Ok(Format::TWELVE) {
+            let Ok(shortage) = format::decode(&message) else { return };
+            shares.note_shortage(from, Budget { shortage, since: now });
+        } else if let Ok(LoadReport { table, cut_to }) = format::decode(&message) {
             shares.watch.lock().heard.extend(table.map(|table| (from, (now, table))));
             cut_to.inspect(|&multiple| shares.declare(from, RateLimit { multiple, since: now }));
-            shares.rouse();
         }
+        shares.rouse();
     }
 }
 
@@ -113,8 +126,12 @@ impl Shares {
     async fn keep_watch(self: Arc<Self>) {
         let (mut quickest_commit, mut may_ration) = (COMMIT_MAX, false);
         let (mut own, mut surveyed_at) = (None, self.env.now());
+        let (mut governor, mut seen) = (Governor::default(), Symptoms::default());
+        let take_log_use = || self.gauges.get().map(|it| it.take_log_use()).unwrap_or_default();
+        take_log_use();
         loop {
-            let thread_wait = if may_ration {
+            let began = self.env.now();
+            let thread_wait = if may_ration || is_swamped(seen.commit) {
                 self.probe_threads().await
             } else {
                 self.env.sleep(ROUND).await;
@@ -140,6 +157,16 @@ impl Shares {
             may_ration = cell.and_then(Table::ration_min).is_some();
             let cut_to = cell.filter(|_| strain > 1.0).and_then(|it| self.cut(now, it, strain));
             tracing::trace!(?thread_wait, ?commit, ?cell, ?cut_to);
+            let (length, commit, log) = (now - began, commit.unwrap_or_default(), take_log_use());
+            let are_commits_slow = commit > commit_max;
+            seen = Symptoms { length, commit, are_commits_slow, thread_wait, log };
+            governor.observe(&seen);
+            // What was lent is taken back first, and a cut must be for the sake of a tenant within its rate.
+            let least = cell.and_then(Table::ration_min).filter(|_| strain > 1.0);
+            let modest = cell.and_then(|it| it.modest);
+            if cut_to <= least && modest.is_some_and(|it| it.multiple <= MULTIPLE_MIN) {
+                Resource::ALL.into_iter().for_each(|it| self.review_budget(it, &governor, &seen));
+            }
             self.lift_rations(now);
             self.tell(now, LoadReport { table: own, cut_to });
 
@@ -192,22 +219,40 @@ impl Shares {
 
     fn cut(&self, now: Moment, cell: Table, strain: f64) -> Option<f64> {
         let me = self.network.me();
-        let present = self.rations.read().get(&me).map(|ration| ration.at(now));
+        let present = self.limits.read().rations.get(&me).map(|ration| ration.at(now));
         let multiple = cell.cut(present, (1.0 / strain).clamp(KEPT_MIN, KEPT_MAX))?;
         self.declare(me, RateLimit { multiple, since: now });
         Some(multiple)
     }
 
     fn declare(&self, node: NodeId, ration: RateLimit) {
-        let mut rations = self.rations.write();
-        rations.insert(node, ration);
+        let mut limits = self.limits.write();
+        limits.rations.insert(node, ration);
+        self.is_rationed.store(true, Relaxed);
+    }
+
+    fn review_budget(&self, resource: Resource, governor: &Governor, seen: &Symptoms) {
+        let (me, now) = (self.network.me(), self.env.now());
+        let level = self.limits.read().budgets.get(&(me, resource)).and_then(|it| it.level(now));
+        let Some(shortage) = governor.cut(resource, level, seen) else { return };
+        tracing::trace!(?shortage, ?seen.log);
+        self.note_shortage(me, Budget { shortage, since: now });
+        if self.gauges.get().is_some_and(|it| it.format_in_force() >= Format::TWELVE) {
+            self.broadcast(format::encode_in(Format::TWELVE, &shortage));
+        }
+    }
+
+    fn note_shortage(&self, node: NodeId, budget: Budget) {
+        let mut limits = self.limits.write();
+        limits.budgets.insert((node, budget.shortage.resource), budget);
         self.is_rationed.store(true, Relaxed);
     }
 
     fn lift_rations(&self, now: Moment) {
-        let mut rations = self.rations.write();
+        let Limits { rations, budgets } = &mut *self.limits.write();
         rations.retain(|_, ration| !ration.has_lapsed(now) && self.pool.is_crowded());
-        self.is_rationed.store(!rations.is_empty(), Relaxed);
+        budgets.retain(|_, budget| budget.level(now).is_some() && self.pool.is_crowded());
+        self.is_rationed.store(!rations.is_empty() || !budgets.is_empty(), Relaxed);
     }
 
     fn tell(&self, now: Moment, word: LoadReport) {
@@ -220,10 +265,14 @@ impl Shares {
         };
         if word.cut_to.is_some() || word.table.is_some_and(is_news) {
             *told = word.table.map(|table| (now, table));
-            let message = Bytes::from(format::encode(&word));
-            for node in self.network.linked().iter().filter(|it| it.id != self.network.me()) {
-                self.network.send(node.id, ServiceId::Share, message.clone());
-            }
+            self.broadcast(format::encode(&word));
+        }
+    }
+
+    fn broadcast(&self, message: Vec<u8>) {
+        let message = Bytes::from(message);
+        for node in self.network.linked().iter().filter(|it| it.id != self.network.me()) {
+            self.network.send(node.id, ServiceId::Share, message.clone());
         }
     }
 }
@@ -237,11 +286,12 @@ impl Share {
         let (tps, log_bytes) = (self.tps.load(Relaxed).into(), log_bytes(self.leader.as_ref()));
         let credits_used = self.credits_used.swap(0, Relaxed) as f64 / 100.0;
         let is_rationed = shares.is_rationed.load(Relaxed);
+        let is_short = is_rationed && self.grant(now, shares.network.me()).levels != [None; 2];
         let mut buckets = self.buckets.lock();
         buckets.count_log(log_bytes);
         if !is_rationed {
             buckets.forgive();
         }
-        (buckets.survey(now, seconds, tps, credits_used), buckets.used_at)
+        (buckets.survey(now, seconds, tps, credits_used, is_short), buckets.used_at)
     }
 }

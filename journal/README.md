@@ -165,6 +165,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One load over thousands of tenants](thousands-of-busy-tenants.md)
 - [Why the tenants that run orders were over the limit](orders-and-round-trips.md)
 - [What binds the fleet across a network](what-binds-across-a-network.md)
+- [Where the time goes](where-the-time-goes.md), at the full count and rate
 
 ## How it is tested and measured
 - [A measure for the fewest nodes](larkspur-measure.md)

@@ -3,3 +3,48 @@
 ## The question
 Where does a transaction's time go at Larkspur's full count and rate, 9,000 tenants at 60,000 tps, and what gives way first beyond it?
 It needs one machine of 32 cores that does nothing else.
+
+    rookery-bench fleet larkspur --part time --nodes-min 9 --rate 60000 --seconds 20 --seed 11
+
+**This is not the full size in data.** The large tenants hold 3 GiB together, and not 400 GB each; no machine that we have holds that. Nine nodes of two cores are the most that
+leave the clients and the network enough. The machine is virtual, and the build is the quick one, without the shipped build's profile and link-time optimisation. Each column is one trial of 20 s.
+
+## The first table: f9d6093e
+*The limit* of a request counts only what no design without leases avoids: a read is the client's round trip and one to a follower; a payment is four of the client's, one to a follower before its first answer,
+and one with a flush for its commit. A round trip is 1 ms, and a flush 2. The harness adds about 1 ms to every figure: 0.7 before it sends, and a round trip that is nearer 1.2.
+
+| | limit | 9,000 tps | 36,000 | 36,000, another seed | 45,000 | 60,000 | PostgreSQL, 36,000 | PostgreSQL, 45,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| tenants over 50 ms | 0 | 0 | 0 | 212 | all 309 | all 339 | 0 | 207 |
+| a read, ms: p50, p90, p99 | 2 | 4.2, 5.5, 7.3 | 6.7, 9.7, 14 | 11, 17, 34 | 462, 1,014, missed | 23, 689, 1,016 | 2.4, 3.1, 5.2 | 2.7, 5.4, 59 |
+| a payment | 8 | 16, 18, 21 | 23, 30, 37 | 35, 47, 69 | 422, 1,050, 1,072 | 59, 711, 1,054 | 21, 25, 35 | 26, 46, 129 |
+| a tenant that wakes | | 34, 47, 52 | 47, 59, 69 | | 110, 158, 222 | 89, 129, 178 | 57, 90, 137 | 97, 195, 348 |
+| **a payment's stages, typical / slowest 1%** | | | | | | | | |
+| waiting for a connection | 0 | 0.7 / 1.7 | 0.7 / 2.2 | 0.9 / 27 | 367 / over 655 | 6.7 / over 655 | 0.7 / 1.8 | 0.8 / 118 |
+| BEGIN | 1 | 1.4 / 1.8 | 1.5 / 2.5 | 2.2 / 3.8 | 4.6 / 6.3 | 3.1 / 4.0 | 1.6 / 4.1 | 1.9 / 4.8 |
+| UPDATE | 2 | 3.6 / 5.6 | 6.0 / 12 | 9.9 / 17 | 19 / 27 | 16 / 21 | 1.7 / 3.9 | 2.0 / 5.1 |
+| INSERT | 1 | 3.5 / 6.0 | 5.8 / 11 | 9.9 / 17 | 19 / 26 | 16 / 20 | 1.7 / 4.6 | 2.1 / 9.8 |
+| COMMIT | 4 | 6.7 / 8.2 | 8.6 / 13 | | 20 / 26 | 18 / 22 | 15 / 30 | 19 / 60 |
+| **the median node's cores, %** | | | | | | | | |
+| computing | | 31 | 57 | 64 | 72 | 75 | 41 | 53 |
+| in the kernel, mostly sending | | 6 | 11 | 13 | 14 | 14 | 23 | 28 |
+| stolen by the host | | 0 | 0 | 1 | 4 | 0 | 0 | 0 |
+| waiting | | 62 | 32 | 22 | 10 | 10 | 36 | 20 |
+| its disk's flushes, of 500 a second | | 406 | 386 | 348 | 299 | 318 | 367 | 321 |
+| **a node's p99, ms: median, worst** | | 20, 21 | 34, 37 | | missed | 983, missed | 29, 36 | 70, 263 |
+
+Setting the fleet up took 59 to 68 s: 23 to create the tenants, 22 to fill the large ones, and the rest for the others and for compactions. Auditing it took 4 to 10. Every answer was right.
+
+## What it says
+- **60,000 tps do not fit on nine such nodes, and at this size the quick build has no lead over PostgreSQL.** Both pass 36,000 and fail 45,000.
+- **Requests mostly wait, and for a follower.** BEGIN stays at its node, and the other stages cross to a follower. The difference is 2.1 ms at 37% busy, 4.5 at 68%, 7.7 at 77% and 14 at 86%, where the wire takes 1.
+  A crossing queues behind sessions at both ends, and a payment has three. So the first thing to change is how nodes coordinate, and not how much they compute.
+- **The long tail is the pool.** A pool holds 30 ms of traffic. Once a crossing takes about 8 ms it runs dry, and the slowest requests spend most of their time waiting for a connection, with a fifth of the cores idle.
+- **Why the last were last.** In the trial that passed, 127 of the lasting tenants' 161 late transactions were at one node, and one second had 136 of all 246: a stall, whose cause was not traced. A third of all late ones were of tenants that wake, whose login takes 36 ms.
+  At 60,000 the nodes that led most (8,000 tps against 5,600) were latest.
+- **The processor's work is spread thin.** A transaction takes about 750 µs at 9,000 tps, 340 at 36,000 and 270 at 60,000. At 36,000 a statement's execution is 22% of it (reads of the store 7.5), the task that drives the replicas 17%,
+  sessions and their sockets about 20%, links 4% and the log's thread 4%. The largest single function is `memmove`, with 5%.
+
+## Wrong guesses
+- *That nine nodes cost more than three, since an envelope is shared by fewer tenants.* Three nodes at the same 4,000 tps each were busier (86%), and failed. Links fell from 10% of the work at 9,000 tps to 4% at 36,000.
+- *That one run would do.* The same rate passed with one seed and failed with the next, a few minutes later, when a transaction took 13% more processor time. The second was being profiled.

@@ -145,7 +145,7 @@ impl Node {
     /// Passes over attempts that fail late enough for either end to have timed out. A machine that
     /// stalls for a second causes those, and a node then dials again too.
     #[track_caller]
-    fn in_time<T>(&self, attempt: impl AsyncFn() -> io::Result<T>) -> io::Result<T> {
+    fn in_time<T, E>(&self, attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
         let mut outcome = None;
         eventually(|| {
             let began = Instant::now();
@@ -706,8 +706,8 @@ fn a_node_of_another_cell_is_dialled_when_called_and_is_near_only_while_kept() {
     assert_eq!(one.call(2, "hello"), Err(CallError::NotSent));
 
     one.network.introduce(&contact);
-    let call = one.network.call(NodeId(2), Backend, "hello".into());
-    assert_eq!(one.runtime.block_on(call), Ok("hello".into()));
+    let call = async || one.network.call(NodeId(2), Backend, "hello".into()).await;
+    assert_eq!(one.in_time(call), Ok("hello".into()));
     one.await_links(&[1]);
 
     one.network.keep(&[contact]);
@@ -751,7 +751,7 @@ fn the_node_that_has_taken_the_address_of_another_cells_contact_is_found() {
     other.network.settle(CellId(2), &[]);
     let successor = other.network.info.read().clone();
     let former = NodeInfo { id: NodeId(2), ..successor.clone() };
-    let find = |node| one.runtime.block_on(one.network.successor_of(node));
+    let find = |node| one.in_time(async || one.network.successor_of(node).await.ok_or(())).ok();
     assert_eq!(find(&successor), None);
     assert_eq!(find(&former).as_ref(), Some(&successor));
 }

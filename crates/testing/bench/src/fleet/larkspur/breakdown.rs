@@ -202,7 +202,7 @@ impl fmt::Display for Breakdown {
         requests.iter().try_for_each(|it| write!(f, "\n      {it}"))?;
         let mut row = |name: &str, of: fn(&Node) -> f64| {
             write!(f, "\n      {name:<10}")?;
-            nodes.iter().try_for_each(|node| write!(f, "{:>6.0}", of(node)))
+            nodes.iter().try_for_each(|node| write!(f, "{:>7.0}", of(node)))
         };
         row("tps led", |it| it.tps as f64)?;
         row("p99, ms", |it| it.p99_ms)?;

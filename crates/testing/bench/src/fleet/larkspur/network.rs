@@ -28,10 +28,10 @@ const PACKET_BYTES_MAX: usize = 9000;
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const DEVICE: &str = "delay";
-const PROBE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 254);
+const PROBE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 254);
 
 pub fn address_of(node: usize) -> IpAddr {
-    Ipv4Addr::new(10, 77, 0, node as u8 + 1).into()
+    Ipv4Addr::new(10, 200, 0, node as u8 + 1).into()
 }
 
 /// Takes over this network namespace, with a thread on each of the cores, until the process ends.
@@ -51,7 +51,7 @@ pub fn start(nodes: usize, cores: &[usize]) -> Result<()> {
         ip(&format!("address add {address}/32 dev {DEVICE}"))?;
     }
     // What is sent goes to the device, though its address is local. What comes back is delivered.
-    ip(&format!("route add 10.77.0.0/24 dev {DEVICE} src {PROBE_ADDRESS} table 77"))?;
+    ip(&format!("route add 10.200.0.0/24 dev {DEVICE} src {PROBE_ADDRESS} table 77"))?;
     ip("rule add preference 10 iif lo lookup 77")?;
     ip("rule add preference 20 lookup local")?;
     ip("rule delete preference 0")?;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, format};
 use rookery_storage::{
-    self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, SortedFile, Store, StoreBatch,
-    StoreWrite,
+    self as storage, Entry, GroupId, Log, LogWrite, Order, Owner, Reach, SortedFile, Store,
+    StoreBatch, StoreWrite,
 };
 use serde_bytes::ByteBuf;
 
@@ -18,7 +18,7 @@ use crate::record::{Record, Standing};
 use crate::recovery::set_aside::set_aside;
 use crate::rows::apply::Applier;
 use crate::rows::state::{Generation, Prefix, decode};
-use crate::{Command, Members, State, Timestamp, View};
+use crate::{Command, CopiedFiles, Members, State, Timestamp, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -53,6 +53,7 @@ pub(crate) enum Work {
         purpose: Purpose,
     },
     Install(Box<Installation>),
+    Adopt(PartitionId, Box<CopiedFiles>),
     /// Replicas as they are, and the members that each is to go on with.
     Salvage(Vec<(PartitionId, Record, Members)>),
     SetAside(PartitionId, Box<Record>),
@@ -81,6 +82,12 @@ pub(crate) enum Outcome {
     ChunkRead {
         partition: PartitionId,
         chunk: Box<Chunk>,
+        to: NodeId,
+    },
+    /// The snapshot has no chunks.
+    InFiles {
+        partition: PartitionId,
+        index: u64,
         to: NodeId,
     },
     Installed(PartitionId, Option<Box<State>>, Intake),
@@ -206,6 +213,11 @@ impl Job {
                 let entries = log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?;
                 Outcome::EntriesRead(partition, entries.unwrap_or_default())
             }
+            Work::ReadChunk { view, start, to, .. }
+                if start.is_empty() && store.has_own_files(Owner(view.partition.0)) =>
+            {
+                Outcome::InFiles { partition: view.partition, index: view.state.applied.index, to }
+            }
             Work::ReadChunk { view, start, to, .. } => {
                 let chunk = Box::new(read_chunk(&view, start)?);
                 Outcome::ChunkRead { partition: view.partition, chunk, to }
@@ -216,6 +228,10 @@ impl Job {
                 outcome => outcome?,
             },
             Work::Install(installation) => install(*installation, store)?,
+            Work::Adopt(partition, files) => {
+                store.adopt(files.rows)?;
+                Outcome::Installed(partition, Some(files.state.into()), Intake::default())
+            }
         }))
     }
 }

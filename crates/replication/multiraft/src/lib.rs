@@ -55,7 +55,7 @@ pub use recovery::survey::{
 pub use recovery::unproved::UnprovedStarts;
 pub use repartition::lookahead::Lookahead;
 pub use repartition::shadow::{ShadowStep, Shadowing};
-pub use replica::IDLE_AFTER;
+pub use replica::{CopiedFiles, FilesWanted, IDLE_AFTER, Offered};
 pub use rows::command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use rows::state::State;
 pub use rows::timestamp::Timestamp;

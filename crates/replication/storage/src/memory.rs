@@ -5,6 +5,7 @@
 //! `after_power_loss` on the store. Both return a new disk, so a job left over from before the
 //! crash cannot write to it.
 
+mod bundle;
 mod log;
 mod store;
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use crate::{Result, TemporaryFile};
+use crate::{Bundle, Export, Result, Staged, TemporaryFile};
 
 /// Lays a patch over a value or over an earlier patch. It must be associative.
 pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
@@ -59,6 +59,24 @@ pub trait Store: Send + Sync + 'static {
     fn ingest(&self, _file: SortedFile) -> Result<()> {
         Ok(())
     }
+
+    /// Large owners may have files of their own from now on, and send them. Builds before format 12 cannot open such a store.
+    fn allow_own_files(&self);
+
+    /// Whether the owner has files of its own, and enough rows for those to be worth sending.
+    fn has_own_files(&self, owner: Owner) -> bool;
+
+    /// Flushes the store, and pins those files. `None` if the owner has none.
+    fn export(&self, owner: Owner) -> Result<Option<Export>>;
+
+    /// For the files of another store's export.
+    fn new_bundle(&self) -> Result<Arc<dyn Bundle>>;
+
+    /// Puts rows that this store has staged in place of all their owner's. That counts as one batch.
+    fn adopt(&self, rows: Staged) -> Result<()>;
+
+    /// For an error that was met in one of its exports.
+    fn report_damage(&self, _error: crate::Error) {}
 
     /// The store as it is now. Taking one is cheap; keeping one pins old versions.
     fn snapshot(&self) -> Arc<dyn Snapshot>;

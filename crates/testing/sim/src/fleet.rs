@@ -36,6 +36,8 @@ pub struct Fleet {
     pub check_interval: OnceLock<Duration>,
     /// Has them keep so many idle replicas in memory. Otherwise memory is always short.
     pub loaded_replicas_max: OnceLock<usize>,
+    /// Has them send a replica with so many rows as files. Otherwise all are sent in chunks.
+    pub large_rows_min: OnceLock<usize>,
     machines: Vec<Mutex<Machine>>,
 }
 
@@ -111,6 +113,7 @@ impl Fleet {
             redundancy: Arc::default(),
             check_interval: OnceLock::new(),
             loaded_replicas_max: OnceLock::new(),
+            large_rows_min: OnceLock::new(),
             machines,
         })
     }
@@ -284,6 +287,7 @@ impl Fleet {
         machine.kept =
             if origin == DiskOrigin::Proved { machine.found } else { machine.kept.voided() };
         let loaded_replicas_max = self.loaded_replicas_max.get().copied().unwrap_or(0);
+        self.large_rows_min.get().inspect(|&&rows| store.set_large_from(rows));
         let hardware = Hardware {
             env: process.clone(),
             network,

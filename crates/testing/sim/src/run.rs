@@ -51,6 +51,9 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
     if seed % 1000 >= 650 {
         crowd.fleet.loaded_replicas_max.get_or_init(|| world.dice.pick(&[2, 1000, 1000]));
     }
+    if has_files(seed) {
+        crowd.fleet.large_rows_min.get_or_init(|| world.dice.pick(&[1, 1, 12]));
+    }
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let (timer, life) = (crowd.fleet.outside.clone(), live(crowd.clone()));
         let lived = world.block_on(&outside, async move { timer.timeout(LIFE_MAX, life).await });
@@ -84,6 +87,11 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
         (difference, failure) => failure.or(difference.map(String::from)),
     };
     Report { failure, fingerprint, simulated, counts, trace: trace.lines.unwrap_or_default() }
+}
+
+/// Whether replicas travel as files under this seed.
+pub(crate) fn has_files(seed: u64) -> bool {
+    seed % 1000 >= 750
 }
 
 pub(crate) fn populate(world: &Arc<World>, scenario: Scenario) -> (Arc<Process>, Arc<Crowd>) {

@@ -51,6 +51,13 @@ fn nodes_that_keep_idle_replicas_in_memory_survive_faults() {
     sweep(Workload::Sql, 700..706);
 }
 
+#[test]
+fn replicas_that_travel_as_files_survive_faults() {
+    sweep(Workload::Kv, 750..780);
+    sweep(Workload::Split, 750..760);
+    sweep(Workload::Churn, 750..754);
+}
+
 /// A story has the case itself, since a change of schedule will have lost it from these.
 #[test]
 fn the_seeds_pass_in_which_a_node_once_panicked_over_a_snapshot() {

@@ -112,6 +112,7 @@ async fn tick(cluster: Arc<Cluster>) {
                 leader.tend_sequences(now, is_short);
             }
             cluster.consistency.expire(now);
+            cluster.files.expire(now, cluster.room());
             cluster.former_leaders.lock().retain(|_, leaders| {
                 leaders.retain(|leader| leader.strong_count() > 0);
                 !leaders.is_empty()
@@ -188,6 +189,7 @@ impl Cluster {
             Effect::Elsewhere { partition, leader } => {
                 self.answer_waiters(partition, &Found::Elsewhere(leader))
             }
+            Effect::CopyFiles { partition } => self.copy_files(partition),
             Effect::Gone { partition } => self.answer_waiters(partition, &Found::Gone),
         }
     }

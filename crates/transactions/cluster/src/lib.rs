@@ -10,6 +10,7 @@
 mod consistency;
 mod dispatch;
 mod driver;
+mod files;
 mod held_logs;
 mod idle;
 mod pace;
@@ -87,6 +88,7 @@ pub struct Cluster {
     routes: router::Routes,
     call_lost: Notify,
     pace: Arc<CopyThrottle>,
+    files: files::Files,
     archiving: held_logs::Archiving,
     consistency: consistency::Consistency,
     latencies: Arc<LatencyCounter>,
@@ -132,6 +134,7 @@ impl Cluster {
             routes: router::Routes::default(),
             call_lost: Notify::new(),
             pace: Arc::default(),
+            files: Default::default(),
             archiving: Default::default(),
             consistency: Default::default(),
             latencies: Arc::default(),
@@ -151,6 +154,7 @@ impl Cluster {
         let host = (origin, loaded_max);
         cluster.env.spawn(driver::run(cluster.clone(), disk, host, event_queue, question_queue));
         cluster.network.serve(ServiceId::Room, Arc::new(room::Listener(cluster.disks.clone())));
+        cluster.network.serve(ServiceId::Files, Arc::new(files::Sender(cluster.clone())));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
         let checks = Arc::new(consistency::Services(cluster.clone()));
         cluster.serve(ServiceId::Consistency, checks.clone());
@@ -203,6 +207,9 @@ impl Cluster {
 
     pub fn take_up_format(&self, format: Format) {
         self.format.fetch_max(format.0, Ordering::Relaxed);
+        if format >= Format::TWELVE {
+            self.disk.store.allow_own_files();
+        }
     }
 
     /// On this node's disk, if that is known.

@@ -37,7 +37,8 @@ use crate::recovery::quarantines::{Digest, Quarantine, Returns};
 use crate::recovery::rejoin::{DiskOrigin, PeerReports, Rejoin, Trust};
 use crate::replica::{DOZE, Replica};
 use crate::{
-    Done, Envelope, Goal, Job, Members, Position, StartupScan, State, UnprovedStarts, View,
+    CopiedFiles, Done, Envelope, FilesWanted, Goal, Job, Members, Position, StartupScan, State,
+    UnprovedStarts, View,
 };
 use aside::Aside;
 pub use aside::Disposal;
@@ -160,6 +161,14 @@ pub enum Event {
     HoldLogs(bool),
     /// How far each of these has been.
     Archived(Vec<(PartitionId, u64)>),
+    /// See [`Effect::CopyFiles`].
+    Files {
+        partition: PartitionId,
+        files: Box<CopiedFiles>,
+    },
+    ShortOfRoomForFiles {
+        partition: PartitionId,
+    },
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
 }
@@ -171,6 +180,10 @@ pub enum Effect {
     },
     /// Run the job, and pass its result back as [`Event::Done`].
     Run(Job),
+    /// Copy files for as long as there are [`Host::files_wanted`], and pass them back as [`Event::Files`]. It is repeated.
+    CopyFiles {
+        partition: PartitionId,
+    },
     /// This node now serves the partition, whose store is at `state` until it proposes something.
     Leading {
         partition: PartitionId,
@@ -439,6 +452,10 @@ impl Host {
             Event::UnprovedStarts(starts) => self.rejoin.unproved_starts.take_over(starts),
             Event::HoldLogs(holds) => self.holds_logs = holds,
             Event::Archived(indexes) => self.note_archived(indexes),
+            Event::Files { partition, files } => {
+                self.with(partition, |it, _| it.receive_files(files))
+            }
+            Event::ShortOfRoomForFiles { partition } => self.make_room_for_snapshot(partition),
             Event::Retire => self.retiring = true,
         }
     }
@@ -613,6 +630,11 @@ impl Host {
     pub fn applied(&self, partition: PartitionId) -> Option<u64> {
         let Slot::Loaded(replica) = self.slots.get(&partition)? else { return None };
         Some(replica.applied_index())
+    }
+
+    pub fn files_wanted(&self, partition: PartitionId) -> Option<FilesWanted> {
+        let Slot::Loaded(replica) = self.slots.get(&partition)? else { return None };
+        replica.files_wanted(&self.out)
     }
 
     /// Whether `node` could take over at once a partition that this node leads, and waste no copy.
@@ -792,6 +814,9 @@ impl Host {
                 let bytes = chunk.size_bytes();
                 let message = Message::Replica(partition, ReplicaMessage::Chunk(chunk));
                 self.out.send_sized(to, message, bytes);
+            }
+            Outcome::InFiles { partition, index, to } => {
+                self.out.send(to, Message::Replica(partition, ReplicaMessage::InFiles { index }));
             }
             Outcome::Installed(partition, state, intake) => {
                 self.untruncated.insert(partition);

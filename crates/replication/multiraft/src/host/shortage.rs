@@ -99,7 +99,7 @@ impl Host {
 
     /// Erases a replica whose rows are in the way of their successors. Its leader then invites it again,
     /// and it recalls what it had promised (R6).
-    fn make_room_for_snapshot(&mut self, partition: PartitionId) {
+    pub(super) fn make_room_for_snapshot(&mut self, partition: PartitionId) {
         if let Some(Slot::Loaded(replica)) = self.slots.get(&partition)
             && replica.is_in_the_way(&self.out)
             && !self.is_being_set_aside(partition)

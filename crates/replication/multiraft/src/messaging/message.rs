@@ -193,6 +193,10 @@ pub(crate) enum ReplicaMessage {
     Withdrawn {
         index: u64,
     },
+    /// From format 12. In place of its first chunk: the snapshot at `index` is to be copied as files.
+    InFiles {
+        index: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rookery_storage::{Entry, GroupId, LogWrite};
 
+pub use self::transfer::files::{CopiedFiles, FilesWanted, Offered};
 use crate::job::{Application, READ_BYTES_MAX, Work};
 use crate::members::{MemberChange, Swap};
 use crate::messaging::message::{Message, RaftMessage, ReplicaMessage};
@@ -233,6 +234,7 @@ impl Replica {
             ReplicaMessage::Chunk(chunk) => self.receive_chunk(from, chunk),
             ReplicaMessage::Taking { index } => drop(self.renew_offer(from, index, out)),
             ReplicaMessage::Withdrawn { index } => self.offer_withdrawn(from, index),
+            ReplicaMessage::InFiles { index } => self.hear_of_files(from, index, out),
         }
     }
 

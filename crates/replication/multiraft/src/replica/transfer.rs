@@ -6,9 +6,12 @@
 //! From then until the store has flushed, it is *switching*, and deaf to Raft.
 //! A follower that has no room for both generations gives up the old one, and begins again as a new replica.
 //! All but the start of a large snapshot is written to sorted files, which the store ingests.
+//! But a replica that has files of its own is copied as those, and not in chunks (`files.rs`).
 //!
 //! A node's snapshots take turns, so a follower may wait long between chunks. It says so meanwhile, and
 //! the leader keeps its offer, and the log that follows it.
+
+pub(super) mod files;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,7 +28,7 @@ use super::Replica;
 use crate::job::{Installation, Intake, Purpose, Work};
 use crate::messaging::message::{Chunk, ReplicaMessage};
 use crate::outside::ReplicaContext;
-use crate::{Position, State, View};
+use crate::{Effect, Position, State, View};
 
 const FETCH_RETRY: Duration = Duration::from_secs(1);
 /// Either side gives a transfer up after this long without progress, and it starts again.
@@ -46,6 +49,8 @@ pub(super) struct Offer {
 pub(super) struct Incoming {
     /// Raft's description of the snapshot, which Raft sees only once the rows are durable.
     offer: eraftpb::Message,
+    /// As the leader knows it. Files may be of a later entry.
+    offered_index: u64,
     start: ByteBuf,
     step: Step,
     intake: Intake,
@@ -56,9 +61,14 @@ pub(super) struct Incoming {
 
 enum Step {
     Queued,
-    Fetching { since: Moment },
+    Fetching {
+        since: Moment,
+    },
     Received(Box<Chunk>),
     Writing,
+    /// The shell is at work on files.
+    Copying,
+    Copied(Box<files::CopiedFiles>),
     Switching,
 }
 
@@ -159,7 +169,7 @@ impl Replica {
                 Some(former) if former.index() >= snapshot.index => return,
                 // The later offer has taken its place at the leader, and takes its turn here.
                 Some(Incoming { step: Step::Queued, .. }) => {}
-                Some(Incoming { step: Step::Fetching { .. }, .. }) => {
+                Some(Incoming { step: Step::Fetching { .. } | Step::Copying, .. }) => {
                     out.fetch_queue.push_back(self.partition)
                 }
                 Some(_) => return,
@@ -167,6 +177,7 @@ impl Replica {
             let (start, step, progressed_at, told_at) =
                 (ByteBuf::new(), Step::Queued, out.now, out.now);
             self.incoming = Some(Box::new(Incoming {
+                offered_index: snapshot.index,
                 offer,
                 start,
                 step,
@@ -197,7 +208,7 @@ impl Replica {
         let listed = incoming.offer.get_snapshot().get_metadata().get_conf_state();
         let lists = [&listed.voters, &listed.voters_outgoing, &listed.learners];
         let mut others = lists.into_iter().flatten().filter(|&&it| it != out.me.0);
-        matches!(incoming.step, Step::Fetching { .. })
+        matches!(incoming.step, Step::Fetching { .. } | Step::Copying)
             && self.needs(&incoming.offer)
             && (self.stored_bytes() >= IN_THE_WAY_BYTES_MIN || self.state.is_staging())
             && others.all(|&it| out.is_alive(NodeId(it)))
@@ -219,7 +230,8 @@ impl Replica {
 
     /// Whether a chunk for this replica is on the network or in memory.
     pub fn holds_chunk(&self) -> bool {
-        self.incoming.as_ref().is_some_and(|it| !matches!(it.step, Step::Queued | Step::Switching))
+        let step = self.incoming.as_ref().map(|it| &it.step);
+        matches!(step, Some(Step::Fetching { .. } | Step::Received(_) | Step::Writing))
     }
 
     pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: Box<Chunk>) {
@@ -235,7 +247,7 @@ impl Replica {
     /// Gives up its place at once. A chunk that has come is written first, and the next is then refused too.
     pub(super) fn offer_withdrawn(&mut self, from: NodeId, index: u64) {
         self.incoming.take_if(|it| {
-            matches!(it.step, Step::Queued | Step::Fetching { .. })
+            matches!(it.step, Step::Queued | Step::Fetching { .. } | Step::Copying)
                 && (from.0, index) == (it.offer.from, it.index())
         });
     }
@@ -266,6 +278,7 @@ impl Replica {
                 })));
                 step
             }
+            Step::Copied(files) => self.adopt_files(&mut incoming.offer, files, out),
             step => step,
         };
         self.incoming = Some(incoming);
@@ -322,7 +335,10 @@ impl Replica {
             && out.now - incoming.told_at >= FETCH_RETRY
         {
             incoming.told_at = out.now;
-            let (leader, index) = (NodeId(incoming.offer.from), incoming.index());
+            if let Step::Copying = incoming.step {
+                out.effects.push(Effect::CopyFiles { partition: self.partition });
+            }
+            let (leader, index) = (NodeId(incoming.offer.from), incoming.offered_index);
             self.send(leader, ReplicaMessage::Taking { index }, out);
         }
         self.tick_offer(out);

@@ -61,6 +61,12 @@ impl Pacer {
         pace.bytes_per_second = is_paced.then(|| BYTES_PER_SECOND_MIN << waiting_files);
     }
 
+    /// For other work that rewrites files. It goes at the greatest pace of a compaction, or freely if those do.
+    pub fn pause_after(&self, bytes: u64) -> Duration {
+        let rate = self.0.lock().bytes_per_second.map(|_| BYTES_PER_SECOND_MIN << DOUBLINGS_MAX);
+        rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate as f64))
+    }
+
     /// How long the next step must wait.
     fn book_step(&self, now: Instant) -> Duration {
         let mut pace = self.0.lock();

@@ -31,6 +31,7 @@ const COMPACTION_BYTES_MAX: u64 = 1 << 30;
 /// Between measurements, of a disk that is nearly full and of one that is ample.
 const MEASURING_PAUSE: RangeInclusive<Duration> =
     Duration::from_millis(20)..=Duration::from_millis(250);
+const SEPARATING_RETRY: Duration = Duration::from_secs(10);
 /// After measuring or compacting, it rests at least so many times as long as that took.
 const REST_FACTOR: u32 = 10;
 
@@ -107,6 +108,7 @@ impl Reserve {
         std::thread::scope(|scope| {
             scope.spawn(|| self.keep_tidy());
             scope.spawn(|| self.keep_shredding());
+            scope.spawn(|| self.keep_separating());
             loop {
                 let began = Instant::now();
                 let (least, most) = MEASURING_PAUSE.into_inner();
@@ -138,10 +140,33 @@ impl Reserve {
         tables.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
     }
 
+    /// It looks for large owners whenever the files that they share have grown.
+    fn keep_separating(&self) {
+        super::pacing::lower_priority();
+        let mut least_bytes = 0;
+        loop {
+            std::thread::sleep(*MEASURING_PAUSE.end());
+            let (began, (bytes, step_bytes)) = (Instant::now(), self.store.shared_bytes());
+            least_bytes = least_bytes.min(bytes);
+            if bytes - least_bytes < step_bytes {
+                continue;
+            }
+            match self.store.separate_large() {
+                Ok(false) => least_bytes = bytes,
+                outcome => {
+                    if let Err(error) = outcome {
+                        tracing::warn!(%error, "cannot give a large replica files of its own");
+                    }
+                    std::thread::sleep(SEPARATING_RETRY.max(began.elapsed()));
+                }
+            }
+        }
+    }
+
     fn keep_shredding(&self) {
         loop {
             let began = Instant::now();
-            if let Err(error) = self.shred() {
+            if let Err(error) = self.store.drop_retired().and_then(|()| self.shred()) {
                 tracing::warn!(%error, "purged rows are still in some files");
             }
             std::thread::sleep(reclaim::DELAY.max(began.elapsed() * REST_FACTOR));

@@ -22,7 +22,7 @@ use quick_cache::{DefaultHashBuilder, Weighter};
 use rookery_runtime::panic::{Mutex, MutexGuard};
 
 use super::absent::AbsentKeys;
-use crate::{Merge, StoreBatch, StoreWrite};
+use crate::{Merge, Owner, StoreBatch, StoreWrite};
 
 const SHARDS_MAX: u64 = 256;
 /// Smaller shards would hold so few large rows that some overflowed by chance.
@@ -208,6 +208,11 @@ impl RowCache {
         }
         rows.remove(key);
         None
+    }
+
+    /// K3.
+    pub fn note_erasure(&self, owner: Owner) {
+        self.erased_by(&owner.keys().start).store(self.under_way().0, SeqCst);
     }
 
     fn erased_by(&self, key: &[u8]) -> &AtomicU64 {

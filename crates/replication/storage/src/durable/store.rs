@@ -1,7 +1,7 @@
 //! The [`Store`] on RocksDB.
 //!
-//! S1. RocksDB's own log is off. There is one column family, a batch lies in one memtable, and
-//!     memtables are flushed in order, so a crash keeps a prefix of whole batches.
+//! S1. RocksDB's own log is off. A batch is never divided between flushes (`families.rs`), and
+//!     those take effect in order, so a crash keeps a prefix of whole batches.
 //! S2. With any batch comes the *stamp*: how many writes the log had finished by then. It is
 //!     kept under a key beyond all of the callers', which no scan shows. As the first key, it would
 //!     make every flushed file of a bulk load overlap all that was loaded before.
@@ -10,7 +10,12 @@
 //! S4. A store that is known to be damaged is never compacted, in this run or a later one. RocksDB takes
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
+mod bundle;
+pub(crate) mod families;
+#[cfg(test)]
+mod file_tests;
 pub(crate) mod ingestion;
+mod separation;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -24,14 +29,16 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rocksdb::{
     BottommostLevelCompaction, Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch,
     WriteOptions,
 };
 
+use self::families::{Families, Family, Routes, Unrouted};
+use self::separation::Separation;
 use self::snapshot::{Admission, DurableSnapshot};
-use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, cache_bytes, divide_cache, tuning};
+use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, Tuning, cache_bytes, divide_cache};
 use super::gaps::Gaps;
 use super::pacing::{self, Intake, Pacer};
 use super::reclaim::{self, Reclaimer};
@@ -41,13 +48,19 @@ use super::shred::Backlog;
 use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
+use crate::files::StagedRows;
 use crate::{
-    Error, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile, Visit,
+    Bundle, Error, Export, Owner, Reach, Result, Room, Snapshot, Staged, Store, StoreBatch,
+    StoreWrite, TemporaryFile, Visit,
 };
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
 /// Beside RocksDB's own files. It says what was found (S4).
 const DAMAGE_FILE: &str = "damage";
+/// Of files and folders there that end with the run.
+const DRAFT_PREFIX: &str = "ingesting-";
+/// A family that has shrunk to this part of a memtable is sent as rows, which then need none.
+const MEMTABLE_BYTES_PER_SENT_BYTE: u64 = 4;
 
 /// About what it costs to wake a thread and to be woken by it.
 const QUICK_READ_MAX: Duration = Duration::from_micros(60);
@@ -62,6 +75,10 @@ pub struct DurableStore {
     progress: Arc<Progress>,
     /// Held for the whole of a write (K1).
     writer: Mutex<Writer>,
+    slice_ended: Condvar,
+    /// Whether large owners may have their own.
+    has_files: AtomicBool,
+    disk: Arc<Disk>,
     written_bytes: AtomicU64,
     pacer: Pacer,
     has_deleted: AtomicBool,
@@ -79,10 +96,11 @@ struct Writer {
     stamp: u64,
     /// Rows that the cache wants. That may take the disk, so it is left to a write that may wait.
     to_fetch: Vec<Vec<u8>>,
+    separation: Option<Separation>,
 }
 
 struct Shared {
-    db: DB,
+    families: Arc<Families>,
     rows: RowCache,
     gaps: Gaps,
     admission: Mutex<Admission>,
@@ -106,8 +124,8 @@ impl Shared {
     }
 
     /// A reader can only fail its own statement, so the scrubber is told as well.
-    fn check<T>(&self, read: std::result::Result<T, rocksdb::Error>) -> Result<T> {
-        read.map_err(Error::from).inspect_err(|error| {
+    fn check<T>(&self, read: std::result::Result<T, impl Into<Error>>) -> Result<T> {
+        read.map_err(Into::into).inspect_err(|error| {
             if let Error::Damaged(_) = error {
                 _ = self.damage.try_send(error.clone());
             }
@@ -130,26 +148,25 @@ impl DurableStore {
         super::manifest::check(directory)?;
         let (row_bytes, block_bytes) = divide_cache(cache_bytes(options));
         let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
-        let mut tuning = tuning(options, &blocks)?;
-        tuning.create_if_missing(create);
-        let has_compaction_lacked_room = super::no_room::forget_failures(&mut tuning);
         let pacer = Pacer::new(Instant::now());
-        tuning.set_compaction_filter_factory(pacer.clone());
         let damage_file = directory.join(DAMAGE_FILE);
         let known_damage = std::fs::read(&damage_file).map_or_else(
             |_| OnceLock::new(),
             |found| String::from_utf8_lossy(&found).into_owned().into(),
         );
-        tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
-        let ingestion = ingestion::Ingestion::open(directory, disk.clone())?;
-        tuning.set_info_logger(InfoLogger::new_callback_logger(
-            LogLevel::Info,
-            move |level, line| {
-                observe(&disk, level, line);
-            },
-        ));
-        let db = DB::open(&tuning, directory)?;
-        let stamp = db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
+        let ingestion = ingestion::Ingestion::open(directory)?;
+        let mut has_compaction_lacked_room = Arc::default();
+        let tuning = Tuning::new(options, &blocks, |tuning| {
+            tuning.create_if_missing(create);
+            has_compaction_lacked_room = super::no_room::forget_failures(tuning);
+            tuning.set_compaction_filter_factory(pacer.clone());
+            tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
+            let disk = disk.clone();
+            let observe = move |level, line: &str| observe(&disk, level, line);
+            tuning.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Info, observe));
+        })?;
+        let families = Families::open(directory, tuning)?;
+        let stamp = families.db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true); // S1
         let mut unlogged_or_refused = WriteOptions::new();
@@ -160,7 +177,7 @@ impl DurableStore {
         let rows = RowCache::new(row_bytes, options.merge);
         Ok(DurableStore {
             shared: Arc::new(Shared {
-                db,
+                families,
                 rows,
                 gaps: Gaps::new(),
                 admission,
@@ -174,7 +191,10 @@ impl DurableStore {
             unlogged,
             unlogged_or_refused,
             progress,
-            writer: Mutex::new(Writer { stamp, to_fetch: Vec::new() }),
+            writer: Mutex::new(Writer { stamp, to_fetch: Vec::new(), separation: None }),
+            slice_ended: Condvar::new(),
+            has_files: AtomicBool::new(false),
+            disk,
             written_bytes: AtomicU64::new(0),
             pacer,
             has_deleted: AtomicBool::new(false),
@@ -186,6 +206,10 @@ impl DurableStore {
             ingestion,
             to_shred: Backlog::open(directory),
         })
+    }
+
+    fn db(&self) -> &DB {
+        &self.shared.families.db
     }
 
     pub fn known_damage(&self) -> Option<&str> {
@@ -206,8 +230,8 @@ impl DurableStore {
 
     pub(super) fn footprint(&self) -> Footprint {
         Footprint {
-            unflushed_bytes: self.count(c"rocksdb.cur-size-all-mem-tables"),
-            live_bytes: self.count(c"rocksdb.live-sst-files-size"),
+            unflushed_bytes: self.counts(c"rocksdb.cur-size-all-mem-tables").sum(),
+            live_bytes: self.counts(c"rocksdb.live-sst-files-size").sum(),
             ..Footprint::default()
         }
     }
@@ -224,10 +248,29 @@ impl DurableStore {
         }
     }
 
-    /// The change holds even if there is no room to note it in RocksDB's file of options.
     fn switch_compactions(&self, awaits_room: bool) {
         let are_off = awaits_room || self.known_damage().is_some(); // S4
-        _ = self.shared.db.set_options(&[("disable_auto_compactions", &are_off.to_string())]);
+        self.shared.families.routes().all().for_each(|it| it.switch_compactions(are_off));
+    }
+
+    /// For one that is new.
+    fn review_compactions_of(&self, family: &Family) {
+        let awaits_room = self.awaits_room.lock();
+        let are_off = *awaits_room || self.known_damage().is_some(); // S4
+        self.shared.families.stall(|| family.switch_compactions(are_off));
+    }
+
+    /// Of the files that owners share, and by how much that must grow for another to have become large.
+    pub(super) fn shared_bytes(&self) -> (u64, u64) {
+        let families = &self.shared.families;
+        let has_files = self.has_files.load(Ordering::Relaxed);
+        let bytes = if has_files { families.routes().default.file_bytes() } else { 0 };
+        (bytes, families.tuning.memtable_bytes / 4)
+    }
+
+    /// Gives back the room of families that have lost their routes. It blocks.
+    pub(super) fn drop_retired(&self) -> Result<()> {
+        if self.shared.families.has_retired() { self.flush() } else { Ok(()) }
     }
 
     pub(super) fn review_pace(&self, has_room: bool) {
@@ -237,7 +280,7 @@ impl DurableStore {
     }
 
     fn flushed_files(&self) -> u64 {
-        self.count(c"rocksdb.num-files-at-level0")
+        self.counts(c"rocksdb.num-files-at-level0").fold(0, u64::max)
     }
 
     /// Whether anything was deleted since the last call.
@@ -251,7 +294,9 @@ impl DurableStore {
             return; // S4
         }
         // RocksDB logs a failure, and more garbage brings another try.
-        _ = reclaim::compact(&self.shared.db, None, BottommostLevelCompaction::Skip);
+        for family in self.shared.families.routes().all() {
+            _ = reclaim::compact(self.db(), family, None, BottommostLevelCompaction::Skip);
+        }
     }
 
     /// Those that can be compacted away now.
@@ -263,25 +308,39 @@ impl DurableStore {
         ranges
     }
 
-    /// Rewrites every file that has keys of this range. It blocks.
+    /// Rewrites every shared file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
-        reclaim::compact(&self.shared.db, Some(keys), BottommostLevelCompaction::ForceOptimized)
+        let default = self.shared.families.routes().default.clone();
+        reclaim::compact(self.db(), &default, Some(keys), BottommostLevelCompaction::ForceOptimized)
     }
 
     fn count(&self, property: &CStr) -> u64 {
-        self.shared.db.property_int_value(property).ok().flatten().unwrap_or(0)
+        self.db().property_int_value(property).ok().flatten().unwrap_or(0)
+    }
+
+    /// Of each family.
+    fn counts(&self, property: &CStr) -> impl Iterator<Item = u64> {
+        Vec::from_iter(self.shared.families.routes().all().map(|it| it.count(property))).into_iter()
     }
 
     /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
     pub fn verify(&self, start: &[u8], visit: &mut Visit<'_>) -> Result<()> {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut rows = self.shared.db.raw_iterator_opt(options);
-        rows.seek(start);
-        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-            rows.next();
+        let routes = self.shared.families.routes();
+        for (owner, keys) in routes.divide(start..&[0xff; 32]) {
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            options.set_iterate_upper_bound(keys.end);
+            let mut rows = self.db().raw_iterator_cf_opt(routes.of(owner), options);
+            rows.seek(keys.start);
+            while let Some((key, value)) = rows.item() {
+                if visit(key, value).is_break() {
+                    return Ok(());
+                }
+                rows.next();
+            }
+            self.shared.check(rows.status())?;
         }
-        self.shared.check(rows.status())
+        Ok(())
     }
 }
 
@@ -307,18 +366,69 @@ fn created_file_bytes(line: &str) -> Option<u64> {
     size.split(',').next()?.parse().ok()
 }
 
+fn add_write(batch: &mut WriteBatch, family: &Family, write: StoreWrite<'_>) {
+    match write {
+        StoreWrite::Put { key, value } => batch.put_cf(family, key, value),
+        StoreWrite::Merge { key, patch } => batch.merge_cf(family, key, patch),
+        StoreWrite::Delete { key } => batch.delete_cf(family, key),
+        StoreWrite::DeleteRange { start, end } => batch.delete_range_cf(family, start, end),
+    }
+}
+
+/// A batch for RocksDB, with the routes that it leaves.
+struct RoutedBatch {
+    writes: WriteBatch,
+    routes: Arc<Routes>,
+    is_rerouted: bool,
+    retired: Vec<Arc<Family>>,
+}
+
+impl RoutedBatch {
+    fn new(routes: Arc<Routes>, bytes: usize) -> RoutedBatch {
+        let writes = WriteBatch::with_capacity_bytes(bytes * 9 / 8 + 64);
+        RoutedBatch { writes, routes, is_rerouted: false, retired: Vec::new() }
+    }
+
+    fn reroute(&mut self, owner: Owner, family: Option<Arc<Family>>) {
+        self.retired.extend(Arc::make_mut(&mut self.routes).set(owner, family, &mut self.writes));
+        self.is_rerouted = true;
+    }
+}
+
 impl DurableStore {
-    fn reclaim_soon(&self, start: &[u8], end: &[u8]) {
-        if self.shared.reclaimer.note(&self.shared.db, start, end) {
+    fn reclaim_soon(&self, family: &Family, owner: Option<Owner>, keys: Range<Vec<u8>>) {
+        if self.shared.reclaimer.note(family, (owner, keys)) {
             let shared = Arc::downgrade(&self.shared);
             std::thread::spawn(move || {
                 std::thread::sleep(reclaim::DELAY);
                 let sound = || shared.upgrade().filter(|it| it.known_damage.get().is_none()); // S4
-                while sound().is_some_and(|it| it.reclaimer.work(&it.db)) {
+                while sound().is_some_and(|it| it.reclaimer.work(&it.families)) {
                     std::thread::sleep(reclaim::DELAY);
                 }
             });
         }
+    }
+
+    /// A family that would be left with nothing loses its route instead.
+    fn delete_range(&self, keys: Range<&[u8]>, batch: &mut RoutedBatch) {
+        for (owner, keys) in batch.routes.divide(keys.start..keys.end.min(STAMP_KEY)) {
+            match owner.filter(|it| keys.start == it.keys().start && keys.end == it.keys().end) {
+                Some(owner) => batch.reroute(owner, None),
+                None => {
+                    let family = batch.routes.of(owner);
+                    batch.writes.delete_range_cf(family, &keys.start, &keys.end);
+                    self.reclaim_soon(family, owner, keys);
+                }
+            }
+        }
+    }
+
+    /// The rows that the owner has elsewhere go in the same batch.
+    fn give_route(&self, writer: &mut Writer, owner: Owner, family: Unrouted) -> Result<()> {
+        let (mut batch, keys) = (RoutedBatch::new(self.shared.families.routes(), 0), owner.keys());
+        self.delete_range(&keys.start..&keys.end, &mut batch);
+        batch.reroute(owner, Some(family.into_family()));
+        Ok(self.finish_write(writer, batch, &self.unlogged)?)
     }
 
     fn write_as(
@@ -327,41 +437,56 @@ impl DurableStore {
         batch: &StoreBatch,
         options: &WriteOptions,
     ) -> std::result::Result<(), rocksdb::Error> {
-        let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
+        let mut routed = RoutedBatch::new(self.shared.families.routes(), batch.size_bytes());
         let sorted = batch.sorted();
         self.shared.gaps.note(&sorted, self.shared.rows.under_way());
-        for write in sorted {
+        for &write in &sorted {
             let advice = self.shared.rows.note(write);
             if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
                 self.has_deleted.store(true, Ordering::Relaxed);
             }
-            match write {
-                StoreWrite::Put { key, value } => writes.put(key, value),
-                StoreWrite::Merge { key, patch } => match advice {
-                    Some(Advice::WriteWhole(row)) => writes.put(key, row),
-                    Some(Advice::Fetch) | None => {
-                        writer.to_fetch.extend(advice.map(|_| key.to_vec()));
-                        writes.merge(key, patch);
-                    }
-                },
-                StoreWrite::Delete { key } => writes.delete(key),
-                StoreWrite::DeleteRange { start, end } => {
-                    let end = end.min(STAMP_KEY);
-                    if start < end {
-                        writes.delete_range(start, end);
-                        self.reclaim_soon(start, end);
-                    }
+            let write = match (write, &advice) {
+                (StoreWrite::DeleteRange { start, end }, _) => {
+                    self.delete_range(start..end, &mut routed);
+                    continue;
                 }
-            }
+                (StoreWrite::Merge { key, .. }, Some(Advice::WriteWhole(value))) => {
+                    StoreWrite::Put { key, value }
+                }
+                (StoreWrite::Merge { key, .. }, Some(Advice::Fetch)) => {
+                    writer.to_fetch.push(key.to_vec());
+                    write
+                }
+                _ => write,
+            };
+            add_write(&mut routed.writes, routed.routes.of(write.owner()), write);
         }
+        writer.separation.as_ref().inspect(|it| it.mirror(&sorted, &mut routed.writes));
+        self.finish_write(writer, routed, options)?;
+        writer.separation.take_if(|it| !it.note(&sorted));
+        self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn finish_write(
+        &self,
+        writer: &mut Writer,
+        mut batch: RoutedBatch,
+        options: &WriteOptions,
+    ) -> std::result::Result<(), rocksdb::Error> {
         let stamp = writer.stamp.max(self.progress.log_writes.load(Ordering::Acquire));
         if writer.stamp < stamp {
-            writes.put(STAMP_KEY, stamp.to_le_bytes()); // S2
+            batch.writes.put(STAMP_KEY, stamp.to_le_bytes()); // S2
         }
-        self.shared.db.write_opt(writes, options)?;
+        if batch.is_rerouted {
+            self.shared.families.reroute(batch.routes); // FAMILY-4
+        }
+        self.db().write_opt(batch.writes, options)?;
+        if batch.is_rerouted {
+            self.shared.families.retire(batch.retired); // FAMILY-3
+        }
         writer.stamp = stamp;
         self.shared.rows.finish_write();
-        self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
         Ok(())
     }
 }
@@ -369,6 +494,9 @@ impl DurableStore {
 impl Store for DurableStore {
     fn write(&self, batch: StoreBatch) -> Result<()> {
         let mut writer = self.writer.lock();
+        self.slice_ended.wait_while(&mut writer, |writer| {
+            writer.separation.as_ref().is_some_and(|it| it.holds_up(&batch))
+        });
         self.write_as(&mut writer, &batch, &self.unlogged)?;
         let hot = std::mem::take(&mut writer.to_fetch);
         drop(writer);
@@ -377,7 +505,8 @@ impl Store for DurableStore {
 
     fn try_write(&self, batch: &StoreBatch) -> Result<bool> {
         let erases = batch.iter().any(|write| matches!(write, StoreWrite::DeleteRange { .. }));
-        let writer = self.writer.try_lock().filter(|it| !erases && it.to_fetch.is_empty());
+        let may_wait = erases || self.shared.families.may_stall();
+        let writer = self.writer.try_lock().filter(|it| !may_wait && it.to_fetch.is_empty());
         let Some(mut writer) = writer else { return Ok(false) };
         match self.write_as(&mut writer, batch, &self.unlogged_or_refused) {
             Ok(()) => Ok(true),
@@ -396,7 +525,7 @@ impl Store for DurableStore {
     fn flush(&self) -> Result<()> {
         let stamp = self.stamp();
         // RocksDB takes no more writes after this fails, and whoever asked may not stop the node.
-        let flushed = self.shared.db.flush().map_err(Error::from);
+        let flushed = self.shared.families.flush();
         flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
@@ -410,6 +539,43 @@ impl Store for DurableStore {
         self.take_in(file)
     }
 
+    fn allow_own_files(&self) {
+        self.has_files.store(true, Ordering::Relaxed);
+    }
+
+    fn has_own_files(&self, owner: Owner) -> bool {
+        let families = &self.shared.families;
+        let least_bytes = families.tuning.memtable_bytes / MEMTABLE_BYTES_PER_SENT_BYTE;
+        families.routes().own.get(&owner).is_some_and(|it| it.file_bytes() >= least_bytes)
+    }
+
+    fn export(&self, owner: Owner) -> Result<Option<Export>> {
+        // One that loses its route meanwhile has no files, or those of some batch.
+        let family = self.shared.families.routes().own.get(&owner).cloned();
+        let export = family.map(|it| self.flush().and_then(|()| self.link_files(&it)));
+        Ok(export.transpose()?.filter(|it| !it.files.is_empty()))
+    }
+
+    fn report_damage(&self, error: Error) {
+        _ = self.shared.check::<()>(Err(error));
+    }
+
+    fn new_bundle(&self) -> Result<Arc<dyn Bundle>> {
+        Ok(Arc::new(self.empty_bundle()?))
+    }
+
+    fn adopt(&self, Staged { owner, rows }: Staged) -> Result<()> {
+        let StagedRows::Durable(rows) = rows else { panic!("another store has staged them") };
+        let (family, mut writer) = (rows.family().clone(), self.writer.lock());
+        writer.separation.take_if(|it| it.is_of(owner));
+        self.shared.rows.note_erasure(owner);
+        self.shared.gaps.note_replacement(owner, self.shared.rows.under_way());
+        self.give_route(&mut writer, owner, rows)?;
+        drop(writer);
+        self.review_compactions_of(&family);
+        Ok(())
+    }
+
     fn written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
     }
@@ -419,23 +585,23 @@ impl Store for DurableStore {
     }
 
     fn list_set_aside(&self) -> Result<std::collections::BTreeMap<String, u64>> {
-        super::aside::list(self.shared.db.path())
+        super::aside::list(self.db().path())
     }
 
     fn read_set_aside(&self, name: &str) -> Result<Box<dyn std::io::Read>> {
-        super::aside::read(self.shared.db.path(), name)
+        super::aside::read(self.db().path(), name)
     }
 
     fn remove_set_aside(&self, name: &str) -> Result<()> {
-        super::aside::remove(self.shared.db.path(), name)
+        super::aside::remove(self.db().path(), name)
     }
 
     fn set_aside(&self, name: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
-        super::aside::keep(self.shared.db.path(), name, fill)
+        super::aside::keep(self.db().path(), name, fill)
     }
 
     fn shred(&self, keys: Range<&[u8]>) {
-        let sequence = self.shared.db.latest_sequence_number();
+        let sequence = self.db().latest_sequence_number();
         self.to_shred.add(keys.start.to_vec()..keys.end.to_vec(), sequence);
     }
 
@@ -444,7 +610,7 @@ impl Store for DurableStore {
     }
 
     fn is_shredding(&self) -> bool {
-        !self.to_shred.ready(None).is_empty()
+        !self.to_shred.ready(None).is_empty() || self.shared.families.has_retired()
     }
 
     fn room(&self) -> Option<Room> {
@@ -464,7 +630,9 @@ impl Store for DurableStore {
 
     fn is_behind(&self) -> bool {
         self.flushed_files() >= 2 * FLUSHED_FILES
-            || self.count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
+            || self
+                .counts(c"rocksdb.num-immutable-mem-table")
+                .any(|it| it >= MEMTABLES_MAX as u64 / 2)
     }
 }
 

@@ -1,14 +1,16 @@
 //! A [`Store`] made of a persistent map, so that a snapshot is a clone.
 
-use std::ops::{Bound, Range};
+use std::ops::{Bound, ControlFlow, Range};
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
+use super::bundle::{self, MemoryBundle};
+use crate::files::StagedRows;
 use crate::{
-    Error, Merge, Order, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite,
-    TemporaryFile, Visit,
+    Bundle, Error, Export, Merge, Order, Owner, Reach, Result, Room, Snapshot, Staged, Store,
+    StoreBatch, StoreWrite, TemporaryFile, Visit,
 };
 
 type Rows = OrdMap<Arc<[u8]>, Arc<[u8]>>;
@@ -29,6 +31,10 @@ struct State {
     written_bytes: u64,
     set_aside: std::collections::BTreeMap<String, Vec<u8>>,
     temporary_files_made: usize,
+    allows_own_files: bool,
+    /// An owner with so many rows counts as large.
+    large_rows_min: Option<usize>,
+    adoptions: usize,
 }
 
 impl MemoryStore {
@@ -70,6 +76,16 @@ impl MemoryStore {
     /// It only says so. No write fails for it.
     pub fn set_shredding(&self, is_shredding: bool) {
         self.state.lock().is_shredding = is_shredding;
+    }
+
+    /// Without this, no owner has files of its own.
+    pub fn set_large_from(&self, rows: usize) {
+        self.state.lock().large_rows_min = Some(rows);
+    }
+
+    /// How often it has taken another store's files over.
+    pub fn adoptions(&self) -> usize {
+        self.state.lock().adoptions
     }
 
     pub fn set_room(&self, room: Room) {
@@ -115,6 +131,42 @@ impl Store for MemoryStore {
         state.written_bytes += batch.size_bytes() as u64;
         state.unflushed.push(batch);
         Ok(())
+    }
+
+    fn allow_own_files(&self) {
+        self.state.lock().allows_own_files = true;
+    }
+
+    fn has_own_files(&self, owner: Owner) -> bool {
+        let (state, Range { start, end }) = (self.state.lock(), &owner.keys());
+        let is_large = |rows| between(&state.current, start..end).take(rows).count() == rows;
+        state.allows_own_files && state.large_rows_min.is_some_and(is_large)
+    }
+
+    fn export(&self, owner: Owner) -> Result<Option<Export>> {
+        if !self.has_own_files(owner) {
+            return Ok(None);
+        }
+        self.flush()?;
+        let (state, Range { start, end }) = (self.state.lock(), &owner.keys());
+        let rows = between(&state.flushed, start..end).map(|(key, value)| (&**key, &**value));
+        Ok(Some(bundle::export(&Vec::from_iter(rows))))
+    }
+
+    fn new_bundle(&self) -> Result<Arc<dyn Bundle>> {
+        Ok(Arc::<MemoryBundle>::default())
+    }
+
+    fn adopt(&self, Staged { owner, rows }: Staged) -> Result<()> {
+        let StagedRows::Memory(rows) = rows else { panic!("another store has staged them") };
+        let (Range { start, end }, mut batch) = (&owner.keys(), StoreBatch::default());
+        batch.push(StoreWrite::DeleteRange { start, end });
+        rows.scan(start..end, Order::Ascending, Reach::Disk, &mut |key, value| {
+            batch.push(StoreWrite::Put { key, value });
+            ControlFlow::Continue(())
+        })?;
+        self.state.lock().adoptions += 1;
+        self.write(batch)
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
@@ -179,12 +231,14 @@ impl Store for MemoryStore {
 #[derive(Default)]
 struct MemoryFile(Mutex<Vec<u8>>);
 
+pub(super) fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
+    file.resize(file.len().max(offset as usize + bytes.len()), 0);
+    file[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+}
+
 impl TemporaryFile for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        let (mut file, start) = (self.0.lock(), offset as usize);
-        let length = file.len().max(start + bytes.len());
-        file.resize(length, 0);
-        file[start..][..bytes.len()].copy_from_slice(bytes);
+        write_at(&mut self.0.lock(), offset, bytes);
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use rookery_checker::Key;
 
-use super::{Command, Runner, perform, reshape, split};
+use super::{Command, Runner, Schedule, perform, reshape, split};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::scenario::Workload;
@@ -38,7 +38,7 @@ struct Step {
 /// `begin` starts the operation, and returns a task that ends with it. `outlast` is what must be
 /// possible while one node is down.
 struct Operation<B, O> {
-    workload: Workload,
+    schedule: Schedule,
     begin: B,
     outlast: O,
 }
@@ -48,7 +48,7 @@ type Running = tokio::sync::oneshot::Receiver<String>;
 impl<B: Fn(&Runner, Arc<Fleet>) -> Running + Sync, O: Fn(&Runner) + Sync> Operation<B, O> {
     /// Takes up to `limit` steps, has `then` act on them, and sees the operation through.
     fn run(&self, limit: usize, then: impl FnOnce(&Runner, &Fleet)) -> (Vec<Step>, String) {
-        perform((self.workload, 0), |runner| {
+        perform(self.schedule, |runner| {
             let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
             let running = (self.begin)(runner, fleet.clone());
             let (mut steps, mut end) = (Vec::new(), None);
@@ -67,7 +67,7 @@ impl<B: Fn(&Runner, Arc<Fleet>) -> Running + Sync, O: Fn(&Runner) + Sync> Operat
         let (steps, outcome) = self.run(usize::MAX, |_, _| {});
         let stride = if run::is_thorough() { 1 } else { steps.len() / SAMPLED_STEPS };
         let is_tried = |&(before, step): &(usize, &Step)| {
-            before % stride == 0 || step.is_disk_job && self.workload == Workload::Kv
+            before % stride == 0 || step.is_disk_job && self.schedule.0 == Workload::Kv
         };
         let ways = |(before, &step): (usize, &Step)| {
             let ways = [false, true].into_iter().take(1 + usize::from(step.is_disk_job));
@@ -131,7 +131,7 @@ fn commit(workload: Workload, layout: &Command) -> Vec<String> {
             crowd.fleet.insist("take every lock", || run::write_all(&crowd, 0)).await
         });
     };
-    Operation { workload, begin, outlast }.crash_everywhere()
+    Operation { schedule: (workload, 0), begin, outlast }.crash_everywhere()
 }
 
 fn move_rows(workload: Workload, from: Option<&Command>, slots: &[u8]) {
@@ -143,7 +143,7 @@ fn move_rows(workload: Workload, from: Option<&Command>, slots: &[u8]) {
             String::new()
         })
     };
-    Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
+    Operation { schedule: (workload, 0), begin, outlast: |_: &Runner| {} }.crash_everywhere();
 }
 
 /// From one floating layout to another, while rows are written, which at first takes them to other
@@ -174,11 +174,11 @@ fn move_busy_rows(workload: Workload, cancelled: bool) {
             String::new()
         })
     };
-    Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
+    Operation { schedule: (workload, 0), begin, outlast: |_: &Runner| {} }.crash_everywhere();
 }
 
 /// To the one machine that has no replica, which is then to lead.
-fn move_replica(workload: Workload) {
+fn move_replica(schedule: Schedule) {
     let begin = |runner: &Runner, fleet: Arc<Fleet>| {
         let home = fleet.stack.partitions(0)[0];
         let voters = fleet.leader_of(home).expect("it has just committed").1.voters();
@@ -189,7 +189,7 @@ fn move_replica(workload: Workload) {
             String::new()
         })
     };
-    Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
+    Operation { schedule, begin, outlast: |_: &Runner| {} }.crash_everywhere();
 }
 
 /// `make crash-points` makes tens of thousands in one process.
@@ -249,12 +249,17 @@ fn a_merge_by_the_control_plane() {
 
 #[test]
 fn a_move_of_a_replica() {
-    move_replica(Workload::Kv);
+    move_replica((Workload::Kv, 0));
 }
 
 #[test]
 fn a_move_of_a_replica_by_the_control_plane() {
-    move_replica(Workload::Sql);
+    move_replica((Workload::Sql, 0));
+}
+
+#[test]
+fn a_move_of_a_replica_as_files() {
+    move_replica((Workload::Kv, super::schedules_with_files().next().unwrap()));
 }
 
 #[test]
@@ -265,7 +270,7 @@ fn a_zone_is_lost_while_a_replica_moves_within_it() {
             String::new()
         })
     };
-    let operation = Operation { workload: Workload::Kv, begin, outlast: |_: &Runner| {} };
+    let operation = Operation { schedule: (Workload::Kv, 0), begin, outlast: |_: &Runner| {} };
     let (steps, _) = operation.run(usize::MAX, |_, _| {});
     let jobs: Vec<usize> = (0..steps.len()).filter(|&at| steps[at].is_disk_job).collect();
     assert!(jobs.len() >= 9, "three replicas each log three changes");

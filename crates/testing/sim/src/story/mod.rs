@@ -15,6 +15,7 @@ mod crash_points;
 mod delays;
 mod differences;
 mod fences;
+mod files;
 mod followers;
 mod giving_way;
 mod handovers;
@@ -437,6 +438,9 @@ fn with_crowd<T>(
         ..Scenario::draw(Workload::Kv, &world.dice)
     };
     let (outside, crowd) = run::populate(&world, scenario);
+    if run::has_files(seed) {
+        crowd.fleet.large_rows_min.get_or_init(|| 1);
+    }
     let result = act(&outside, &crowd);
     let audited = crowd.clone();
     world.block_on(&outside, async move { run::audit(&audited).await });
@@ -459,8 +463,13 @@ fn schedules() -> std::ops::Range<u64> {
     0..std::env::var("SCHEDULES").map_or(SCHEDULES, |count| count.parse().expect("a number"))
 }
 
+/// Half as many more, under which replicas travel as files.
+fn schedules_with_files() -> impl Iterator<Item = u64> {
+    (0..).filter(|&seed| run::has_files(seed)).take(schedules().count() / 2)
+}
+
 fn story(workload: Workload, name: &str) {
-    for seed in schedules() {
+    for seed in schedules().chain(schedules_with_files()) {
         let script = format!("stories/{name}");
         perform((workload, seed), |runner| goldenscript::run(runner, script).unwrap());
     }

@@ -12,12 +12,10 @@ use std::sync::{Arc, LazyLock};
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
 use tempfile::TempPath;
 
-use super::DurableStore;
 use super::tuning::table_format;
-use crate::disk::Disk;
+use super::{DRAFT_PREFIX, DurableStore};
 use crate::{Owner, Result, SortedFile, StoreBatch, StoreWrite};
 
-const DRAFT_PREFIX: &str = "ingesting-";
 /// Each has a buffer, a filter and an index in memory.
 const OPEN_FILES_MAX: usize = 8;
 
@@ -29,7 +27,6 @@ static OPTIONS: LazyLock<Options> = LazyLock::new(|| {
 });
 
 pub(super) struct Ingestion {
-    disk: Arc<Disk>,
     /// Each open file has a clone.
     open: Arc<()>,
 }
@@ -38,18 +35,21 @@ pub(crate) struct Draft {
     writer: SstFileWriter<'static>,
     path: TempPath,
     owner: Owner,
+    first_key: Vec<u8>,
     _open: Arc<()>,
 }
 
 impl Ingestion {
     /// Removes the files that an earlier run left unfinished.
-    pub fn open(directory: &Path, disk: Arc<Disk>) -> io::Result<Ingestion> {
+    pub fn open(directory: &Path) -> io::Result<Ingestion> {
         for entry in directory.read_dir().into_iter().flatten().flatten() {
             if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
-                fs::remove_file(entry.path())?;
+                let remove =
+                    if entry.path().is_dir() { fs::remove_dir_all } else { fs::remove_file };
+                remove(entry.path())?;
             }
         }
-        Ok(Ingestion { disk, open: Arc::default() })
+        Ok(Ingestion { open: Arc::default() })
     }
 }
 
@@ -64,14 +64,14 @@ impl DurableStore {
                 return Ok(false);
             }
             none => {
-                let named = tempfile::Builder::new()
-                    .prefix(DRAFT_PREFIX)
-                    .tempfile_in(self.shared.db.path());
+                let named =
+                    tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(self.db().path());
                 let (path, writer) = (named?.into_temp_path(), SstFileWriter::create(&OPTIONS));
                 writer.open(&path)?;
-                let owner = batch.iter().find_map(|it| it.owner()).expect("a file has an owner");
+                let first_key = Vec::from(batch.iter().find_map(|it| it.key()).unwrap_or_default());
+                let owner = Owner::of(&first_key).expect("a sorted file has an owner");
                 let _open = self.ingestion.open.clone();
-                none.insert(Box::new(Draft { writer, path, owner, _open }))
+                none.insert(Box::new(Draft { writer, path, owner, first_key, _open }))
             }
         };
         for write in batch.iter() {
@@ -89,13 +89,19 @@ impl DurableStore {
 
     pub(super) fn take_in(&self, file: SortedFile) -> Result<()> {
         let Some(mut draft) = file.0 else { return Ok(()) };
-        self.ingestion.disk.flush(draft.writer.file_size(), || draft.writer.finish())?;
+        self.disk.flush(draft.writer.file_size(), || draft.writer.finish())?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         // RocksDB holds all writes up meanwhile, and one that must not wait sees this lock.
-        let _writer = self.writer.lock();
+        let mut writer = self.writer.lock();
+        self.prepare_to_ingest(&mut writer, &draft.first_key)?;
         self.shared.gaps.note_replacement(draft.owner, self.shared.rows.under_way());
-        self.shared.db.ingest_external_file_opts(&options, vec![&draft.path])?;
+        let routes = self.shared.families.routes();
+        self.db().ingest_external_file_cf_opts(
+            routes.of(Some(draft.owner)),
+            &options,
+            vec![&draft.path],
+        )?;
         self.shared.rows.finish_write();
         Ok(())
     }

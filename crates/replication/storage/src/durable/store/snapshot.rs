@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use rocksdb::{DBRawIterator, ReadOptions, ReadTier};
 use smallvec::SmallVec;
 
+use super::families::{Family, Routes};
 use super::{STAMP_KEY, Shared};
 use crate::durable::absent::Endings;
 use crate::durable::gaps::successor;
 use crate::durable::rows::WriteNumber;
-use crate::{Order, Reach, Result, Snapshot, Visit};
+use crate::{Order, Owner, Reach, Result, Snapshot, Visit};
 
 /// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
 /// one pass over a large table neither fills the cache nor empties it.
@@ -54,6 +55,7 @@ struct View<'a> {
     gets: [OnceLock<ReadOptions>; 4],
     holds: WriteNumber,
     snapshot: rocksdb::Snapshot<'a>,
+    routes: Arc<Routes>,
 }
 
 impl View<'_> {
@@ -70,10 +72,10 @@ impl View<'_> {
 
 impl DurableSnapshot {
     pub fn take(shared: Arc<Shared>) -> DurableSnapshot {
-        DurableSnapshot::new(shared, |shared| View {
-            gets: Default::default(),
-            holds: shared.rows.finished(),
-            snapshot: shared.db.snapshot(),
+        DurableSnapshot::new(shared, |shared| {
+            let holds = shared.rows.finished();
+            let (routes, snapshot) = shared.families.snapshot();
+            View { gets: Default::default(), holds, snapshot, routes }
         })
     }
 
@@ -82,8 +84,11 @@ impl DurableSnapshot {
         let mut options = self.borrow_dependent().options(reach);
         options.set_iterate_upper_bound([stem, &[u8::MAX, 0]].concat());
         options.set_max_skippable_internal_keys(STEM_ROWS_MAX);
-        let (mut rows, mut endings) =
-            (self.borrow_owner().db.raw_iterator_opt(options), Endings::default());
+        let (routes, owner) = (&self.borrow_dependent().routes, Owner::of(stem));
+        // A stem that is shorter than an owner's name has keys of several.
+        let family = (owner.is_some() || routes.own.is_empty()).then(|| routes.of(owner))?;
+        let mut rows = self.borrow_owner().families.db.raw_iterator_cf_opt(family, options);
+        let mut endings = Endings::default();
         rows.seek(stem);
         for _ in 0..STEM_ROWS_MAX {
             let Some(key) = rows.key() else { return rows.status().ok().map(|()| endings) }; // S3
@@ -107,7 +112,8 @@ impl Snapshot for DurableSnapshot {
         }
         let began = (reach != Reach::Memory).then(Instant::now);
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-        let value = shared.check(shared.db.get_pinned_opt(key, options))?;
+        let family = view.routes.of(Owner::of(key));
+        let value = shared.check(shared.families.db.get_pinned_cf_opt(family, key, options))?;
         let Some(value) = value else {
             let reach = if shared.reads_quickly() { Reach::DiskInPassing } else { reach };
             shared.rows.absent.note_miss(key, view.holds, |stem| self.endings(stem, reach));
@@ -133,9 +139,18 @@ impl Snapshot for DurableSnapshot {
         let is_admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
             && !is_free
             && shared.admission.lock().has_room();
-        let mut scan =
-            Scan { shared, view, order, reach, visit, is_free, is_admitted, admitted_bytes: 0 };
-        let outcome = scan.between_gaps(keys.start..keys.end.min(STAMP_KEY));
+        let mut scan = Scan {
+            shared,
+            view,
+            family: &view.routes.default,
+            order,
+            reach,
+            visit,
+            is_free,
+            is_admitted,
+            admitted_bytes: 0,
+        };
+        let outcome = scan.by_families(keys.start..keys.end.min(STAMP_KEY));
         if scan.admitted_bytes > 0 {
             shared.admission.lock().bytes += scan.admitted_bytes;
         }
@@ -148,6 +163,7 @@ type Key = SmallVec<[u8; 64]>;
 struct Scan<'a, 'v> {
     shared: &'a Shared,
     view: &'a View<'a>,
+    family: &'a Family,
     order: Order,
     reach: Reach,
     visit: &'a mut Visit<'v>,
@@ -166,6 +182,25 @@ enum Crossing {
 }
 
 impl<'a> Scan<'a, '_> {
+    fn by_families(&mut self, keys: Range<&[u8]>) -> Result<ControlFlow<()>> {
+        let (routes, owner) = (&self.view.routes, Owner::of_range(keys.clone()));
+        if owner.is_some() || routes.own.is_empty() {
+            self.family = routes.of(owner);
+            return self.between_gaps(keys);
+        }
+        let mut parts = routes.divide(keys);
+        if self.order == Order::Descending {
+            parts.reverse();
+        }
+        for (owner, keys) in parts {
+            self.family = routes.of(owner);
+            if self.between_gaps(&keys.start..&keys.end)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
     fn between_gaps(&mut self, keys: Range<&[u8]>) -> Result<ControlFlow<()>> {
         let (gaps, held) = (&self.shared.gaps, self.view.holds);
         let mut jumped: Option<Range<Vec<u8>>> = None;
@@ -200,7 +235,7 @@ impl<'a> Scan<'a, '_> {
         options.set_iterate_range(keys.clone());
         options.fill_cache(self.is_free || self.is_admitted);
         dead_rows_max.inspect(|&rows| options.set_max_skippable_internal_keys(rows));
-        let mut rows = self.shared.db.raw_iterator_opt(options);
+        let mut rows = self.shared.families.db.raw_iterator_cf_opt(self.family, options);
         match self.order {
             Order::Ascending => rows.seek(keys.start),
             Order::Descending => rows.seek_to_last(),

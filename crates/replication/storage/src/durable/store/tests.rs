@@ -3,13 +3,13 @@
 use super::tuning::CACHE_BYTES_MIN;
 use super::*;
 
-fn new_store(directory: &Path) -> DurableStore {
+pub fn new_store(directory: &Path) -> DurableStore {
     let options = crate::tests::options();
     let (disk, damage) = (Arc::new(Disk::new(options.disk)), std::sync::mpsc::sync_channel(1));
     DurableStore::open(directory, &options, true, disk, Arc::default(), damage.0).unwrap()
 }
 
-fn key(owner: u64, number: usize) -> Vec<u8> {
+pub fn key(owner: u64, number: usize) -> Vec<u8> {
     [owner, number as u64].map(u64::to_be_bytes).concat()
 }
 
@@ -71,7 +71,7 @@ fn a_write_that_would_stall_is_refused_and_leaves_no_trace_in_the_cache() {
     let store = new_store(directory.path());
     let read = || store.snapshot().get(b"a", Reach::Disk).unwrap().unwrap();
     let stop_at = |files| {
-        store.shared.db.set_options(&[("level0_stop_writes_trigger", files)]).unwrap();
+        store.db().set_options(&[("level0_stop_writes_trigger", files)]).unwrap();
     };
     let mut batch = StoreBatch::default();
     batch.push(StoreWrite::Merge { key: b"a", patch: b"x" });

@@ -2,7 +2,7 @@
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DataBlockIndexType,
-    MergeOperands, Options,
+    MergeOperands, Options, WriteBufferManager,
 };
 
 use crate::durable::{StorageOptions, pacing};
@@ -23,6 +23,7 @@ pub(super) const MEMTABLES_MAX: i32 = 4;
 pub(super) const FLUSHED_FILES: u64 = 4;
 /// Rows may compress to a tenth, and levels are measured after that.
 const FIRST_LEVEL_BYTES_MAX: u64 = 96 << 20;
+const ZSTD_LEVEL: i32 = 1;
 /// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
 const RANGE_DELETIONS_MAX: usize = 512;
 /// A file is compacted for a dense run of so many deletions. That rewrites about a hundred megabytes at
@@ -57,8 +58,51 @@ pub(super) fn table_format() -> BlockBasedOptions {
     table
 }
 
-pub(super) fn tuning(options: &StorageOptions, blocks: &Cache) -> Result<Options> {
-    let share = |percent| options.memory_bytes / 100 * percent;
+pub struct Tuning {
+    /// Of the database too.
+    pub default: Options,
+    /// Of a large owner's family.
+    pub own: Options,
+    pub memtable_bytes: u64,
+    memtables: WriteBufferManager,
+}
+
+impl Tuning {
+    /// `finish` adds what all families have alike.
+    pub fn new(
+        options: &StorageOptions,
+        blocks: &Cache,
+        finish: impl FnOnce(&mut Options),
+    ) -> Result<Tuning> {
+        let share_bytes = options.memory_bytes / 100 * MEMTABLE_PERCENT_OF_MEMORY;
+        let memtable_bytes = share_bytes.clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
+        let mut default = tuning(options, blocks, memtable_bytes)?;
+        let memtables =
+            WriteBufferManager::new_write_buffer_manager(memtable_bytes as usize, false);
+        default.set_write_buffer_manager(&memtables);
+        finish(&mut default);
+
+        let mut own = default.clone();
+        own.set_bottommost_compression_type(DBCompressionType::Zstd);
+        own.set_bottommost_compression_options(-14, ZSTD_LEVEL, 0, 0, true);
+        // All writers wait while the files of an import are opened.
+        own.set_target_file_size_base(memtable_bytes);
+        // It may have a small part of each flush.
+        own.set_max_bytes_for_level_base(memtable_bytes / 2);
+        own.set_memtable_prefix_bloom_ratio(0.01);
+        own.set_arena_block_size((memtable_bytes / 256) as usize);
+        Ok(Tuning { default, own, memtable_bytes, memtables })
+    }
+
+    /// The families' memtables are flushed when together they hold about what one may. An empty one
+    /// already has its filter and a block.
+    pub fn allow_for(&self, families: usize) {
+        let bytes = self.memtable_bytes as usize;
+        self.memtables.set_buffer_size(bytes * 3 / 2 + families * (bytes / 60));
+    }
+}
+
+fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Result<Options> {
     let mut table = table_format();
     table.set_block_cache(blocks);
     table.set_cache_index_and_filter_blocks(true);
@@ -82,8 +126,7 @@ pub(super) fn tuning(options: &StorageOptions, blocks: &Cache) -> Result<Options
         },
     );
 
-    let memtable_bytes =
-        share(MEMTABLE_PERCENT_OF_MEMORY).clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
+    tuning.set_atomic_flush(true); // FAMILY-1
     tuning.set_write_buffer_size(memtable_bytes as usize);
     tuning.set_max_write_buffer_number(MEMTABLES_MAX);
     tuning.set_memtable_whole_key_filtering(true);

@@ -72,6 +72,26 @@ impl Store for Thrifty<Arc<dyn Store>> {
         Arc::new(Thrifty { own: own.snapshot(), shared_mirrors, network })
     }
 
+    fn allow_own_files(&self) {
+        self.own.allow_own_files();
+    }
+
+    fn has_own_files(&self, owner: rookery_storage::Owner) -> bool {
+        self.own.has_own_files(owner)
+    }
+
+    fn export(&self, owner: rookery_storage::Owner) -> Result<Option<rookery_storage::Export>> {
+        self.own.export(owner)
+    }
+
+    fn new_bundle(&self) -> Result<Arc<dyn rookery_storage::Bundle>> {
+        self.own.new_bundle()
+    }
+
+    fn adopt(&self, rows: rookery_storage::Staged) -> Result<()> {
+        self.own.adopt(rows)
+    }
+
     fn room(&self) -> Option<rookery_storage::Room> {
         self.own.room()
     }

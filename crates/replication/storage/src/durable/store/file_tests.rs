@@ -1,0 +1,258 @@
+//! Owners with files of their own, held to the store in memory through separations, copies and crashes.
+
+use std::ops::ControlFlow;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::tests::{key, new_store};
+use super::*;
+use crate::{MemoryStore, Order, SortedFile, StoreFile};
+
+const OWNERS: Range<u64> = 1..4;
+const ROWS: usize = 30_000;
+
+fn model() -> MemoryStore {
+    MemoryStore::new(crate::tests::options().merge)
+}
+
+fn own_store(directory: &Path) -> DurableStore {
+    let store = new_store(directory);
+    store.allow_own_files();
+    store
+}
+
+fn rows(snapshot: &dyn Snapshot, keys: Range<&[u8]>, order: Order) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut rows = Vec::new();
+    let scan = snapshot.scan(keys, order, Reach::Disk, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    });
+    scan.map(|()| rows).unwrap()
+}
+
+fn all(store: &dyn Store) -> Vec<(Vec<u8>, Vec<u8>)> {
+    rows(&*store.snapshot(), b""..b"\xff", Order::Ascending)
+}
+
+fn assert_same(real: &dyn Snapshot, model: &dyn Snapshot, random: &mut StdRng) {
+    for _ in 0..20 {
+        let (owner, number) = (random.random_range(OWNERS), random.random_range(0..ROWS));
+        let (start, end) = (key(owner, number), key(owner, number + 30));
+        assert_eq!(real.get(&start, Reach::Disk), model.get(&start, Reach::Disk));
+        let order = if random.random() { Order::Ascending } else { Order::Descending };
+        assert!(rows(real, &start..&end, order) == rows(model, &start..&end, order));
+    }
+}
+
+fn random_batch(random: &mut StdRng, writes: usize) -> StoreBatch {
+    let (mut batch, mut value) = (StoreBatch::default(), [0; 200]);
+    for _ in 0..writes {
+        let (owner, number) = (random.random_range(OWNERS), random.random_range(0..ROWS));
+        let (key, end) = (&key(owner, number), &key(owner, number + random.random_range(0..40)));
+        random.fill(&mut value[..]);
+        batch.push(match random.random_range(0..1000) {
+            0..3 => StoreWrite::DeleteRange { start: key, end },
+            3..100 => StoreWrite::Delete { key },
+            100..600 => StoreWrite::Put { key, value: &value },
+            _ => StoreWrite::Merge { key, patch: &value[..20] },
+        });
+    }
+    batch
+}
+
+fn write_randomly(stores: &[&dyn Store], random: &mut StdRng, batches: usize) {
+    for _ in 0..batches {
+        let batch = random_batch(random, 1000);
+        stores.iter().for_each(|it| it.write(batch.clone()).unwrap());
+    }
+}
+
+fn erase(store: &dyn Store, owner: u64) {
+    let (mut batch, keys) = (StoreBatch::default(), Owner(owner).keys());
+    batch.push(StoreWrite::DeleteRange { start: &keys.start, end: &keys.end });
+    store.write(batch).unwrap();
+}
+
+/// What a crash would leave.
+fn crashed(store: &DurableStore) -> (DurableStore, tempfile::TempDir) {
+    let copy = tempfile::tempdir().unwrap();
+    store.db().wait_for_compact(&Default::default()).unwrap();
+    for entry in store.db().path().read_dir().unwrap().flatten().filter(|it| it.path().is_file()) {
+        _ = std::fs::copy(entry.path(), copy.path().join(entry.file_name()));
+    }
+    (own_store(copy.path()), copy)
+}
+
+fn fetch(export: &Export, taker: &dyn Store) -> Arc<dyn Bundle> {
+    let bundle = taker.new_bundle().unwrap();
+    for &StoreFile { id, bytes, .. } in &export.files {
+        for (offset, end) in [(bytes / 2, bytes), (0, bytes / 2)] {
+            let piece = export.bundle.read(id, offset, (end - offset) as usize).unwrap();
+            bundle.write(id, offset, &piece).unwrap();
+        }
+    }
+    bundle
+}
+
+fn copy(owner: u64, sender: &dyn Store, taker: &dyn Store) {
+    let export = sender.export(Owner(owner)).unwrap().unwrap();
+    let bundle = fetch(&export, taker);
+    export.files.chunks(3).for_each(|files| bundle.verify(files).unwrap());
+    taker.adopt(bundle.stage(Owner(owner), &export.files).unwrap()).unwrap();
+}
+
+#[test]
+fn owners_are_separated_beside_writes_ingestions_and_readers() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (store, model) = (own_store(directory.path()), model());
+    write_randomly(&[&store, &model], &mut random, 200);
+    store.flush().unwrap();
+    let before = (store.snapshot(), model.snapshot());
+    std::thread::scope(|scope| {
+        let separating = scope.spawn(|| store.separate_large());
+        for round in 0.. {
+            let batch = random_batch(&mut random, 20);
+            if !store.try_write(&batch).unwrap() {
+                store.write(batch.clone()).unwrap();
+            }
+            model.write(batch).unwrap();
+            if round % 300 == 100 && round < 3000 {
+                let (mut file, mut batch) = (SortedFile::default(), StoreBatch::default());
+                let key =
+                    &[key(1 + round / 300 % 3, random.random_range(0..ROWS)), vec![1]].concat();
+                batch.push(StoreWrite::Put { key, value: b"ingested" });
+                store.write_sorted(&mut file, batch.clone()).unwrap();
+                store.ingest(file).and(model.write(batch)).unwrap();
+            }
+            assert_same(&*store.snapshot(), &*model.snapshot(), &mut random);
+            if separating.is_finished() {
+                break;
+            }
+        }
+        assert_eq!(separating.join().unwrap(), Ok(false));
+    });
+    assert!(OWNERS.into_iter().all(|it| store.has_own_files(Owner(it))));
+    assert_same(&*before.0, &*before.1, &mut random);
+    assert!(all(&store) == all(&model));
+    let backward =
+        |it: &dyn Store| rows(&*it.snapshot(), &key(1, 9)..&key(3, 9), Order::Descending);
+    assert!(backward(&store) == backward(&model));
+    drop(before);
+    store.compact();
+    assert!(store.shared_bytes().0 < 1 << 20, "the rows are there twice");
+    assert!(all(&crashed(&store).0) == all(&model));
+}
+
+#[test]
+fn no_owner_is_separated_until_that_is_allowed() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(2));
+    let store = new_store(directory.path());
+    write_randomly(&[&store], &mut random, 200);
+    store.flush().unwrap();
+    assert_eq!(store.separate_large(), Ok(true));
+    assert_eq!(DB::list_cf(&Default::default(), directory.path()).unwrap().len(), 1);
+}
+
+/// Each takes files that were imported, ingested, flushed and compacted, with patches and deleted ranges among them.
+#[test]
+fn files_pass_from_store_to_store_while_they_are_written() {
+    let (directories, mut random) =
+        ([(); 2].map(|()| tempfile::tempdir().unwrap()), StdRng::seed_from_u64(3));
+    let (mut stores, model) = (directories.each_ref().map(|it| own_store(it.path())), model());
+    write_randomly(&[&stores[0], &model], &mut random, 60);
+    OWNERS.for_each(|owner| assert_eq!(stores[0].separate(Owner(owner), owner == 1), Ok(true)));
+    for batches in [0, 3, 150, 10, 80, 1] {
+        let [sender, taker] = &stores;
+        let pinned = sender.snapshot();
+        write_randomly(&[sender, &model], &mut random, batches);
+        write_randomly(&[taker], &mut random, 2);
+        let (before, rows_before) = (taker.snapshot(), all(taker));
+        assert_same(&*before, &*before, &mut random.clone());
+        OWNERS.for_each(|owner| copy(owner, sender, taker));
+        assert_same(&*taker.snapshot(), &*model.snapshot(), &mut random);
+        assert!(all(taker) == all(&model));
+        taker.flush().unwrap();
+        assert!(rows(&*before, b""..b"\xff", Order::Ascending) == rows_before);
+        drop(pinned);
+        stores.reverse();
+    }
+    stores[0].compact();
+    assert!(all(&crashed(&stores[0]).0) == all(&model));
+}
+
+/// FAMILY-1 to FAMILY-3.
+#[test]
+fn a_crash_leaves_all_families_and_their_routes_at_one_batch() {
+    let (directories, mut random) =
+        ([(); 2].map(|()| tempfile::tempdir().unwrap()), StdRng::seed_from_u64(4));
+    let [store, other] = directories.each_ref().map(|it| own_store(it.path()));
+    write_randomly(&[&store], &mut random, 3);
+    write_randomly(&[&other], &mut random, 3);
+    other.separate(Owner(2), false).unwrap();
+    let mut history = vec![Vec::new(), all(&store)];
+    for step in 0..40 {
+        match step % 10 {
+            1 => assert_eq!(store.separate(Owner(1), false), Ok(true)),
+            3 | 4 => copy(2, &other, &store),
+            6 => erase(&store, 1 + step / 10 % 2),
+            _ if random.random_bool(0.3) => store.flush().unwrap(),
+            // Only one family's memtable is full.
+            _ if random.random_bool(0.3) => {
+                let mut batch = random_batch(&mut random, 10);
+                batch.push(StoreWrite::Put { key: &key(1, 0), value: &vec![step as u8; 5 << 20] });
+                store.write(batch).unwrap();
+            }
+            _ => write_randomly(&[&store], &mut random, 1),
+        }
+        history.push(all(&store));
+        if step == 0 {
+            store.flush().unwrap();
+        }
+        let left = all(&crashed(&store).0);
+        let kept = history.iter().position(|it| *it == left).expect("it was never so");
+        history.drain(..kept);
+    }
+}
+
+#[test]
+fn an_erased_owners_files_go_once_no_snapshot_has_them() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(5));
+    let store = own_store(directory.path());
+    OWNERS.for_each(|owner| assert_eq!(store.separate(Owner(owner), false), Ok(true)));
+    write_randomly(&[&store], &mut random, 50);
+    let (reader, rows_before) = (store.snapshot(), all(&store));
+    OWNERS.for_each(|owner| erase(&store, owner));
+    store.drop_retired().unwrap();
+    assert!(
+        all(&store).is_empty() && rows(&*reader, b""..b"\xff", Order::Ascending) == rows_before
+    );
+    drop(reader);
+    let stored_bytes = || -> u64 {
+        let files = directory.path().read_dir().unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    };
+    let mut looks = (0..600).map(|_| std::thread::sleep(Duration::from_millis(100)));
+    assert!(looks.any(|()| stored_bytes() < 1 << 20), "{} bytes stay", stored_bytes());
+}
+
+#[test]
+fn a_flipped_bit_in_a_copy_is_found_and_a_later_export_has_the_same_files() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(6));
+    let store = own_store(directory.path());
+    write_randomly(&[&store], &mut random, 30);
+    store.separate(Owner(1), true).unwrap();
+    let export = store.export(Owner(1)).unwrap().unwrap();
+    let StoreFile { id, bytes, .. } = export.files[0];
+    for offset in (0..bytes).step_by(bytes as usize / 40).chain([bytes - 1]) {
+        let bundle = fetch(&export, &store);
+        bundle.write(id, offset, &[bundle.read(id, offset, 1).unwrap()[0] ^ 4]).unwrap();
+        assert!(
+            matches!(bundle.verify(&export.files), Err(Error::Damaged(_))),
+            "at {offset} of {bytes}"
+        );
+    }
+    write_randomly(&[&store], &mut random, 1);
+    let later = store.export(Owner(1)).unwrap().unwrap().files;
+    assert!(later.len() == export.files.len() + 1 && later.starts_with(&export.files));
+}

@@ -1,0 +1,65 @@
+//! A large owner's rows as the store's own files, which another store takes over as they are.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Owner, Result, Snapshot};
+
+/// Follows from a file's contents, so it is the same in every store that has the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId(pub u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreFile {
+    pub id: FileId,
+    pub bytes: u64,
+    /// Its place in the tree. The greatest has the oldest rows.
+    pub(crate) level: u8,
+    pub(crate) sequences: (u64, u64),
+}
+
+/// Files beside the store, until this is dropped or the node stops. Everything here blocks.
+pub trait Bundle: Send + Sync + 'static {
+    fn read(&self, file: FileId, offset: u64, bytes: usize) -> Result<Vec<u8>>;
+
+    /// The pieces of a file may come in any order.
+    fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    /// Makes files of one export durable, and fails with `Damaged` unless they meet all their checksums.
+    fn verify(&self, files: &[StoreFile]) -> Result<()>;
+
+    /// Removes all other files.
+    fn retain(&self, files: &[FileId]) -> Result<()>;
+
+    /// Opens all the files of an export, which must have been verified. They stay in the bundle too.
+    fn stage(&self, owner: Owner, files: &[StoreFile]) -> Result<Staged>;
+}
+
+/// An owner's rows after some batch, with every batch before the export.
+pub struct Export {
+    pub bundle: Arc<dyn Bundle>,
+    /// The oldest come first.
+    pub files: Vec<StoreFile>,
+}
+
+/// Rows that are ready for [`crate::Store::adopt`]. Dropping them does not block.
+pub struct Staged {
+    pub(crate) owner: Owner,
+    pub(crate) rows: StagedRows,
+}
+
+pub(crate) enum StagedRows {
+    Durable(crate::durable::Unrouted),
+    Memory(Arc<dyn Snapshot>),
+}
+
+impl Staged {
+    /// It blocks.
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        match &self.rows {
+            StagedRows::Durable(family) => family.get(key),
+            StagedRows::Memory(rows) => rows.get(key, crate::Reach::Disk),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The files of a [`super::MemoryStore`], which are made when they are asked for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rookery_runtime::format;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::files::StagedRows;
+use crate::{
+    Bundle, Error, Export, FileId, MemoryStore, Owner, Result, Staged, Store, StoreBatch,
+    StoreFile, StoreWrite,
+};
+
+#[derive(Default)]
+pub struct MemoryBundle(Mutex<BTreeMap<FileId, Vec<u8>>>);
+
+pub fn export(rows: &[(&[u8], &[u8])]) -> Export {
+    let (bundle, mut files) = (MemoryBundle::default(), Vec::new());
+    // Keys decide where a file ends, so most files outlast a write, as on a disk.
+    let usual_rows = (rows.len().isqrt() as u64 / 2).next_power_of_two();
+    for rows in rows.split_inclusive(|(key, _)| xxh3_64(key).is_multiple_of(usual_rows)) {
+        let file = format::encode(&rows);
+        let (id, bytes) = (FileId(xxh3_128(&file)), file.len() as u64);
+        files.push(StoreFile { id, bytes, level: 0, sequences: (0, 0) });
+        bundle.0.lock().insert(id, file);
+    }
+    Export { bundle: Arc::new(bundle), files }
+}
+
+impl MemoryBundle {
+    fn whole(&self, file: FileId) -> Result<Vec<u8>> {
+        self.0.lock().get(&file).cloned().ok_or_else(|| Error::Damaged("a file is missing".into()))
+    }
+}
+
+impl Bundle for MemoryBundle {
+    fn read(&self, file: FileId, offset: u64, bytes: usize) -> Result<Vec<u8>> {
+        let files = self.0.lock();
+        let piece = files.get(&file).and_then(|it| it.get(offset as usize..)?.get(..bytes));
+        piece.map(Vec::from).ok_or_else(|| Error::Io("no such piece".into()))
+    }
+
+    fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> Result<()> {
+        super::store::write_at(self.0.lock().entry(file).or_default(), offset, bytes);
+        Ok(())
+    }
+
+    fn verify(&self, files: &[StoreFile]) -> Result<()> {
+        files.iter().try_for_each(|it| match xxh3_128(&self.whole(it.id)?) == it.id.0 {
+            true => Ok(()),
+            false => Err(Error::Damaged("a file has the wrong checksum".into())),
+        })
+    }
+
+    fn retain(&self, files: &[FileId]) -> Result<()> {
+        self.0.lock().retain(|it, _| files.contains(it));
+        Ok(())
+    }
+
+    fn stage(&self, owner: Owner, files: &[StoreFile]) -> Result<Staged> {
+        let (store, mut batch) = (MemoryStore::new(|_, _| unreachable!()), StoreBatch::default());
+        for file in files {
+            let bytes = self.whole(file.id)?;
+            let rows: Vec<(&[u8], &[u8])> = format::decode(&bytes).expect("it was verified");
+            rows.into_iter().for_each(|(key, value)| batch.push(StoreWrite::Put { key, value }));
+        }
+        store.write(batch)?;
+        Ok(Staged { owner, rows: StagedRows::Memory(store.snapshot()) })
+    }
+}

@@ -1,0 +1,360 @@
+//! Copying a large replica as its store's own files. No row is decoded, and the leader need not take part.
+//!
+//! The taker has a voter export its files, fetches those that it lacks, verifies them, and gives them to its
+//! host. Files are named by their contents, and most of them outlast hours of writes. So when the leader changes,
+//! a link breaks or the sender restarts, the next export has few that are new. See `journal/replicas-as-files.md`.
+//!
+//! Both ends keep to their copy throttles. Whatever is copied here counts for nothing until the host has adopted it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rookery_layout::PartitionId;
+use rookery_multiraft::{CopiedFiles, Event, FilesWanted, Offered, Purpose, TICK, View};
+use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
+use rookery_storage::{self as storage, Bundle, Export, FileId, Owner, StoreFile};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::Cluster;
+
+/// Larger replies share a link's lane for huge calls, which is paced.
+const PIECE_BYTES_MAX: usize = 1 << 20;
+/// Asked for and not yet written, of one file and of all on the node.
+const FILE_PIECES_MAX: usize = 4;
+const NODE_PIECES_MAX: usize = 16;
+/// They are verified together, and only then outlast an interruption.
+const FILES_PER_CHECK: usize = 4;
+/// An export that is not read for this long is dropped, since it keeps dead files on the disk.
+const EXPORT_IDLE_MAX: Duration = Duration::from_secs(30);
+/// A copy that nobody wants is kept this long, since the next leader will soon want it again.
+const UNWANTED_MAX: Duration = Duration::from_secs(30);
+/// A follower applies its log a little after its leader.
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(500);
+
+/// A partition, and the node that takes it.
+type Transfer = (PartitionId, NodeId);
+
+pub(crate) struct Files {
+    copying: Mutex<BTreeSet<PartitionId>>,
+    /// Each with its last use.
+    exports: Mutex<BTreeMap<Transfer, (Arc<Export>, Moment)>>,
+    pieces: Semaphore,
+}
+
+impl Default for Files {
+    fn default() -> Files {
+        let (copying, exports) = Default::default();
+        Files { copying, exports, pieces: Semaphore::new(NODE_PIECES_MAX) }
+    }
+}
+
+impl Files {
+    /// A disk that is nearly full keeps none.
+    pub fn expire(&self, now: Moment, room: Option<storage::Room>) {
+        let is_full = room.is_some_and(|it| it.is_exhausted);
+        let idle_max = if is_full { RETRY } else { EXPORT_IDLE_MAX };
+        self.exports.lock().retain(|_, (_, used_at)| now - *used_at < idle_max);
+    }
+}
+
+/// It is sent with its partition.
+#[derive(Serialize, Deserialize)]
+enum FilesRequest {
+    /// Answered with an [`ExportReply`].
+    Export(Offered),
+    /// Answered with the bytes as they are, or with none.
+    Read {
+        file: FileId,
+        offset: u64,
+        bytes: usize,
+        is_repair: bool,
+    },
+    /// Their copies are damaged, and so the sender's store may be.
+    Check(Vec<StoreFile>),
+    Release,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ExportReply {
+    Files(Vec<StoreFile>),
+    Behind,
+    Unable,
+}
+
+pub(crate) struct Sender(pub Arc<Cluster>);
+
+impl Service for Sender {
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok((partition, request)) = format::decode(&request) else { return Bytes::new() };
+            self.serve((partition, caller.node), request).await.unwrap_or_default()
+        })
+    }
+}
+
+impl Sender {
+    async fn serve(&self, key: Transfer, request: FilesRequest) -> Option<Bytes> {
+        let Cluster { env, files: Files { exports, .. }, disk, .. } = &*self.0;
+        let held = || {
+            let mut exports = exports.lock();
+            let (export, used_at) = exports.get_mut(&key)?;
+            *used_at = env.now();
+            Some(export.clone())
+        };
+        match request {
+            FilesRequest::Export(offered) => {
+                let reply = self.export(key, offered).await.unwrap_or_else(|error| {
+                    tracing::warn!(partition = %key.0, %error, "cannot export a replica's files");
+                    ExportReply::Unable
+                });
+                Some(format::encode(&reply).into())
+            }
+            FilesRequest::Read { file, offset, bytes, is_repair } => {
+                let export = held().filter(|_| bytes <= PIECE_BYTES_MAX)?;
+                let purpose = if is_repair { Purpose::Repair } else { Purpose::Move };
+                self.0.leader(key.0).inspect(|leader| leader.meter().count_copy(bytes));
+                self.0.rest(env.now(), bytes, purpose).await;
+                env.offload(move || export.bundle.read(file, offset, bytes))
+                    .await
+                    .ok()
+                    .map(Bytes::from)
+            }
+            FilesRequest::Check(files) => {
+                let export =
+                    held().filter(|it| files.iter().all(|file| it.files.contains(file)))?;
+                let damage = env.offload(move || export.bundle.verify(&files)).await.err()?;
+                disk.store.report_damage(damage);
+                None
+            }
+            FilesRequest::Release => exports.lock().remove(&key).and(None),
+        }
+    }
+
+    async fn export(
+        &self,
+        key @ (partition, _): Transfer,
+        offered: Offered,
+    ) -> storage::Result<ExportReply> {
+        let (cluster, store, owner) = (&self.0, self.0.disk.store.clone(), Owner(partition.0));
+        let export = cluster.env.offload(move || {
+            match View::at_rest(partition, &*store)?.filter(|_| store.has_own_files(owner)) {
+                None => Ok(Err(ExportReply::Unable)),
+                Some(view) if !offered.is_met_by(view.state.applied) => {
+                    Ok(Err(ExportReply::Behind))
+                }
+                Some(_) => store.export(owner).map(|it| it.ok_or(ExportReply::Unable)),
+            }
+        });
+        Ok(export.await?.map_or_else(
+            |refusal| refusal,
+            |export| {
+                let files = export.files.clone();
+                cluster.files.exports.lock().insert(key, (export.into(), cluster.env.now()));
+                ExportReply::Files(files)
+            },
+        ))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Interruption {
+    #[error("no replica sends its files")]
+    NoSender,
+    #[error("the files are no longer wanted")]
+    Unwanted,
+    #[error("the disk has no room for them")]
+    NoRoom,
+    #[error(transparent)]
+    Disk(#[from] storage::Error),
+}
+
+/// The copy of one replica, through all attempts.
+struct Taker {
+    cluster: Arc<Cluster>,
+    partition: PartitionId,
+    bundle: Arc<dyn Bundle>,
+    verified: BTreeSet<FileId>,
+    /// Whose files those are.
+    sender: Option<NodeId>,
+    /// It is asked last, since its files were damaged.
+    doubted: Option<NodeId>,
+}
+
+impl Cluster {
+    /// Unless that is under way.
+    pub(crate) fn copy_files(self: &Arc<Self>, partition: PartitionId) {
+        if !self.files.copying.lock().insert(partition) {
+            return;
+        }
+        let (cluster, store) = (self.clone(), self.disk.store.clone());
+        self.env.spawn(async move {
+            match cluster.env.offload(move || store.new_bundle()).await {
+                Ok(bundle) => {
+                    let (cluster, (verified, sender, doubted)) =
+                        (cluster.clone(), Default::default());
+                    Taker { cluster, partition, bundle, verified, sender, doubted }.run().await;
+                }
+                Err(error) => tracing::warn!(%partition, %error, "cannot copy a replica's files"),
+            }
+            cluster.files.copying.lock().remove(&partition);
+        });
+    }
+}
+
+impl Taker {
+    async fn run(mut self) {
+        let (env, partition) = (self.cluster.env.clone(), self.partition);
+        let mut kept_until = env.now() + UNWANTED_MAX;
+        loop {
+            match self.wanted().await {
+                None if env.now() >= kept_until => break,
+                None => {}
+                Some(wanted) => {
+                    let outcome = self.attempt(wanted).await;
+                    kept_until =
+                        env.now() + outcome.as_ref().map_or(UNWANTED_MAX, |()| Duration::ZERO);
+                    match outcome {
+                        Err(Interruption::Disk(error)) => {
+                            tracing::warn!(%partition, %error, "a copy of files is interrupted");
+                        }
+                        outcome => {
+                            tracing::debug!(%partition, ?outcome, "a copy of files has ended")
+                        }
+                    }
+                }
+            }
+            env.sleep(RETRY).await;
+        }
+        if let Some(sender) = self.sender {
+            self.call(sender, FilesRequest::Release).await;
+        }
+    }
+
+    async fn wanted(&self) -> Option<FilesWanted> {
+        let partition = self.partition;
+        self.cluster.ask(move |host| host.files_wanted(partition)).await
+    }
+
+    async fn call(&self, node: NodeId, request: FilesRequest) -> Option<Bytes> {
+        let request = format::encode(&(self.partition, request)).into();
+        self.cluster.network.call(node, ServiceId::Files, request).await.ok()
+    }
+
+    async fn attempt(&mut self, wanted: FilesWanted) -> Result<(), Interruption> {
+        let (env, began) = (self.cluster.env.clone(), self.cluster.env.now());
+        let (sender, files) = self.find_sender(&wanted).await.ok_or(Interruption::NoSender)?;
+        self.sender = Some(sender);
+        let listed = BTreeSet::from_iter(files.iter().map(|it| it.id));
+        self.verified.retain(|it| listed.contains(it));
+        let (bundle, kept) = (self.bundle.clone(), Vec::from_iter(self.verified.iter().copied()));
+        env.offload(move || bundle.retain(&kept)).await?;
+
+        let lacking =
+            Vec::from_iter(files.iter().copied().filter(|it| !self.verified.contains(&it.id)));
+        let (mut verified, bytes) = (Vec::new(), lacking.iter().map(|it| it.bytes).sum::<u64>());
+        let outcome = self.fetch_all(sender, lacking, &mut verified).await;
+        self.verified.extend(verified);
+        if let Err(Interruption::Disk(storage::Error::Damaged(_))) = outcome {
+            self.doubted = Some(sender);
+        }
+        outcome?;
+        if self.wanted().await.is_none_or(|it| it.offered != wanted.offered) {
+            return Err(Interruption::Unwanted);
+        }
+        let (bundle, partition) = (self.bundle.clone(), self.partition);
+        let files = env.offload(move || CopiedFiles::open(partition, &*bundle, &files)).await?;
+        let files = files.ok_or(Interruption::NoSender)?.into();
+        self.cluster.tell(Event::Files { partition, files });
+        tracing::info!(%partition, %sender, bytes, took = ?(env.now() - began), "a replica's files are copied");
+        Ok(())
+    }
+
+    /// The last sender has most in common with what is here. Otherwise a follower has less to do than the leader.
+    async fn find_sender(&self, wanted: &FilesWanted) -> Option<(NodeId, Vec<StoreFile>)> {
+        let (env, mut nodes) =
+            (&self.cluster.env, [&wanted.followers[..], &[wanted.leader]].concat());
+        nodes.sort_by_key(|&it| (Some(it) == self.doubted, Some(it) != self.sender));
+        let deadline = env.now() + FOLLOWER_PATIENCE;
+        for node in nodes {
+            while let Some(reply) = self.call(node, FilesRequest::Export(wanted.offered)).await {
+                match format::decode(&reply) {
+                    Ok(ExportReply::Files(files)) => return Some((node, files)),
+                    Ok(ExportReply::Behind) if env.now() < deadline => env.sleep(TICK).await,
+                    _ => break,
+                }
+            }
+        }
+        None
+    }
+
+    /// Some are verified while the next are fetched.
+    async fn fetch_all(
+        &self,
+        sender: NodeId,
+        files: Vec<StoreFile>,
+        verified: &mut Vec<FileId>,
+    ) -> Result<(), Interruption> {
+        let fetched = stream::iter(files).map(|it| self.fetch(sender, it)).buffered(2).boxed();
+        let groups = fetched.try_chunks(FILES_PER_CHECK).map_err(|it| it.1);
+        let mut checked = pin!(groups.map_ok(|it| self.verify(sender, it)).try_buffered(2).boxed());
+        while let Some(files) = checked.try_next().await? {
+            verified.extend(files.iter().map(|it| it.id));
+        }
+        Ok(())
+    }
+
+    async fn verify(
+        &self,
+        sender: NodeId,
+        files: Vec<StoreFile>,
+    ) -> Result<Vec<StoreFile>, Interruption> {
+        let (bundle, copies) = (self.bundle.clone(), files.clone());
+        let outcome = self.cluster.env.offload(move || bundle.verify(&copies)).await;
+        if let Err(storage::Error::Damaged(_)) = outcome {
+            self.call(sender, FilesRequest::Check(files.clone())).await;
+        }
+        Ok(outcome.map(|()| files)?)
+    }
+
+    async fn fetch(&self, sender: NodeId, file: StoreFile) -> Result<StoreFile, Interruption> {
+        let purpose = self.wanted().await.ok_or(Interruption::Unwanted)?.purpose;
+        let mut offset = 0;
+        let pieces = std::iter::from_fn(move || {
+            let bytes = self.cluster.pace.burst_bytes().min(PIECE_BYTES_MAX) as u64;
+            let end = file.bytes.min(offset + bytes);
+            Some(std::mem::replace(&mut offset, end)..end).filter(|it| !it.is_empty())
+        });
+        let fetch = move |it| self.fetch_piece(sender, file.id, it, purpose);
+        let pieces = stream::iter(pieces).map(fetch).buffer_unordered(FILE_PIECES_MAX).boxed();
+        pieces.try_collect::<()>().await.map(|()| file)
+    }
+
+    async fn fetch_piece(
+        &self,
+        sender: NodeId,
+        file: FileId,
+        std::ops::Range { start: offset, end }: std::ops::Range<u64>,
+        purpose: Purpose,
+    ) -> Result<(), Interruption> {
+        let (cluster, bytes) = (&self.cluster, (end - offset) as usize);
+        if let Some(room) = cluster.room().filter(|it| it.is_short()) {
+            cluster.tell(Event::ShortOfRoomForFiles { partition: self.partition });
+            room.suffices_for_sorted_files().then_some(()).ok_or(Interruption::NoRoom)?;
+        }
+        cluster.rest(cluster.env.now(), bytes, purpose).await;
+        let _turn = cluster.files.pieces.acquire().await;
+        let request =
+            FilesRequest::Read { file, offset, bytes, is_repair: purpose == Purpose::Repair };
+        let piece = self.call(sender, request).await.filter(|it| it.len() == bytes);
+        let (piece, bundle) = (piece.ok_or(Interruption::NoSender)?, self.bundle.clone());
+        Ok(cluster.env.offload(move || bundle.write(file, offset, &piece)).await?)
+    }
+}

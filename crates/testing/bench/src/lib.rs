@@ -14,6 +14,7 @@ pub mod cells;
 pub mod chaos;
 pub mod commits;
 pub mod compare;
+pub mod copies;
 pub mod cuts;
 pub mod database;
 pub mod disk;

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, handovers, moves, pgbench,
+    cells, chaos, commits, compare, copies, cuts, failover, fleet, fuzz, handovers, moves, pgbench,
     queries, race, regress, scatter, shops, siege, split, tenants, tpcc, trips,
 };
 
@@ -54,6 +54,8 @@ enum Command {
     Failover(failover::Options),
     /// Split, cut again, move and merge a tenant that is under a steady load.
     Moves(moves::Options),
+    /// A large tenant is loaded, served from a cold disk, moved, backed up and restored.
+    Copies(copies::Options),
     /// How long moves keep tenants waiting, when many are moved at once.
     Handovers(handovers::Options),
     /// How fast rows move to a new layout, on a cluster anywhere, and what clients notice meanwhile.
@@ -104,6 +106,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Fleet(options) => fleet::run(*options, format).await,
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),
+        Command::Copies(options) => format.publish(&copies::run(options).await?),
         Command::Handovers(options) => format.publish(&handovers::run(options).await?),
         Command::Split(options) => format.publish(&split::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),

@@ -309,7 +309,6 @@ fn old_disks_list_no_token_or_password_that_has_ended_since() {
         };
         let revoked = bank.issue("revoked").await.about.id.leak();
         let revoked_since = bank.issue("revoked since").await.about.id.leak();
-        let closed = &bank.stack.listing.files.closed_place;
         let lost = async {
             bank.hold_elections(2).await;
             let renewed = bank.renew_password().await;
@@ -318,7 +317,7 @@ fn old_disks_list_no_token_or_password_that_has_ended_since() {
             bank.issue("added").await;
             bank.set_rate(777).await;
             bank.wait(5).await;
-            *closed.lock() = is_place_away.then_some("/vault/");
+            bank.stall_reads(is_place_away);
             renewed
         };
         let mut logins = vec![bank.stack.listing.credentials(0)];
@@ -328,7 +327,7 @@ fn old_disks_list_no_token_or_password_that_has_ended_since() {
         logins.push(bank.renew_password().await);
         bank.crash(bank.fleet.machines().collect());
         bank.wait(15).await;
-        *closed.lock() = None;
+        bank.stall_reads(false);
         bank.wait(30).await;
         (access(&bank, &logins).await, lose(&bank), logins)
     };
@@ -472,15 +471,14 @@ fn old_disks_serve_no_database_that_has_ended_since_and_erase_none() {
         bank.open_lightly(1).await;
         bank.archive().await;
         bank.pay().await;
-        let closed = &bank.stack.listing.files.closed_place;
         let lost = async {
             bank.end(name(0).leak(), is_purge).await;
             bank.wait(5).await;
-            *closed.lock() = Some("/vault/");
+            bank.stall_reads(true);
         };
         bank.put_disks_back_after(lost).await;
         bank.create("was-made-since").await;
-        *closed.lock() = None;
+        bank.stall_reads(false);
         bank.await_stop().await;
         assert!(bank.show(0).await.failure.unwrap().contains("older than its drop"));
         if is_kept {

@@ -27,6 +27,12 @@ impl Bank {
         fleet.machines().for_each(|it| fleet.accept(fleet.id(it)));
     }
 
+    /// Meanwhile nothing can be held against the archive.
+    pub(super) fn stall_reads(&self, stalls: bool) {
+        let speed = &mut *self.stack.listing.files.speed.lock();
+        speed.reads_ms = if stalls { &[] } else { speed.writes_ms };
+    }
+
     pub(super) async fn await_stop(&self) {
         self.call("wake", async |it| it.show_database(&Operator, &name(0)).await).await;
         let is_stopped = async || self.show(0).await.failure.filter(|it| it.contains("is stopped"));
@@ -269,13 +275,12 @@ fn old_disks_without_a_schedule_are_stopped_however_much_they_write() {
         bank.open_lightly(1).await;
         bank.archive().await;
         bank.schedule(0).await;
-        let closed = &bank.stack.listing.files.closed_place;
         let lost = async {
             bank.schedule(DAY_SECONDS).await;
             bank.back_up_anew().await;
             bank.pay().await;
             bank.wait(5).await;
-            *closed.lock() = is_place_away.then_some("/vault/");
+            bank.stall_reads(is_place_away);
         };
         bank.put_disks_back_after(lost).await;
         if is_place_away {
@@ -283,7 +288,7 @@ fn old_disks_without_a_schedule_are_stopped_however_much_they_write() {
                 bank.pay().await;
             }
             bank.wait(200).await;
-            *closed.lock() = None;
+            bank.stall_reads(false);
         }
         bank.await_stop().await;
         bank.rewind("latest").await;

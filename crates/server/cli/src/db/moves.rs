@@ -77,6 +77,7 @@ pub fn move_partition(
     wait: bool,
 ) -> Result<Output> {
     let MovePartition { partition, to } = order;
+    let before = wait.then(|| client.get::<DatabaseDetail>(&["databases", name]).ok()).flatten();
     let started: Database = client.call(Method::POST, &["databases", name, "moves"], order)?;
     let progress = format!("moving partition {partition} of {name} to node {to}");
     if !wait {
@@ -89,16 +90,38 @@ pub fn move_partition(
             bar.set_length(it.bytes.max(1));
             bar.set_position(bar.position().max(it.copied_bytes - copied_before));
         }
-        // Another of its partitions may be moving too, and finish first.
-        let arrived = now.partitions.iter().any(|it| it.id == *partition && it.leader == *to);
-        let (has_moved, is_at_rest) =
-            (now.database.moves_done > started.moves_done, now.database.moves_running == 0);
-        // If the order was sent twice, `started` may count this very move as done.
-        (has_moved && (arrived || is_at_rest) || arrived && is_at_rest).then_some(now)
+        let seen = Progress {
+            has_arrived: now.partitions.iter().any(|it| it.id == *partition && it.leader == *to),
+            has_moved: now.database.moves_done > started.moves_done,
+            is_at_rest: now.database.moves_running == 0,
+            is_in_same_cell: before.as_ref().is_some_and(|it| it.cell == now.cell),
+        };
+        seen.is_over().then_some(now)
     })?;
     let moved = finished.partitions.iter().find(|it| it.id == *partition);
     check_arrival(order, moved.map_or(&[], |it| &it.replicas))?;
     Ok(Output::new(&finished, format!("moved partition {partition} of {name} to node {to}")))
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    has_arrived: bool,
+    /// If the order was sent twice, this very move may have been counted before.
+    has_moved: bool,
+    is_at_rest: bool,
+    is_in_same_cell: bool,
+}
+
+impl Progress {
+    /// Another partition's move need not be waited for, unless both are part of a change of cells.
+    fn is_over(self) -> bool {
+        let Progress { has_arrived, has_moved, is_at_rest, is_in_same_cell } = self;
+        if is_at_rest {
+            has_arrived || has_moved
+        } else {
+            has_arrived && has_moved && is_in_same_cell
+        }
+    }
 }
 
 /// A move is steered away from a node that is leaving, and nothing records why that was.
@@ -117,6 +140,19 @@ fn check_arrival(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_move_to_another_cell_is_not_over_when_its_partition_has_arrived() {
+        let beside_another = Progress {
+            has_arrived: true,
+            has_moved: true,
+            is_at_rest: false,
+            is_in_same_cell: true,
+        };
+        let abroad = Progress { is_in_same_cell: false, ..beside_another };
+        let all = [beside_another, abroad, Progress { is_at_rest: true, ..abroad }];
+        assert_eq!(all.map(Progress::is_over), [true, false, true]);
+    }
 
     #[test]
     fn a_move_that_ends_elsewhere_does_not_claim_that_its_node_was_lost() {

@@ -1,5 +1,6 @@
 //! Connections to a PostgreSQL URL, and what their errors say about a transaction.
 
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,6 +43,8 @@ async fn drive(
 #[derive(Clone)]
 pub struct Database {
     config: Config,
+    /// The URL that the server gave for this driver's pools. Only [`Database::log_in`] looks its hosts up in turn.
+    for_pools: Option<Box<Config>>,
     /// Asked for the host's address before the system is.
     resolver: Option<Arc<Resolver>>,
     tls: Option<MakeRustlsConnect>,
@@ -51,13 +54,30 @@ impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Database, Error> {
-        Ok(Database { config: url.parse()?, resolver: None, tls: None })
+        Ok(Database { config: url.parse()?, for_pools: None, resolver: None, tls: None })
     }
 }
 
 impl Database {
     pub fn resolved_by(self, resolver: Option<Arc<Resolver>>) -> Database {
         Database { resolver, ..self }
+    }
+
+    pub fn with_url_for_pools(self, url: Option<Config>) -> Database {
+        Database { for_pools: url.map(Box::new), ..self }
+    }
+
+    /// By that URL, if it has one.
+    pub fn as_pools_reach_it(&self) -> Database {
+        let mut config = self.for_pools.as_deref().unwrap_or(&self.config).clone();
+        self.config.get_options().inspect(|&options| _ = config.options(options));
+        Database { config, ..self.clone() }
+    }
+
+    /// Where its first host leads just now, whatever has been kept.
+    pub async fn present_address(&self) -> Option<IpAddr> {
+        let Host::Tcp(host) = self.config.get_hosts().first()? else { return None };
+        self.resolver.as_ref()?.afresh().look_up(host).await
     }
 
     /// Its connections insist on TLS.
@@ -91,7 +111,7 @@ impl Database {
         config.user(self.config.get_user().unwrap_or_default());
         config.password(self.config.get_password().unwrap_or_default());
         config.dbname(self.config.get_dbname().unwrap_or_default());
-        let database = Database { config, resolver: None, tls: None };
+        let database = Database { config, for_pools: None, resolver: None, tls: None };
         Ok(if addresses.len() > 1 { database.giving_up_on_silence() } else { database })
     }
 
@@ -145,7 +165,30 @@ impl Database {
 
     /// A connection that is ready for its first query, for a caller that speaks the protocol itself.
     pub async fn log_in(&self) -> Result<Box<dyn Stream>> {
-        let (mut socket, host) = self.dial().await?;
+        let ports = self.config.get_ports().iter().cycle().chain(std::iter::repeat(&DEFAULT_PORT));
+        let mut hosts = Vec::from_iter(self.config.get_hosts().iter().zip(ports));
+        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            hosts.shuffle(&mut rand::rng());
+        }
+        let mut outcome = Err(anyhow!("the URL has no host"));
+        for (host, &port) in hosts {
+            let Host::Tcp(host) = host else { bail!("this load needs a URL with a TCP host") };
+            outcome = self.log_in_at(host, port).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn log_in_at(&self, host: &str, port: u16) -> Result<Box<dyn Stream>> {
+        let mut address = host.to_owned();
+        if let Some(resolver) = &self.resolver {
+            address = resolver.look_up(host).await.map_or(address, |it| it.to_string());
+        }
+        let patience = self.config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
+        let mut socket =
+            tokio::time::timeout(patience, TcpStream::connect((address, port))).await??;
         socket.set_nodelay(true)?;
         if let Some(silence) = self.config.get_tcp_user_timeout() {
             sockopt::set_tcp_user_timeout(&socket, silence.as_millis() as u32)?;
@@ -174,28 +217,6 @@ impl Database {
             Ok(stream)
         });
         start_up.await?
-    }
-
-    /// To any of its hosts that answers.
-    async fn dial(&self) -> Result<(TcpStream, &str)> {
-        let ports = self.config.get_ports().iter().cycle().chain(std::iter::repeat(&DEFAULT_PORT));
-        let mut hosts = Vec::from_iter(self.config.get_hosts().iter().zip(ports));
-        hosts.shuffle(&mut rand::rng());
-        let patience = self.config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
-        let mut last_error = anyhow!("the URL has no host");
-        for (host, &port) in hosts {
-            let Host::Tcp(host) = host else { bail!("this load needs a URL with a TCP host") };
-            let mut address = host.clone();
-            if let Some(resolver) = &self.resolver {
-                address = resolver.look_up(host).await.map_or(address, |it| it.to_string());
-            }
-            match tokio::time::timeout(patience, TcpStream::connect((address, port))).await {
-                Ok(Ok(socket)) => return Ok((socket, host)),
-                Ok(Err(error)) => last_error = error.into(),
-                Err(error) => last_error = error.into(),
-            }
-        }
-        Err(last_error)
     }
 
     /// The same at the address that its host has now.

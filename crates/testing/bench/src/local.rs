@@ -242,6 +242,15 @@ pub struct Api {
     resolver: Option<Arc<Resolver>>,
 }
 
+const OBTAINING_KEY: &str = "rookery-bench";
+
+#[derive(Deserialize)]
+struct Created {
+    url: String,
+    #[serde(default)]
+    urls: std::collections::BTreeMap<String, String>,
+}
+
 type Response = ureq::http::Response<ureq::Body>;
 
 impl Api {
@@ -277,7 +286,7 @@ impl Api {
 
     pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
         let key = rand::random::<u128>().to_string();
-        self.database(&self.create_under(&key, name, size_bytes, tps)?)
+        self.database(&self.create_under(&key, name, size_bytes, tps)?.url)
     }
 
     /// With so many calls at once. Returns each database, and how long its call took.
@@ -308,24 +317,20 @@ impl Api {
 
     /// Creates the database, or finds the one that an earlier call made.
     pub fn obtain(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
-        self.database(&self.obtain_url(name, size_bytes, tps)?)
+        let Created { url, urls } = self.create_under(OBTAINING_KEY, name, size_bytes, tps)?;
+        let for_pools = urls.get("libpq").map(|it| it.parse()).transpose()?;
+        Ok(self.database(&url)?.with_url_for_pools(for_pools))
     }
 
     pub fn obtain_url(&self, name: &str, size_bytes: u64, tps: u32) -> Result<String> {
-        self.create_under("rookery-bench", name, size_bytes, tps)
+        Ok(self.create_under(OBTAINING_KEY, name, size_bytes, tps)?.url)
     }
 
-    fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<String> {
-        #[derive(Deserialize)]
-        struct Created {
-            url: String,
-        }
+    fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<Created> {
         let order = json!({ "name": name, "size_bytes": size_bytes, "tps": tps }).to_string();
         let request = self.agent.post(&self.databases).header("authorization", &self.authorization);
         let request = request.header("idempotency-key", key).content_type("application/json");
-        let created: Created =
-            decode(request.send(order)?).with_context(|| format!("create database {name}"))?;
-        Ok(created.url)
+        decode(request.send(order)?).with_context(|| format!("create database {name}"))
     }
 
     pub fn start_split(&self, name: &str, order: &serde_json::Value) -> Result<()> {

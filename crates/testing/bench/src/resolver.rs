@@ -21,11 +21,23 @@ pub struct Resolver {
     /// Each host's address, and when that expires.
     cache: Mutex<HashMap<String, (IpAddr, Instant)>>,
     redirects: Mutex<HashMap<IpAddr, IpAddr>>,
+    life_min: Duration,
 }
 
 impl Resolver {
     pub fn new(servers: Vec<SocketAddr>) -> Resolver {
-        Resolver { servers: servers.into(), cache: Mutex::default(), redirects: Mutex::default() }
+        let (cache, redirects, life_min) = Default::default();
+        Resolver { servers: servers.into(), cache, redirects, life_min }
+    }
+
+    /// It keeps each answer at least this long, as Java does.
+    pub fn keeping(self, life_min: Duration) -> Resolver {
+        Resolver { life_min, ..self }
+    }
+
+    /// Another that asks the same servers, and remembers nothing yet.
+    pub fn afresh(&self) -> Resolver {
+        Resolver::new(self.servers.lock().clone())
     }
 
     /// Asks these from now on.
@@ -54,7 +66,9 @@ impl Resolver {
         for &server in servers.iter().cycle().skip(first).take(servers.len()) {
             if let Ok(Ok((address, life))) = timeout(REPLY_PATIENCE, ask(server, host)).await {
                 let address = self.redirects.lock().get(&address).copied().unwrap_or(address);
-                self.cache.lock().insert(host.to_owned(), (address, Instant::now() + life));
+                self.cache
+                    .lock()
+                    .insert(host.to_owned(), (address, Instant::now() + life.max(self.life_min)));
                 return Some(address);
             }
         }

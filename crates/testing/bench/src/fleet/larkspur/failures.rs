@@ -1,19 +1,32 @@
-//! What tenants notice of ordinary failures at one rate: a rolling upgrade and restart, a kill, and a zone's loss and return.
+//! What tenants notice of ordinary failures at one rate, each beside its goal: a rolling upgrade and restart,
+//! a kill, a zone's loss and return, and a node that is frozen or starved.
 
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::judge::Verdict;
 use super::site::{Cluster, Site, Trial};
 use super::summary::Finding;
 use super::{COPIES, Run, Side, rookery};
+use crate::database::Database;
+use crate::fleet::session::Session;
+use crate::fleet::traffic::PATIENCE;
 
 /// A rolling restart begins with the next node this often, or as soon as the last is up.
-const TURN: Duration = Duration::from_secs(10);
+const TURN: Duration = Duration::from_secs(14);
+/// The node that is killed, frozen or starved.
+const VICTIM: usize = 1;
+/// A starved node is stopped for this long, and then runs for as long.
+const STARVING: Duration = Duration::from_millis(40);
+/// So many of a frozen node's tenants get a new client, one in each such time from the moment that it freezes.
+const NEWCOMERS: usize = 20;
+const NEWCOMER_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -25,6 +38,8 @@ pub enum Event {
     NodeReturn,
     ZoneLoss,
     ZoneReturn,
+    Freeze,
+    Starvation,
 }
 
 #[derive(Serialize)]
@@ -32,10 +47,46 @@ pub struct Episode {
     event: Event,
     /// From the event's start until a trial's length after its end.
     verdict: Verdict,
-    /// The end of the last second in which over 1% of the transactions were late.
-    late_until_second: usize,
-    /// The transactions that failed after their BEGIN was answered.
+    /// Those in which over 1% of the transactions were late.
+    bad_seconds: Vec<usize>,
+    /// The transactions that were refused, given up, or of unknown outcome.
+    failed: usize,
+    /// Those of them whose BEGIN had been answered.
     interrupted: usize,
+    /// For a node that is frozen or starved.
+    parties: Option<Parties>,
+    /// Of each node, near the end.
+    sessions: Vec<u64>,
+}
+
+#[derive(Serialize)]
+struct Parties {
+    /// The end of the last second in which over 1% were late of the tenants whose names led to the node.
+    own_late_until_second: usize,
+    others: Verdict,
+    /// The longest that a new client of one of the former took to be answered.
+    newcomer_millis: Option<u128>,
+}
+
+impl Episode {
+    /// And whether it was met.
+    fn goal(&self) -> (&'static str, bool) {
+        let bad_seconds = self.bad_seconds.len();
+        match (self.event, &self.parties) {
+            (Event::Freeze, Some(it)) => (
+                "its clients served within 5 s, new ones within 1 s, and the others within the limit",
+                it.own_late_until_second <= 5
+                    && it.newcomer_millis <= Some(1000)
+                    && it.others.passes(),
+            ),
+            (_, Some(it)) => {
+                ("its tenants within the limit after 3 s", it.own_late_until_second <= 3)
+            }
+            (Event::Kill | Event::ZoneLoss, _) => ("one bad second", bad_seconds <= 1),
+            (Event::NodeReturn | Event::ZoneReturn, _) => ("no bad second", bad_seconds == 0),
+            _ => ("no bad second, and no failure", bad_seconds + self.failed == 0),
+        }
+    }
 }
 
 impl Run<'_> {
@@ -49,11 +100,10 @@ impl Run<'_> {
             }
             let trial = self.options.trial(tps, episodes.len() as u32, episodes.is_empty());
             let episode = self.undergo(&mut site, event, trial).await?;
-            eprintln!(
-                "  {episode}\n      late in each second: {:?}",
-                episode.verdict.late_by_second
-            );
-            self.summary.void.extend(episode.verdict.void(&[], 0.0));
+            let Episode { verdict, sessions, .. } = &episode;
+            eprintln!("  {episode}\n      late in each second: {:?}", verdict.late_by_second);
+            eprintln!("      sessions at each node: {sessions:?}");
+            self.summary.void.extend(verdict.void(&[], 0.0));
             episodes.push(episode);
         }
         cluster_of(&mut site).decisions().iter().for_each(|decisions| eprintln!("{decisions}"));
@@ -67,14 +117,17 @@ impl Run<'_> {
         let seconds = trial.seconds + u16::from(is_rolling) * nodes as u16 * TURN.as_secs() as u16;
         let interrupted_before = site.interrupted();
         let running = site.start(Trial { seconds, ..trial }).await?;
-        sleep_until(running.clock.start).await;
-        let cluster = cluster_of(site);
+        let (start, end) = (running.clock.start, running.clock.end);
+        let has_parties = matches!(event, Event::Freeze | Event::Starvation);
+        let own = if has_parties { site.named_at(VICTIM).await } else { Vec::new() };
+        sleep_until(start).await;
+        let (cluster, mut newcomers) = (cluster_of(site), JoinSet::new());
         match event {
             Event::Nothing => {}
             Event::RollingUpgrade | Event::RollingRestart => {
                 cluster.program = rig.shape.rookery.path()?.canonicalize()?;
                 for node in 0..nodes {
-                    sleep_until(running.clock.start + TURN * node as u32).await;
+                    sleep_until(start + TURN * node as u32).await;
                     cluster.stop(node)?;
                     cluster.restart_dead(rig)?;
                 }
@@ -82,19 +135,62 @@ impl Run<'_> {
                     cluster.operate("fleet upgrade")?;
                 }
             }
-            Event::Kill => cluster.kill(1),
+            Event::Kill => cluster.kill(VICTIM),
             Event::ZoneLoss => (0..nodes).step_by(COPIES).for_each(|node| cluster.kill(node)),
             Event::NodeReturn | Event::ZoneReturn => cluster.restart_dead(rig)?,
+            Event::Freeze => {
+                cluster.signal(VICTIM, Signal::STOP)?;
+                for (turn, (_, database)) in (0..).zip(own.iter().take(NEWCOMERS)) {
+                    newcomers
+                        .spawn(time_newcomer(database.clone(), start + NEWCOMER_INTERVAL * turn));
+                }
+            }
+            Event::Starvation => {
+                while Instant::now() + Duration::from_secs(1) < end {
+                    for signal in [Signal::STOP, Signal::CONT] {
+                        cluster.signal(VICTIM, signal)?;
+                        sleep(STARVING).await;
+                    }
+                }
+            }
         }
-        ensure!(Instant::now() < running.clock.end, "the traffic ended first; give more --seconds");
-        let judged = 0..seconds;
-        let verdict = running.judge(&[judged]).await?.remove(0);
-        let is_over = |&late: &usize| late * 100 * usize::from(seconds) > verdict.all.due;
-        let late_until_second =
-            verdict.late_by_second.iter().rposition(is_over).map_or(0, |it| it + 1);
-        let interrupted = site.interrupted() - interrupted_before;
-        Ok(Episode { event, verdict, late_until_second, interrupted })
+        ensure!(Instant::now() < end, "the traffic ended first; give more --seconds");
+        sleep_until(end - Duration::from_millis(500)).await;
+        if event == Event::Freeze {
+            sleep_until(end).await;
+            cluster.signal(VICTIM, Signal::CONT)?;
+        }
+        let sessions = cluster.sessions().unwrap_or_default();
+        let (tenants, samples) = running.samples().await?;
+        let judge = |is_judged: &dyn Fn(usize) -> bool| {
+            let of =
+                |(at, samples): (_, &Vec<_>)| if is_judged(at) { samples.clone() } else { vec![] };
+            Verdict::of(&tenants, &Vec::from_iter(samples.iter().enumerate().map(of)), 0..seconds)
+        };
+        let is_own = |at| own.iter().any(|it| it.0 == at);
+        let newcomer_millis = newcomers.join_all().await.iter().map(Duration::as_millis).max();
+        let parties = has_parties.then(|| Parties {
+            own_late_until_second: judge(&is_own).bad_seconds().last().map_or(0, |it| it + 1),
+            others: judge(&|at| !is_own(at)),
+            newcomer_millis,
+        });
+        let verdict = judge(&|_| true);
+        let failed =
+            samples.iter().flatten().filter(|it| u128::from(it.micros) == PATIENCE.as_micros());
+        let (failed, interrupted) = (failed.count(), site.interrupted() - interrupted_before);
+        let bad_seconds = verdict.bad_seconds();
+        Ok(Episode { event, verdict, bad_seconds, failed, interrupted, parties, sessions })
     }
+}
+
+async fn time_newcomer(database: Database, due: Instant) -> Duration {
+    sleep_until(due).await;
+    let ask =
+        async || Session::open(&database).await?.command("SELECT FROM accounts WHERE id = 0").await;
+    while ask().await.is_err() && due.elapsed() < PATIENCE {
+        sleep(NEWCOMER_INTERVAL).await;
+    }
+    due.elapsed()
 }
 
 fn cluster_of<'a>(site: &'a mut Site<'_>) -> &'a mut rookery::Cluster {
@@ -104,10 +200,26 @@ fn cluster_of<'a>(site: &'a mut Site<'_>) -> &'a mut rookery::Cluster {
 
 impl fmt::Display for Episode {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Episode { event, verdict, late_until_second, interrupted } = self;
+        let Episode { event, verdict, bad_seconds, failed, interrupted, parties, .. } = self;
         let name = clap::ValueEnum::to_possible_value(event).expect("none is hidden");
-        let outcome = if verdict.passes() { "passes" } else { "FAILS" };
-        write!(f, "{} {outcome}: late until second {late_until_second}; ", name.get_name())?;
-        write!(f, "{interrupted} that had begun failed; {verdict}")
+        let (goal, is_met) = self.goal();
+        writeln!(
+            f,
+            "{} {} its goal of {goal}",
+            name.get_name(),
+            if is_met { "meets" } else { "MISSES" }
+        )?;
+        write!(
+            f,
+            "      bad seconds: {bad_seconds:?}; {failed} failed, {interrupted} after BEGIN; {verdict}"
+        )?;
+        if let Some(Parties { own_late_until_second, others, newcomer_millis }) = parties {
+            write!(f, "\n      its own tenants were late until second {own_late_until_second}")?;
+            newcomer_millis
+                .iter()
+                .try_for_each(|it| write!(f, ", and a new client took {it} ms"))?;
+            write!(f, "; the others: {others}")?;
+        }
+        Ok(())
     }
 }

@@ -115,6 +115,14 @@ impl Verdict {
     }
 }
 
+impl Verdict {
+    /// Those in which over 1% of a mean second's transactions were late.
+    pub fn bad_seconds(&self) -> Vec<usize> {
+        let seconds = self.late_by_second.len();
+        (0..seconds).filter(|&at| self.late_by_second[at] * 100 * seconds > self.all.due).collect()
+    }
+}
+
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { all, judged_alone, over_limit, worst: (name, worst), pool, waking, .. } =

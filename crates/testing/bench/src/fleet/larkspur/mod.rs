@@ -103,6 +103,9 @@ pub struct Options {
     /// The failures, in order [default: all]
     #[arg(long, value_delimiter = ',')]
     event: Vec<failures::Event>,
+    /// How long clients keep an address during those, whatever the answer says. The default is Java's.
+    #[arg(long, default_value_t = 30)]
+    address_seconds: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -148,7 +151,8 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
         [Part::Failures | Part::Time] => nodes_min.into(),
         _ => nodes_max.into(),
     };
-    let shape = Shape { has_zones, ..options.shape.clone() };
+    let addresses_kept = Duration::from_secs(options.address_seconds) * has_zones.into();
+    let shape = Shape { has_zones, addresses_kept, ..options.shape.clone() };
     let Some(rig) = Rig::enter(shape, nodes).await? else { return Ok(()) };
     let flags = format!(
         "--tenants {tenants} --shops {PEAK_TPS} --products-mib {products_mib} --seed {seed}"

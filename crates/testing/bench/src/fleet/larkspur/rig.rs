@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
@@ -47,6 +48,9 @@ pub struct Shape {
     pub upgrade_from: Option<PathBuf>,
     #[arg(skip)]
     pub has_zones: bool,
+    /// If they keep them at all beyond an answer's lifetime, pools use the URL that their driver is given.
+    #[arg(skip)]
+    pub addresses_kept: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]

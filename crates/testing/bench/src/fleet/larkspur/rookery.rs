@@ -80,7 +80,7 @@ impl Cluster {
         let program =
             rig.shape.upgrade_from.clone().map_or_else(|| rig.shape.rookery.path(), Ok)?;
         let program = program.canonicalize().with_context(|| program.display().to_string())?;
-        let resolver = Arc::new(Resolver::new(Vec::new()));
+        let resolver = Arc::new(Resolver::new(Vec::new()).keeping(rig.shape.addresses_kept));
         let mut cluster = Cluster {
             dir: dir.to_owned(),
             program,
@@ -138,13 +138,16 @@ impl Cluster {
         self.grow(rig, self.nodes.len())
     }
 
+    pub fn signal(&self, index: usize, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.nodes[index].process), signal)?)
+    }
+
     /// As a service manager does.
     pub fn stop(&mut self, index: usize) -> Result<()> {
+        self.signal(index, Signal::TERM)?;
+        let status = self.nodes[index].process.wait()?;
         self.nodes[index].is_killed = true;
         self.delegate();
-        let process = &mut self.nodes[index].process;
-        kill_process(Pid::from_child(process), Signal::TERM)?;
-        let status = process.wait()?;
         ensure!(status.success(), "node {index} did not stop cleanly ({status})");
         Ok(())
     }
@@ -210,6 +213,11 @@ impl Cluster {
         status.retain(|it| it.up && it.replicas + it.sessions == 0 && !it.holds_directory);
         let is_unused = |index: &usize| status.iter().any(|it| it.id == format!("node{index}"));
         Ok((0..self.nodes.len()).filter(is_unused).collect())
+    }
+
+    /// How many each node has, as a sign of how evenly they are loaded.
+    pub fn sessions(&self) -> Result<Vec<u64>> {
+        Ok(self.status()?.iter().map(|it| it.sessions).collect())
     }
 
     /// The autopilot's state and its last decisions, as an operator sees them.

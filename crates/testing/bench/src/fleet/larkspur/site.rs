@@ -267,6 +267,22 @@ impl<'a> Site<'a> {
         self.shops.iter().map(|(_, books)| books.interrupted()).sum()
     }
 
+    fn for_pools(&self, database: &Database) -> Database {
+        let keeps_addresses = !self.rig.shape.addresses_kept.is_zero();
+        if keeps_addresses { database.as_pools_reach_it() } else { database.clone() }
+    }
+
+    /// The tenants with traffic whose names lead to `node` just now, by their places.
+    pub async fn named_at(&self, node: usize) -> Vec<(usize, Database)> {
+        let awake = (0..self.shops.len()).filter(|&at| self.tenants[at].peak_tps > 0.0);
+        let lookups = awake.map(async |at| {
+            let is_there =
+                self.shops[at].0.present_address().await == Some(network::address_of(node));
+            is_there.then(|| (at, self.for_pools(&self.shops[at].0)))
+        });
+        stream::iter(lookups).buffered(AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
     /// Opens pools of the size that the rate calls for, and starts the traffic.
     pub async fn start(&self, trial: Trial) -> Result<Running> {
         let is_lasting = |tenant: &Tenant| matches!(tenant.class, Class::Large | Class::Steady);
@@ -280,7 +296,10 @@ impl<'a> Site<'a> {
                 ..tenant.clone()
             }
         }));
-        let pools = tenants.iter().cloned().zip(self.shops.iter().cloned());
+        let pools = tenants
+            .iter()
+            .cloned()
+            .zip(self.shops.iter().map(|it| (self.for_pools(&it.0), it.1.clone())));
         let pools = pools.map(async |(tenant, (database, books))| {
             let (mut tellers, deadline) = (Vec::new(), Instant::now() + CONNECT_PATIENCE);
             while tellers.len() < tenant.connections() as usize {

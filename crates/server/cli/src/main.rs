@@ -73,6 +73,9 @@ enum Command {
     /// Make one cut for the node that started this process
     #[command(hide = true)]
     Cut,
+    /// Guard the SQL port of the node that started this process
+    #[command(hide = true)]
+    Guard,
 }
 
 fn main() -> ExitCode {
@@ -107,6 +110,7 @@ fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
         Command::Quota(options) => options.run(&endpoint.client()?),
         Command::Completions { shell } => completions(shell),
         Command::Cut => match rookery_node::serve_cut()? {},
+        Command::Guard => match rookery_node::serve_guard()? {},
     }
 }
 

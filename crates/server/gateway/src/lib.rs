@@ -44,6 +44,7 @@ use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{ServiceId, SharedEnv};
+use rookery_value::{Error, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use lanes::Lanes;
@@ -197,7 +198,7 @@ impl Gateway {
         self.registry.sessions()
     }
 
-    /// For a node that no name leads to any more. It returns within seconds, whoever is left.
+    /// For a node that no name leads to any more. It goes on for as long as clients still come by one.
     pub async fn await_pools_gone(&self) {
         if let Some(pools) = &self.pools {
             pools.await_gone().await;
@@ -217,6 +218,11 @@ impl Gateway {
             .timeout(SHUTDOWN_LIMIT.max(self.cluster.grace_left()), self.registry.emptied())
             .await;
     }
+}
+
+fn shutting_down() -> Error {
+    let message = "terminating connection because this node is shutting down";
+    Error::new(SqlState::ADMIN_SHUTDOWN, message)
 }
 
 async fn enforce_suspensions(tenants: Arc<Tenants>, registry: Arc<SessionRegistry>) {

@@ -348,8 +348,7 @@ impl Session {
                 && !self.block.is_under_way()
                 && self.seat.signal.poll_closed(context).is_ready()
             {
-                let message = "terminating connection because this node is shutting down";
-                return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
+                return Err(crate::shutting_down()).into();
             }
             let mut listening =
                 self.listening.as_mut().filter(|_| is_ready && !self.block.is_under_way());

@@ -8,13 +8,14 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
 use rookery_partitioner::{Answer, Request};
 use rookery_runtime::format;
+
+use crate::process::own_program;
 
 const CUT_TIME_MAX: Duration = Duration::from_secs(120);
 
@@ -42,12 +43,6 @@ fn ask_child(request: &Request) -> Result<Answer> {
         cut.summary = format::decode(&summary)?;
     }
     Ok(answer)
-}
-
-/// Where there is a `/proc`, this is the running build even after an upgrade has replaced its file.
-fn own_program() -> io::Result<PathBuf> {
-    let running = PathBuf::from("/proc/self/exe");
-    if running.exists() { Ok(running) } else { std::env::current_exe() }
 }
 
 /// Each way there is a message, and then the field that it skips.

@@ -88,6 +88,12 @@ struct Socket {
     queue: Mutex<Queue>,
 }
 
+impl Drop for Socket {
+    fn drop(&mut self) {
+        crate::sockets::port::hang_up(&self.stream);
+    }
+}
+
 /// The socket is in the schedule exactly while this has any writes.
 #[derive(Default)]
 struct Queue {

@@ -33,3 +33,4 @@ pub use node::{Node, Parts};
 pub use rookery_admission::Resources;
 pub use rookery_storage::{DiskSpec, parse_size};
 pub use server::run;
+pub use sockets::guard::serve_guard;

@@ -64,8 +64,7 @@ impl Node {
     pub async fn send_clients_away(&self) {
         if let Some(names) = &self.control.names {
             names.withdraw();
-            self.control.give_up_leading().await;
-            self.gateway.await_pools_gone().await;
+            futures::join!(self.control.give_up_leading(), self.gateway.await_pools_gone());
         }
     }
 

@@ -1,10 +1,11 @@
 //! The process as a whole: its limits and its end.
 
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs, panic, thread};
+use std::{env, fs, io, panic, thread};
 
 use anyhow::{Context, Result};
 use rookery_runtime::panic::{is_changing_shared_state, is_contained};
@@ -46,6 +47,12 @@ fn listed_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let kibibytes = text.split_once(label)?.1.split_whitespace().next()?;
     Some(kibibytes.parse::<u64>().ok()? << 10)
+}
+
+/// Where there is a `/proc`, this is the running build even after an upgrade has replaced its file.
+pub fn own_program() -> io::Result<PathBuf> {
+    let running = PathBuf::from("/proc/self/exe");
+    if running.exists() { Ok(running) } else { env::current_exe() }
 }
 
 /// Runs the same command afresh in this process, which whoever started it goes on watching.

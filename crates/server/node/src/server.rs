@@ -47,7 +47,9 @@ const MEMORY_BYTES_PER_LOADED_REPLICA: u64 = 192 << 10;
 const LOADED_REPLICAS_MAX: u64 = 20_000;
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
-const RETIREMENT_MAX: Duration = Duration::from_secs(30);
+const RETIREMENT_MAX: Duration = Duration::from_secs(25);
+/// Before that it serves on, while clients still come by its name.
+const LEAVING_MAX: Duration = Duration::from_secs(15);
 /// A parsed statement that nobody uses leaves memory within twice this (R8).
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -86,7 +88,7 @@ impl Server {
     async fn start(config: Config, cores: usize) -> Result<Server> {
         let directory = Arc::new(DataDir::lock(&config.data_dir)?);
         let node_port = Port::claim("node", config.listen)?;
-        let sql = Port::claim("SQL", config.sql_listen)?;
+        let sql = port::bind_patiently(|| Port::claim("SQL", config.sql_listen))?;
         let own = Listeners { sql, api: Port::claim("API", config.api_listen)? };
         let dns_sockets =
             config.dns.as_ref().map(|it| dns::Sockets::open(it.listen)).transpose()?;
@@ -186,7 +188,7 @@ impl Server {
         let relief = await_relief(damage, node, &directory, disk_bytes);
         let leaving = async {
             futures::future::select(pin!(terminate.recv()), pin!(interrupt.recv())).await;
-            _ = timeout(RETIREMENT_MAX / 3, node.send_clients_away()).await;
+            _ = timeout(LEAVING_MAX, node.send_clients_away()).await;
         };
         let mut sharing = None;
         let serve_shared = async {
@@ -214,7 +216,6 @@ impl Server {
             Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
         }
-        drop(name_server);
         spawn_blocking(|| sharing.map(Sharing::leave)).await?;
 
         tracing::info!("finishing transactions and handing over, in order to stop");

@@ -4,6 +4,7 @@ mod access;
 mod set_aside;
 mod watching;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 pub use access::*;
@@ -352,8 +353,28 @@ pub struct DroppedQuery {
 pub struct CreatedDatabase {
     /// The only time that the password is told.
     pub url: String,
+    /// The same for an application's pool, with the further hosts and the deadlines that each driver can use.
+    #[serde(default)]
+    pub urls: BTreeMap<Driver, String>,
     #[serde(flatten)]
     pub database: Database,
+}
+
+/// One that can do more with a URL of its own.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Driver {
+    /// The drivers that are built on it, and tokio-postgres.
+    Libpq,
+    Jdbc,
+    Pgx,
+    Asyncpg,
+}
+
+impl Driver {
+    pub const ALL: [Driver; 4] = [Driver::Libpq, Driver::Jdbc, Driver::Pgx, Driver::Asyncpg];
 }
 
 /// A database and what its partitions say. Its counts only grow.

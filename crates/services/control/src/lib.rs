@@ -49,7 +49,7 @@ pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use connections::{Connections, Entered};
 pub use credentials::password_id;
 pub use error::{Error, Result};
-pub use names::{NAME_LIFETIME, NameAnswer, NameSettings, Names};
+pub use names::{ANSWERS_KEPT_MAX, NAME_LIFETIME, NameAnswer, NameSettings, Names, Reception};
 pub use node::machine::{Commons, Machine};
 pub use node::tenants::{Edition, Tenant, Tenants};
 pub use recovery::damage::Prospect;

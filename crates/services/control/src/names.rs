@@ -6,10 +6,12 @@
 //! wins a rendezvous hash, which is the same whoever is asked. It takes the same steps as a real answer.
 //!
 //! A split tenant's name leads to each of its leaders in turn, by how many sessions they have (`spread`).
+//! Further `hosts` take a driver past an address that it has kept for too long.
 //!
 //! Each node gives its own address, and only while it can serve. Nothing here has to be right, since
 //! any node serves any tenant.
 
+mod hosts;
 mod screening;
 mod spread;
 
@@ -29,6 +31,8 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::hosts::Host;
+pub use self::hosts::Reception;
 use self::screening::Screening;
 use self::spread::Endpoint;
 use crate::cells::CellRequest;
@@ -39,7 +43,9 @@ use crate::{Error, Result, Tenant};
 
 /// How long a resolver may keep an answer, which is most of what a failover costs a new connection.
 pub const NAME_LIFETIME: Duration = Duration::from_secs(2);
-/// Some clients keep it longer all the same: Java's, for 30 seconds.
+/// Some resolvers keep it longer all the same: CoreDNS, for five seconds from when it was given.
+pub const ANSWERS_KEPT_MAX: Duration = Duration::from_millis(5500);
+/// So do some clients: Java's, for 30 seconds. Their URLs have further hosts.
 const CLIENT_CACHE_MAX: Duration = Duration::from_secs(40);
 const NAMED_PARTITIONS_MAX: usize = 1 << 17;
 /// However often a label is asked for, it is looked up once in this time.
@@ -164,6 +170,7 @@ struct Cache {
     addresses: BTreeMap<NodeId, IpAddr>,
     /// When this node was last offered as the answer for each partition.
     named_at: BTreeMap<PartitionId, Moment>,
+    offered_at: Option<Moment>,
     /// The node that the next answer is to name, and when that was asked for.
     steered: BTreeMap<Label, (NodeId, Moment)>,
     searches_paid_until: Moment,
@@ -198,8 +205,9 @@ impl Names {
     }
 
     /// The `host:port` of a tenant's URL.
-    pub(crate) fn authority(&self, record: &TenantRecord) -> String {
-        format!("{}.{}:{}", Label::of(record), self.settings.zone, self.settings.sql.port())
+    pub(crate) fn authority(&self, record: &TenantRecord, suffix: &str) -> String {
+        let NameSettings { zone, sql } = &self.settings;
+        format!("{}{suffix}.{zone}:{}", Label::of(record), sql.port())
     }
 
     /// Takes this node out of all answers, because it is about to stop.
@@ -207,19 +215,21 @@ impl Names {
         self.is_withdrawn.store(true, Ordering::Relaxed);
     }
 
-    /// False while this node is cut off from all its peers, is in no cluster yet, or is stopping.
-    pub fn can_serve(&self) -> bool {
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(Ordering::Relaxed)
+    }
+
+    /// False while this node is cut off from all its peers, or is in no cluster yet.
+    pub fn can_answer(&self) -> bool {
         let members = self.agent.mirror.read().members.len();
-        let has_company = members == 1 || (members > 1 && self.agent.mates().len() > 1);
-        has_company && !self.is_withdrawn.load(Ordering::Relaxed)
+        members == 1 || (members > 1 && self.agent.mates().len() > 1)
     }
 
     /// Whether the database's name leads to this node, or to one that would serve it no better.
     /// It sends no message.
     pub fn leads_here(&self, database: &str) -> bool {
         let (cluster, me) = (&self.agent.cluster, self.agent.cluster.network().me());
-        let is_withdrawn = self.is_withdrawn.load(Ordering::Relaxed);
-        self.agent.mirror.tenant(database).filter(|_| !is_withdrawn).is_some_and(|record| {
+        self.agent.mirror.tenant(database).filter(|_| !self.is_withdrawn()).is_some_and(|record| {
             record.serving().any(|it| {
                 cluster.leader(it.id).is_some()
                     || cluster.asks_itself_first(it.id) && it.holders().any(|node| node == me)
@@ -281,28 +291,68 @@ impl Names {
     pub fn may_have_led_here(&self, tenant: &Tenant, server_name: Option<&str>) -> bool {
         let is_in_zone =
             |host: &str| host.split_once('.').is_some_and(|it| it.1 == self.settings.zone);
-        let record = self.agent.mirror.tenant(&tenant.name);
-        let partitions = record.iter().flat_map(|it| &it.partitions).map(|it| it.id);
-        let named_at = {
-            let cache = self.cache.lock();
-            partitions.chain([tenant.home]).filter_map(|it| cache.named_at.get(&it).copied()).max()
-        };
         let is_recent = |at| self.agent.cluster.env().now() - at < CLIENT_CACHE_MAX;
+        let named_at = self.last_named(&tenant.name, tenant.home);
         server_name.is_none_or(is_in_zone)
-            && named_at.is_some_and(|at| is_recent(at) || self.leads_here(&tenant.name))
+            && (named_at.is_some_and(|at| is_recent(at) || self.leads_here(&tenant.name))
+                || server_name.is_some_and(|it| Host::split_name(it).1 == Host::Spare))
+    }
+
+    /// When this node was last offered as the answer for a tenant.
+    pub fn last_named(&self, database: &str, home: PartitionId) -> Option<Moment> {
+        let (record, cache) = (self.agent.mirror.tenant(database), self.cache.lock());
+        let partitions = record.iter().flat_map(|it| &it.partitions).map(|it| it.id);
+        partitions.chain([home]).filter_map(|it| cache.named_at.get(&it).copied()).max()
+    }
+
+    /// The same for any name at all.
+    pub fn last_offered(&self) -> Option<Moment> {
+        self.cache.lock().offered_at
     }
 
     /// `None` if this node cannot tell, and another name server should be asked.
     /// An address counts as given out only if it `is_wanted`, since clients ask for both families.
     pub async fn resolve(
         &self,
-        label: &[u8],
+        text: &[u8],
         is_wanted: impl Fn(IpAddr) -> bool,
     ) -> Option<NameAnswer> {
-        if !self.can_serve() {
+        let (label, host) = Host::split(text);
+        let label = Label::read(label);
+        let answer =
+            self.resolve_label(label, host, |it| host != Host::Spare && is_wanted(it)).await?;
+        Some(match host {
+            Host::Spare => {
+                NameAnswer { address: self.spare(label, answer.address).await, ..answer }
+            }
+            _ => answer,
+        })
+    }
+
+    /// A node other than the one at `address`, and in another zone if that is known.
+    async fn spare(&self, label: Label, address: IpAddr) -> IpAddr {
+        let (mut nodes, now) = (self.decoy_order(label), self.agent.cluster.env().now());
+        let known = |node: &NodeInfo| self.cache.lock().addresses.get(&node.id).copied();
+        let zone = nodes.iter().find(|it| known(it) == Some(address)).map(|it| it.zone.clone());
+        nodes.retain(|it| known(it) != Some(address));
+        nodes.sort_by_key(|it| Some(&it.zone) == zone.as_ref());
+        nodes.truncate(REPLICAS);
+        if self.cache.lock().admits_search(now) {
+            self.poll(&nodes, None).await;
+        }
+        nodes.iter().filter_map(known).find(|&it| it != address).unwrap_or(address)
+    }
+
+    async fn resolve_label(
+        &self,
+        label: Label,
+        host: Host,
+        is_wanted: impl Fn(IpAddr) -> bool,
+    ) -> Option<NameAnswer> {
+        if !self.can_answer() {
             return None;
         }
-        let (env, label) = (self.agent.cluster.env(), Label::read(label));
+        let env = self.agent.cluster.env();
         let is_here = self.agent.mirror.labelled(label).is_some();
         let is_real = is_here || self.cache.lock().foreign.contains_key(&label);
         if !is_real && self.withholds_decoy(label) {
@@ -340,7 +390,7 @@ impl Names {
             is_counted.then(|| self.cache.lock().take_steered(label, env.now())).flatten();
         let chosen = match endpoints.iter().position(|it| Some(it.address) == steered) {
             Some(place) => &mut endpoints[place],
-            None => spread::emptiest(endpoints, env.random_u64())?,
+            None => spread::emptiest(host.share_of(endpoints), env.random_u64())?,
         };
         chosen.sessions += u32::from(is_wanted(chosen.address));
         Some(NameAnswer { address: chosen.address, lifetime: Duration::ZERO })
@@ -374,7 +424,7 @@ impl Names {
     }
 
     pub(crate) async fn resolve_here(&self, label: Label) -> Result<Endpoints> {
-        self.check_serving()?;
+        self.can_answer().then_some(()).ok_or_else(beyond_reach)?;
         let Some(record) = self.agent.mirror.labelled(label) else {
             return Ok(self.decoy(label).await);
         };
@@ -473,7 +523,7 @@ impl Names {
     }
 
     pub(crate) fn candidacy(&self, partition: Option<PartitionId>) -> Result<Candidacy> {
-        self.check_serving()?;
+        self.stand_as_candidate()?;
         let role = partition.map_or(Role::Other, |partition| self.offer(partition));
         Ok(Candidacy { address: self.settings.sql.ip(), role })
     }
@@ -483,7 +533,7 @@ impl Names {
         home: PartitionId,
         partitions: Vec<PartitionId>,
     ) -> Result<Candidacies> {
-        self.check_serving()?;
+        self.stand_as_candidate()?;
         let sessions = self.agent.connections.sessions_by_name(home);
         Ok(Candidacies {
             endpoint: Endpoint { address: self.settings.sql.ip(), sessions },
@@ -517,9 +567,12 @@ impl Names {
         insert_bounded(&mut self.cache.lock().named_at, NAMED_PARTITIONS_MAX, partition, now);
     }
 
-    fn check_serving(&self) -> Result<()> {
-        let refusal = || Error::Unavailable("the node is cut off, or stopping".into());
-        self.can_serve().then_some(()).ok_or_else(refusal)
+    fn stand_as_candidate(&self) -> Result<()> {
+        if !self.can_answer() || self.is_withdrawn() {
+            return Err(Error::Unavailable("the node is cut off, or stopping".into()));
+        }
+        self.cache.lock().offered_at = Some(self.agent.cluster.env().now());
+        Ok(())
     }
 
     /// Those of `nodes` that answer, in the same order. Once most have, a leader among them, the rest are not waited for.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail,
+    ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, Driver,
     MovePartition, Propagated, ResizeDatabase, RetirePolicy, SplitDatabase,
 };
 use ureq::http::Method;
@@ -37,6 +37,8 @@ pub enum Command {
         /// The language by whose rules it orders text, such as en-US or sv [default: by bytes]
         #[arg(long, value_name = "TAG", value_parser = parse_locale)]
         locale: Option<String>,
+        #[command(flatten)]
+        form: UrlForm,
     },
     /// List the databases
     List {
@@ -69,8 +71,10 @@ pub enum Command {
     Password {
         name: String,
         /// Instead, retire all but the latest, and end the sessions that used them
-        #[arg(long)]
+        #[arg(long, conflicts_with = "driver")]
         retire: bool,
+        #[command(flatten)]
+        form: UrlForm,
     },
     /// List a database's sessions on all nodes: what each runs, and whom it waits for
     Sessions { name: String },
@@ -163,6 +167,28 @@ pub enum Command {
     },
 }
 
+#[derive(clap::Args)]
+pub struct UrlForm {
+    /// Print the URL with which this driver's pools get through a failure soonest
+    #[arg(long, value_name = "libpq|jdbc|pgx|asyncpg", value_parser = parse_driver)]
+    driver: Option<Driver>,
+}
+
+impl UrlForm {
+    fn show(&self, created: &CreatedDatabase) -> Output {
+        let url = self.driver.and_then(|it| created.urls.get(&it));
+        let mut output = Output::new(created, url.unwrap_or(&created.url));
+        output.warning = (self.driver.is_some() && url.is_none())
+            .then(|| "this cluster gives all drivers the same URL until it is upgraded".into());
+        output
+    }
+}
+
+fn parse_driver(text: &str) -> Result<Driver, &'static str> {
+    serde_json::from_value(text.into())
+        .map_err(|_| "it is one of libpq, jdbc, pgx and asyncpg; others take the plain URL")
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 pub enum By {
     /// Every row by a hash of its whole primary key
@@ -174,13 +200,13 @@ pub enum By {
 impl Command {
     pub fn run(self, client: &Client) -> Result<Output> {
         match self {
-            Command::Create { name, size, tps, customer, locale } => {
+            Command::Create { name, size, tps, customer, locale, form } => {
                 let order = CreateDatabase { name, size_bytes: size, tps, customer };
                 let created: CreatedDatabase = client.call(Method::POST, &["databases"], &order)?;
                 if let Some(locale) = locale {
                     set_locale(&order.name, &created.url, &locale)?;
                 }
-                Ok(Output::new(&created, &created.url))
+                Ok(form.show(&created))
             }
             Command::List { dropped: true } => dropped::list(client),
             Command::List { dropped: false } => {
@@ -201,7 +227,9 @@ impl Command {
                 let text = format!("{name} now has {} and {} tps", size(now.size_bytes), now.tps);
                 Ok(Output::new(&now, text))
             }
-            Command::Password { name, retire } => change_passwords(client, &name, retire),
+            Command::Password { name, retire, form } => {
+                change_passwords(client, &name, retire, &form)
+            }
             Command::Sessions { name } => sessions::show(client, &name),
             Command::Connections { name, retire } => change_connections(client, &name, retire),
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
@@ -273,14 +301,14 @@ fn describe(detail: &DatabaseDetail) -> Output {
     Output::new(detail, text.join("\n") + &waits.unwrap_or_default())
 }
 
-fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output> {
+fn change_passwords(client: &Client, name: &str, retire: bool, form: &UrlForm) -> Result<Output> {
     let path = ["databases", name, "passwords"];
     if retire {
         let database: Database = client.call(Method::DELETE, &path, &())?;
         return Ok(Output::new(&database, format!("{name} has only its latest password")));
     }
     let renewed: CreatedDatabase = client.call(Method::POST, &path, &())?;
-    Ok(Output::new(&renewed, &renewed.url))
+    Ok(form.show(&renewed))
 }
 
 fn parse_policy(text: &str) -> Result<RetirePolicy, &'static str> {

@@ -96,6 +96,26 @@ fn a_name_follows_its_leader_through_moves_a_restart_and_kills() {
 }
 
 #[test]
+fn a_drivers_url_has_three_hosts_that_lead_to_the_leader_and_one_that_leads_elsewhere() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE}"));
+    cluster.run("fleet autopilot off");
+    let created = cluster.json("db create shop --size 1GB --tps 10");
+    let (url, leader) = (text(&created["url"]), ip_of(&cluster, cluster.leader("shop")));
+    let config: postgres::Config = text(&created["urls"]["libpq"]).parse().unwrap();
+    assert_eq!(config.get_tcp_user_timeout(), Some(&Duration::from_secs(4)));
+    for server in (0..3).map(|node| server_at(&cluster, node)) {
+        await_leader_named(&cluster, &server, host_of(&url));
+        let leads_to_leader = config.get_hosts().iter().map(|host| {
+            let postgres::config::Host::Tcp(host) = host else { panic!("{host:?}") };
+            resolve(&server, host).unwrap() == leader
+        });
+        assert_eq!(Vec::from_iter(leads_to_leader), [true, true, true, false]);
+    }
+    let jdbc = cluster.run("db password shop --driver jdbc");
+    assert!(jdbc.starts_with("jdbc:postgresql://") && jdbc.contains("&password="), "{jdbc}");
+}
+
+#[test]
 fn any_node_answers_for_any_cell_even_without_the_root() {
     let cluster = Cluster::start_with(&format!("--dns-zone {ZONE} --zones 3 --cell-nodes 3"));
     cluster.run("fleet autopilot off");

@@ -1,12 +1,13 @@
 //! Connections that came by a database's name are retired when its leader moves, if nothing is lost by that.
 
+use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
 use crate::dns::{ZONE, host_of, ip_of, resolve};
-use crate::harness::{Cluster, eventually, sql, text};
+use crate::harness::{Cluster, eventually, finish, sql, text};
 use crate::wire::Wire;
 
 const RETIRED: &str = "FATAL 57P01 | closed";
@@ -183,6 +184,79 @@ fn a_node_that_is_told_to_stop_serves_until_its_address_has_been_forgotten() {
     assert_eq!(checked.query(""), CHECKED);
     let answer = eventually("a closing", || Some(checked.query("")).filter(|it| it != CHECKED));
     assert_eq!(answer, RETIRED);
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_answers_lookups_and_lets_clients_in_while_they_keep_coming() {
+    let shop = Shop::open();
+    let (stale, leader) = (shop.by_name(), shop.cluster.leader("shop"));
+    let (server, own) = (text(&shop.cluster.node(leader)["dns"]), ip_of(&shop.cluster, leader));
+    let _keeps_it_waiting = session(&stale, "-");
+    shop.cluster.signal(leader, Signal::TERM);
+    let began = Instant::now();
+    eventually("another address", || resolve(&server, host_of(&shop.url)).filter(|it| *it != own));
+    // CoreDNS keeps an answer for five seconds.
+    while began.elapsed() < Duration::from_secs(6) {
+        sql(&stale, ORDER);
+    }
+}
+
+#[test]
+fn a_node_that_stops_ends_a_session_that_has_opted_out_together_with_an_answer() {
+    let shop = Shop::open();
+    let (url, leader) = (shop.by_name(), shop.cluster.leader("shop"));
+    let mut wire = Wire::open_with(&url, &["rookery.retire_connection", "off"]).unwrap();
+    let (address, mut staying) = (wire.socket.peer_addr().unwrap(), session(&url, "-"));
+    staying.query("BEGIN");
+    shop.cluster.signal(leader, Signal::TERM);
+    loop {
+        assert_eq!(wire.query(ORDER), "UPDATE 1 | ready I");
+        sleep(Duration::from_millis(50));
+        wire.socket.set_nonblocking(true).unwrap();
+        let has_heard = wire.socket.peek(&mut [0]).is_ok();
+        wire.socket.set_nonblocking(false).unwrap();
+        if has_heard {
+            break;
+        }
+    }
+    assert_eq!(wire.hear(), RETIRED);
+    assert!(std::net::TcpStream::connect(address).is_ok(), "it lasted until the port was closed");
+}
+
+#[test]
+fn a_client_with_further_hosts_is_passed_on_from_a_node_that_does_not_lead() {
+    let shop = Shop::open();
+    let (leader, label) = (shop.cluster.leader("shop"), &host_of(&shop.url)[..32]);
+    let enter = |suffix: &str, node: usize| {
+        let url = shop.url.replace(label, &format!("{label}{suffix}"));
+        let url = format!("{url}?sslmode=require&hostaddr={}", ip_of(&shop.cluster, node));
+        let said = finish(Command::new("psql").args([&url, "-XAtc", "SELECT 1"]));
+        String::from_utf8([said.stdout, said.stderr].concat()).unwrap()
+    };
+    for suffix in ["-1", "-2"] {
+        assert_eq!(enter(suffix, leader), "1\n");
+        assert!(enter(suffix, (leader + 1) % 3).contains("the next host of the URL"));
+    }
+    // The last is another label, to which nothing must show where the database is led.
+    for suffix in ["", "-3", "-4", "0-1"] {
+        assert_eq!(enter(suffix, (leader + 1) % 3), "1\n");
+    }
+}
+
+#[test]
+fn the_clients_of_a_stopped_process_are_told_and_what_they_had_sent_is_never_run() {
+    let shop = Shop::open();
+    let (url, leader) = (shop.by_name(), shop.cluster.leader("shop"));
+    let mut waiting = session(&url, "-");
+    let address = waiting.socket.peer_addr().unwrap();
+    shop.cluster.signal(leader, Signal::STOP);
+    eventually("a refusal", || std::net::TcpStream::connect(address).err());
+    assert_eq!(waiting.query(ORDER), "closed");
+    shop.cluster.signal(leader, Signal::CONT);
+    let mut again = eventually("the port", || {
+        std::net::TcpStream::connect(address).ok().and_then(|_| Wire::open_with(&url, &[]).ok())
+    });
+    assert!(again.query("SELECT FROM account WHERE balance = 0").ends_with("SELECT 1 | ready I"));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
 use rookery_backend::logins::{self, RoleLogin};
 use rookery_backend::settings::Settings;
 use rookery_budget::prefetch::Recording;
-use rookery_control::Tenant;
+use rookery_control::{Reception, Tenant};
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
 
@@ -153,6 +153,7 @@ impl Unauthenticated<'_> {
         })?;
         let database = parameters.remove("database").filter(|name| !name.is_empty());
         let database = database.unwrap_or_else(|| user.clone());
+        let _arriving = Box::pin(self.pass_on_or_take(&database)).await?;
         let tenant = find(gateway, &database, &user).await?;
         let is_owner = user == tenant.user && !tenant.is_suspended;
         let mut owners_login = Box::pin(maybe_done(async {
@@ -208,6 +209,19 @@ impl Unauthenticated<'_> {
                 .with_hint("Connect again. Its name leads elsewhere within seconds."));
         }
         Ok(Admission { tenant, settings, unsettled, seat, share, verifier, pool })
+    }
+
+    async fn pass_on_or_take(&self, database: &str) -> Result<Reception> {
+        let reception = match self.gateway.pools.as_ref().zip(self.server_name.as_deref()) {
+            Some((pools, host)) => pools.names.receive(database, host).await,
+            None => Reception::Taken(None),
+        };
+        if let Reception::PassedOn = reception {
+            let message = "the next host of the URL leads to a better node for this database";
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Use the URL with all its hosts, or the plain one."));
+        }
+        Ok(reception)
     }
 
     async fn explain(&self, refusal: Error) -> Error {

@@ -15,6 +15,8 @@ const ALTERNATIONS_MIN: u32 = 3;
 const TRANSACTIONS_PER_CHECKOUT_MAX: u32 = 4;
 const STATEMENTS_PER_CHECK_MAX: u32 = 1000;
 const ENDINGS_MAX: usize = 32;
+/// What follows an answer within this time is taken for more of the same checkout.
+const THINKING_MAX: Duration = Duration::from_millis(10);
 const PING_OF_PGX: &str = "-- ping";
 
 /// As told by how it names its prepared statements, or by its ping.
@@ -44,6 +46,10 @@ pub struct ClientProfile {
     /// and the longest before any other since the last check.
     longest_silence: Duration,
     was_check_timely: bool,
+    /// Whether the last answer was to a statement, and not only to a Parse.
+    has_run: bool,
+    /// It rises when a transaction is followed by a pause, and falls twice as far when it is not.
+    pauses_lead: i8,
     /// The first and the last statement of the block that is open, or has just been committed.
     block: Option<(TextId, TextId)>,
     /// For each last statement of a block, what has always come next, if it has always been the same.
@@ -80,6 +86,19 @@ impl ClientProfile {
 
     pub fn note_silence(&mut self, silence: Duration) {
         self.silence = self.silence.max(Some(silence));
+        if std::mem::take(&mut self.has_run) {
+            let step = if silence > THINKING_MAX { 1 } else { -2 };
+            self.pauses_lead = self.pauses_lead.saturating_add(step);
+        }
+    }
+
+    /// Whether the transaction that has just ended is likely to be the whole of its checkout.
+    pub fn is_about_to_pause(&self) -> bool {
+        self.has_run && self.mostly_pauses()
+    }
+
+    pub fn mostly_pauses(&self) -> bool {
+        self.pauses_lead > 0
     }
 
     /// A pool checks at every checkout, or at each that follows an idle spell. An application's own
@@ -115,7 +134,7 @@ impl ClientProfile {
             self.transactions_since_check = self.transactions_since_check.saturating_add(1);
             self.longest_silence = self.longest_silence.max(silence);
         }
-        self.silence = None;
+        (self.silence, self.has_run) = (None, true);
         self.statements_since_check = match latest {
             Latest::Check => 0,
             _ => self.statements_since_check.saturating_add(1),

@@ -12,6 +12,9 @@
 //! RETIRE-6. Or a session that keeps to another node's rows, and is then steered there. A pool has credit for only
 //!           a few of those, and gets more as sessions turn out to be at their rows. Such a session stays.
 //!
+//! RETIRE-7. A node that stops must end them all, so no session may opt out, and each goes in the way that is least
+//!           likely to meet a request. Those that have state, or that find no such moment, are ended last of all.
+//!
 //! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
 
@@ -38,6 +41,8 @@ use crate::statements::command::is_remote;
 
 /// A request that crosses the closing on the wire fails. After this long one is unlikely to.
 const IDLE_MIN: Duration = Duration::from_secs(5);
+/// At a node that stops, for a client that goes on with its connection after most answers.
+const LEAVING_IDLE_MIN: Duration = Duration::from_millis(500);
 /// Half the limit. At a slow node, a transaction that takes longer is worse than an error once.
 const SLOW_TRANSACTION: Duration = Duration::from_millis(25);
 /// A client that has kept its connection through this many false statuses is told the truth again.
@@ -166,6 +171,18 @@ impl Retirement {
         }
     }
 
+    /// RETIRE-7.
+    fn suits_leaving(&self, way: Way) -> bool {
+        let habits = &self.habits;
+        let has_better = self.suits(Way::ByStatus) || habits.is_checked_often();
+        match way {
+            Way::AfterTransaction => !has_better && habits.is_about_to_pause(),
+            Way::AfterCommit => !has_better && habits.ends_checkout(),
+            Way::WhenIdle => true,
+            Way::AtCheck | Way::ByStatus => self.suits(way),
+        }
+    }
+
     /// Whether one of the ways that it absorbs would come up before long.
     fn would_follow(&self) -> bool {
         self.suits(Way::ByStatus)
@@ -224,7 +241,8 @@ impl Session {
 
     /// Call it while waiting for the client, which has sent nothing.
     pub fn retire_when_idle(&self) -> Result<()> {
-        let Some(Retirement { pool, idle_since: Some(since), .. }) = self.retirement.as_deref()
+        let Some(Retirement { pool, habits, idle_since: Some(since), .. }) =
+            self.retirement.as_deref()
         else {
             return Ok(());
         };
@@ -232,7 +250,11 @@ impl Session {
             let message = "terminating connection because this node is cut off from its database";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
         }
-        let is_idle = pool.is_misplaced() && self.gateway.env.now() - *since >= IDLE_MIN;
+        let idle_min = || match pool.must_leave() && !habits.mostly_pauses() {
+            true => LEAVING_IDLE_MIN,
+            false => IDLE_MIN,
+        };
+        let is_idle = pool.is_misplaced() && self.gateway.env.now() - *since >= idle_min();
         let is_retired = is_idle && self.client.is_silent() && self.takes_turn(Way::WhenIdle);
         if is_retired { Err(self.retired()) } else { Ok(()) }
     }
@@ -260,6 +282,7 @@ impl Session {
     fn takes_turn(&self, way: Way) -> bool {
         let Some(retirement) = self.misplaced() else { return false };
         let is_allowed = match self.retire_policy() {
+            _ if retirement.pool.must_leave() => retirement.suits_leaving(way),
             RetirePolicy::Off => false,
             // Workers that each keep a connection look like a pool, and only balance is at stake here.
             RetirePolicy::Auto if matches!(way, Way::AfterCommit | Way::WhenIdle) => {
@@ -294,6 +317,9 @@ impl Session {
     }
 
     fn retired(&self) -> Error {
+        if self.retirement.as_ref().is_some_and(|it| it.pool.must_leave()) {
+            return crate::shutting_down().with_detail("No transaction was open.");
+        }
         let cause = match self.retirement.as_ref().is_some_and(|it| it.pool.is_crowded()) {
             true => "its database's other nodes have fewer",
             false => "its database is now led by another node",

@@ -11,17 +11,22 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_budget::prefetch::Lines;
-use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
+use rookery_control::{ANSWERS_KEPT_MAX, Connections, Entered, NAME_LIFETIME, Names, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
 
 use crate::watch::Signal;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-/// Until then, a client that connects again may be sent back here by its resolver's cache.
+/// Until then, a client that connects again may be sent back here by any resolver's cache. A longer-lived one
+/// matters only if the name has been looked up lately.
 const STALE_ANSWERS_MAX: Duration = NAME_LIFETIME.saturating_add(Duration::from_millis(500));
 /// A pool's connections are retired one by one, evenly over this time.
 const TURNOVER: Duration = Duration::from_secs(3);
+/// At a node that stops, a session that is left gets this much longer to come to a moment that suits it.
+const STRAGGLING: Duration = Duration::from_secs(2);
+/// While clients still arrive there, some cache outlasts what is expected, and the port stays open.
+const ARRIVALS_OVER_AFTER: Duration = Duration::from_secs(1);
 /// A session that is younger may belong to a client that connects for each request.
 const LIFETIME_MIN: Duration = Duration::from_secs(5);
 /// The same while none of its pool has ended. The autopilot balances a new load after two seconds, and must know by then.
@@ -39,8 +44,9 @@ const SETTLING: Duration = Duration::from_secs(60);
 
 pub struct Pools {
     env: SharedEnv,
-    names: Arc<Names>,
+    pub names: Arc<Names>,
     connections: Arc<Connections>,
+    last_arrival: Mutex<Option<Moment>>,
     /// By home. Each has a session, so there are no more of them than of those.
     all: Mutex<BTreeMap<(PartitionId, IpAddr), Arc<Pool>>>,
     /// By home, for the split tenants that were compared within the last interval.
@@ -88,10 +94,16 @@ struct State {
     settling_until: Moment,
 }
 
+impl Pool {
+    fn turn_interval(&self) -> Duration {
+        TURNOVER / self.sessions_peak.load(Relaxed).max(1)
+    }
+}
+
 impl State {
     fn note_arrival(&mut self, now: Moment) {
         // If the pool is misplaced, this shows that its client still has the old answer.
-        self.next_turn = now + STALE_ANSWERS_MAX;
+        self.next_turn = self.next_turn.max(now + STALE_ANSWERS_MAX);
         if self.shed_at.take().is_some_and(|at| now - at < LIFETIME_MIN) {
             let (at, pause) = self.returned;
             let pause = if now - at < 2 * RETURN_PAUSE_MAX { 2 * pause } else { Duration::ZERO };
@@ -115,8 +127,9 @@ pub struct Membership {
 
 impl Pools {
     pub fn start(env: SharedEnv, names: Arc<Names>, connections: Arc<Connections>) -> Arc<Pools> {
-        let (all, surpluses) = Default::default();
-        let pools = Arc::new(Pools { env: env.clone(), names, connections, all, surpluses });
+        let (last_arrival, all, surpluses) = Default::default();
+        let pools = Pools { env: env.clone(), names, connections, last_arrival, all, surpluses };
+        let pools = Arc::new(pools);
         env.spawn(pools.clone().keep_reviewing());
         pools
     }
@@ -142,14 +155,22 @@ impl Pools {
         pool.sessions_peak.fetch_max(state.sessions.len() as u32, Relaxed);
         let joined_at = self.env.now();
         state.note_arrival(joined_at);
+        *self.last_arrival.lock() = Some(joined_at);
         self.connections.count_arrival(tenant.home);
         Some(Membership { pools: self.clone(), pool: pool.clone(), key, pid, joined_at })
     }
 
+    /// Until no resolver has this node's address, and its pools have had their time to leave.
     pub async fn await_gone(&self) {
-        self.env.sleep(STALE_ANSWERS_MAX).await;
-        let deadline = self.env.now() + TURNOVER + 2 * REVIEW_INTERVAL;
-        while !self.all.lock().is_empty() && self.env.now() < deadline {
+        let forgotten_at = self.names.last_offered().map(|at| at + ANSWERS_KEPT_MAX);
+        let last_begins = forgotten_at.unwrap_or_default().max(self.env.now() + STALE_ANSWERS_MAX);
+        loop {
+            let left_at =
+                (!self.all.lock().is_empty()).then(|| last_begins + TURNOVER + STRAGGLING);
+            let quiet_at = self.last_arrival.lock().map(|at| at + ARRIVALS_OVER_AFTER);
+            if forgotten_at.max(left_at).max(quiet_at) <= Some(self.env.now()) {
+                return;
+            }
             self.env.sleep(REVIEW_INTERVAL).await;
         }
     }
@@ -181,7 +202,13 @@ impl Pools {
         pool.is_crowded.store(false, Relaxed);
         let (mut state, now) = (pool.state.lock(), self.env.now());
         if !pool.is_misplaced.swap(true, Relaxed) {
-            (state.misplaced_at, state.next_turn) = (now, now + STALE_ANSWERS_MAX);
+            let named_at = self.names.last_named(&pool.database, home);
+            let forgotten_at = named_at.map_or(now, |at| at + ANSWERS_KEPT_MAX);
+            // Or the first sessions of all pools would log in at once.
+            let phase = pool.turn_interval() * (self.env.random_u64() % 100) as u32 / 100;
+            let is_spread = self.names.is_withdrawn();
+            state.misplaced_at = now;
+            state.next_turn = forgotten_at.max(now + STALE_ANSWERS_MAX) + phase * is_spread.into();
         }
         let is_overdue = now - state.misplaced_at >= STALE_ANSWERS_MAX + TURNOVER;
         pool.is_urgent.store(is_overdue && self.names.is_slow(), Relaxed);
@@ -228,6 +255,11 @@ impl Membership {
     /// The name no longer leads to this node.
     pub fn is_left_behind(&self) -> bool {
         self.pool.is_misplaced.load(Relaxed)
+    }
+
+    /// Its node is stopping, so the session must end one way or another.
+    pub fn must_leave(&self) -> bool {
+        self.is_left_behind() && self.pools.names.is_withdrawn()
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -298,7 +330,9 @@ impl Membership {
             is_surplus
         };
         if is_due {
-            state.next_turn = now + TURNOVER / self.pool.sessions_peak.load(Relaxed);
+            // A session may be slow to take its turn, and a node that stops cannot wait the longer for that.
+            let from = if self.must_leave() { state.next_turn } else { now };
+            state.next_turn = from + self.pool.turn_interval();
         }
         is_due
     }

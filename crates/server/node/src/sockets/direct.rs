@@ -10,6 +10,12 @@ use tokio::net::TcpStream;
 
 pub struct Direct(pub TcpStream);
 
+impl Drop for Direct {
+    fn drop(&mut self) {
+        super::port::hang_up(&self.0);
+    }
+}
+
 impl AsyncRead for Direct {
     fn poll_read(
         mut self: Pin<&mut Self>,

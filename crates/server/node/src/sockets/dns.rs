@@ -87,7 +87,7 @@ fn listen(sockets: Sockets, readers: Readers, zone: &Arc<Zone>) -> io::Result<()
 
 /// A node that could only fail a query leaves it to the others for a moment.
 fn defers(readers: Readers, zone: &Zone) -> bool {
-    readers == Readers::AllNodes && !zone.names.can_serve()
+    readers == Readers::AllNodes && !zone.names.can_answer()
 }
 
 async fn serve_udp(socket: Arc<UdpSocket>, readers: Readers, zone: Arc<Zone>) {

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use crate::env::poll_vital;
 use crate::latency::Latency;
 use crate::sockets::api::Api;
+use crate::sockets::guard::GuardedPort;
 use crate::sockets::port::{self, Port};
 use crate::{Node, Plaintext};
 
@@ -48,16 +49,21 @@ pub struct Acceptor {
 impl Listeners {
     /// Dropping this closes the ports, and leaves the connections that they accepted.
     pub async fn serve(self, reception: Arc<Acceptor>) -> Result<Infallible> {
-        Ok(reception.serve(self.sql.open()?, self.api.open()?, false).await)
+        let (sql, api) = (self.sql, self.api.open()?);
+        // Without names, a client that lost its connection might have nowhere else to go.
+        Ok(match reception.node.control.names {
+            Some(_) => reception.serve(GuardedPort::open(sql)?, api, false).await,
+            None => reception.serve(sql.open()?, api, false).await,
+        })
     }
 }
 
 impl Acceptor {
     /// A panic in one of its tasks ends a connection, not the process.
-    pub async fn serve<L: Listener<Io = TcpStream>>(
+    pub async fn serve(
         self: Arc<Self>,
-        mut sql: L,
-        mut api: L,
+        mut sql: impl Listener<Io = TcpStream>,
+        mut api: impl Listener<Io = TcpStream>,
         is_shared: bool,
     ) -> Infallible {
         // Bounded by the number of sockets that the process may have.
@@ -82,6 +88,8 @@ impl Acceptor {
             let tune =
                 move |settings| port::tune(unsafe { BorrowedFd::borrow_raw(socket) }, settings);
             self.node.gateway.clone().serve(self.latency.to_client(stream), origin, tune).await;
+        } else {
+            port::hang_up(&stream);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Addresses, and the ports that a node listens on.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::num::NonZeroU32;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
@@ -13,8 +13,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 const BACKLOG_MAX: u32 = 4096;
+const BIND_ATTEMPTS_MAX: u32 = 100;
+const BIND_PAUSE: Duration = Duration::from_millis(10);
 /// Out of descriptors, most likely: trying again at once would only spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A client whose machine vanishes must not keep its locks for ever.
 const KEEPALIVE_IDLE_SECONDS: u32 = 30;
 const KEEPALIVE_INTERVAL_SECONDS: u32 = 5;
@@ -78,6 +80,17 @@ fn refusal(purpose: &str, address: SocketAddr, error: io::Error) -> anyhow::Erro
         ErrorKind::AddrInUse => anyhow!("the {purpose} port {address} is in use; choose another"),
         _ => anyhow!("cannot listen on the {purpose} port {address}: {error}"),
     }
+}
+
+/// For a port that a dying process may hold for a moment longer.
+pub fn bind_patiently<T>(bind: impl Fn() -> Result<T>) -> Result<T> {
+    let attempt = || bind().inspect_err(|_| std::thread::sleep(BIND_PAUSE));
+    (1..BIND_ATTEMPTS_MAX).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
+}
+
+/// Closes a connection though another process has it too.
+pub fn hang_up(stream: &TcpStream) {
+    _ = SockRef::from(stream).shutdown(Shutdown::Both);
 }
 
 pub async fn accept(listener: &TcpListener) -> TcpStream {

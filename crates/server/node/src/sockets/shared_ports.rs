@@ -8,8 +8,7 @@
 //! A thread waits in `accept` for each, because Linux wakes such waiters one at a time and in
 //! turn. It wakes all who poll, and the same one would win most races.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -19,30 +18,24 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg, sockopt,
-};
+use rustix::net::sockopt;
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 use crate::SharedPorts;
-use crate::sockets::dns;
-use crate::sockets::port::Port;
+use crate::sockets::port::{Port, bind_patiently};
+use crate::sockets::{descriptors, dns};
 
 /// The longest that a thread waits before it looks at whether it should go on.
 const TURN: Duration = Duration::from_millis(400);
 /// How long a node that is cut off leaves a connection to the others.
 pub const DEFERENCE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A node that is dying closes its sockets one by one.
-const BIND_ATTEMPTS_MAX: u32 = 100;
 const LENDING_BACKLOG_MAX: i32 = 1024;
 
 /// For SQL, for the API, and for lending them all. With a DNS zone, its UDP and TCP sockets follow.
 type Sockets = Vec<Socket>;
-const SOCKETS_MAX: usize = 5;
 
 pub struct Sharing {
     is_leaving: Arc<AtomicBool>,
@@ -161,11 +154,6 @@ fn obtain(ports: SharedPorts) -> Result<Sockets> {
     }
 }
 
-fn bind_patiently<T>(bind: impl Fn() -> Result<T>) -> Result<T> {
-    let attempt = || bind().inspect_err(|_| thread::sleep(RETRY_PAUSE));
-    (1..BIND_ATTEMPTS_MAX).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
-}
-
 fn listen(purpose: &'static str, address: SocketAddr) -> Result<Socket> {
     let port = bind_patiently(|| Port::claim(purpose, address))?;
     let socket = Socket::from(port.open()?.into_std()?);
@@ -180,23 +168,14 @@ fn check_user(other: &Socket) -> io::Result<()> {
     if is_us { Ok(()) } else { Err(ErrorKind::PermissionDenied.into()) }
 }
 
-fn lend(sockets: &Sockets, borrower: &Socket) -> io::Result<usize> {
+fn lend(sockets: &Sockets, borrower: &Socket) -> io::Result<()> {
     check_user(borrower)?;
-    let sockets = Vec::from_iter(sockets.iter().map(AsFd::as_fd));
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SOCKETS_MAX))];
-    let mut enclosure = SendAncillaryBuffer::new(&mut space);
-    enclosure.push(SendAncillaryMessage::ScmRights(&sockets));
-    Ok(sendmsg(borrower, &[IoSlice::new(&[0])], &mut enclosure, SendFlags::NOSIGNAL)?)
+    descriptors::send(borrower, &Vec::from_iter(sockets.iter().map(AsFd::as_fd)))
 }
 
 fn borrow(lender: &Socket) -> io::Result<Sockets> {
     check_user(lender)?;
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SOCKETS_MAX))];
-    let mut enclosure = RecvAncillaryBuffer::new(&mut space);
-    recvmsg(lender, &mut [IoSliceMut::new(&mut [0])], &mut enclosure, RecvFlags::CMSG_CLOEXEC)?;
-    let sockets: Vec<Socket> = match enclosure.drain().next() {
-        Some(RecvAncillaryMessage::ScmRights(sockets)) => sockets.map(Socket::from).collect(),
-        _ => Vec::new(),
-    };
+    let sockets =
+        Vec::from_iter(descriptors::receive(lender)?.into_iter().flatten().map(Socket::from));
     if sockets.len() >= 3 { Ok(sockets) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }

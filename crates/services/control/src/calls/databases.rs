@@ -87,26 +87,6 @@ impl Control {
         Ok(self.with_url(&record, &text))
     }
 
-    pub(crate) fn with_url(&self, record: &TenantRecord, password: &str) -> CreatedDatabase {
-        let url = self.url(&format!("{}:{password}", record.user()), &record.name, Some(record));
-        CreatedDatabase { url, database: summary(record) }
-    }
-
-    pub(crate) fn url(&self, login: &str, name: &str, record: Option<&TenantRecord>) -> String {
-        let own = self.names.as_ref().zip(record).map(|(names, record)| names.authority(record));
-        // Some drivers take no option at all, so a URL that can do without any has none. For the choice of
-        // these, and why `tcp_user_timeout` is not among them, see `journal/silent-nodes.md`.
-        let options = match (self.urls_require_tls, &own) {
-            (false, _) => "",
-            (true, None) => "?sslmode=require",
-            (true, Some(_)) => {
-                "?sslmode=require&connect_timeout=10&keepalives_idle=5&keepalives_interval=1"
-            }
-        };
-        let authority = own.as_ref().unwrap_or(&self.public_address);
-        format!("postgres://{login}@{authority}/{name}{options}")
-    }
-
     pub async fn list_databases(&self, scope: &Scope) -> Result<Vec<Database>> {
         let mut all = self.list_here(scope).await?;
         let mut others = self.all_cells().await?;

@@ -24,6 +24,7 @@ mod sessions;
 mod set_aside;
 mod suspension;
 mod upgrade;
+mod urls;
 mod verification;
 mod watching;
 

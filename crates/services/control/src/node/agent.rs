@@ -99,6 +99,8 @@ pub enum Request {
     Risks(GivenUp),
     /// As `Forget`, but it gives nothing up if there are any.
     ForgetIfSafe(GivenUp),
+    /// `f32`: the cores that its leaders keep busy, after it has watched them for a moment. From format 12 on.
+    Busyness,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl Service for Agent {
             match format::decode(&request) {
                 Err(error) => reply::<()>(Err(error.into())),
                 Ok(Request::Report) => reply(Ok(self.report().await)),
+                Ok(Request::Busyness) => reply(Ok(self.busy_cores().await.values().sum::<f32>())),
                 Ok(Request::Alerts) => reply(Ok(self.alerts().await)),
                 Ok(Request::Room) => {
                     let machine = self.machine.clone();

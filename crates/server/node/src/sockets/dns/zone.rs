@@ -89,7 +89,7 @@ impl Zone {
         let is_transfer = matches!(kind, RecordType::AXFR | RecordType::IXFR);
         if !self.origin.zone_of(name) || query.query_class() != DNSClass::IN || is_transfer {
             return ResponseCode::Refused;
-        } else if !self.names.can_serve() {
+        } else if !self.names.can_answer() {
             return ResponseCode::ServFail;
         }
         let depth = name.iter().len() - self.origin.iter().len();

@@ -15,4 +15,4 @@ psycopg 3 against a local cluster, whose packets were then dropped for 16 s. Sec
 **Decision.** Keepalives and `connect_timeout`, at five idle seconds so that 10,000 idle connections cost 2,000 packets a second. The count of probes has different names in libpq and tokio-postgres, and each refuses the other's, so it stays at nine.
 Only URLs that already had an option get them: some libraries pass each as a keyword argument, and scripts append their own `?`.
 
-Nothing on the wire shows a stopped process, since its kernel answers. A second process that held every socket could reset them. That was not built: a frozen machine would freeze it too.
+Nothing on the wire shows a stopped process, since its kernel answers. [A second process](addresses-that-are-kept.md#standing-still) now resets its sockets, and the URLs for pools do have `tcp_user_timeout`.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rookery_runtime::{CellId, Network, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::TcpNetwork;
 use super::failure_detector::TICK;
@@ -30,6 +30,11 @@ const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(20);
 pub const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(400);
 /// An address that refuses connections is tried by a detour this often, which costs a peer a handshake.
 const DOUBT_PAUSE: Duration = Duration::from_secs(2);
+/// An address that has failed for this long is *absent*. Beside a dead zone many are, so they share one rate
+/// of dialling and one of detours. When any of them is back, all are tried at once.
+const ABSENT_AFTER: Duration = Duration::from_secs(5);
+const REDIAL_PAUSE_PER_ABSENT: Duration = Duration::from_millis(100);
+const DOUBT_PAUSE_PER_ABSENT: Duration = Duration::from_secs(1);
 /// A peer that is back within this time was probably only late.
 const FALSE_ALARM_MAX: Duration = Duration::from_secs(20);
 /// An address that has been dead this long is forgotten, unless it is a seed.
@@ -83,14 +88,22 @@ pub struct AddressBook {
     /// Who was last seen at each address.
     seen: Mutex<BTreeMap<String, Option<NodeId>>>,
     changed: Notify,
+    /// The task of each absent address has a copy.
+    absences: Arc<()>,
+    returned: Notify,
     /// Nothing is dialled before this is set.
     is_open: AtomicBool,
 }
 
 impl AddressBook {
     pub fn new(seeds: Vec<String>) -> AddressBook {
-        let (shunned, seen, changed, is_open) = Default::default();
-        AddressBook { seeds, shunned, seen, changed, is_open }
+        let (shunned, seen, changed, absences, returned, is_open) = Default::default();
+        AddressBook { seeds, shunned, seen, changed, absences, returned, is_open }
+    }
+
+    /// How many are absent beside the two that may have each rate to themselves.
+    fn many_absent(&self) -> u32 {
+        Arc::strong_count(&self.absences).saturating_sub(3) as u32
     }
 
     pub fn check_dialling(&self, address: &str) -> io::Result<()> {
@@ -165,10 +178,16 @@ impl TcpNetwork {
 
     async fn pursue(self: Arc<Self>, address: String) {
         let (mut pause, mut last_seen, mut last_error) = (REDIAL_PAUSE_MIN, Instant::now(), None);
-        let (mut last_doubted, mut was_given_up) = (last_seen, false);
+        let (mut last_doubted, mut was_given_up, mut absence) = (last_seen, false, None);
         while last_seen.elapsed() < ABSENCE_MAX || self.book.seeds.contains(&address) {
-            let is_doubted = last_seen.max(last_doubted).elapsed() >= DOUBT_PAUSE;
-            let refusal = if is_doubted { Refusal::AsCut } else { Refusal::AsAbsence };
+            let others = absence.as_ref().map_or(0, |_| self.book.many_absent());
+            let doubt_pause = DOUBT_PAUSE + DOUBT_PAUSE_PER_ABSENT * others;
+            let is_doubted = last_seen.max(last_doubted).elapsed() >= doubt_pause;
+            let refusal = match others {
+                _ if is_doubted => Refusal::AsCut,
+                0 => Refusal::AsAbsence,
+                _ => Refusal::Final,
+            };
             // The other end may have been quicker.
             let linked = self.book.seen.lock().get(&address).copied().flatten();
             let dialled =
@@ -181,6 +200,7 @@ impl TcpNetwork {
             }
             match dialled {
                 Ok(node) => {
+                    absence.take().inspect(|_| self.book.returned.notify_waiters());
                     self.book.seen.lock().insert(address.clone(), Some(node));
                     if node == self.me() {
                         return;
@@ -198,12 +218,20 @@ impl TcpNetwork {
                     }
                 }
                 Err(error) => {
+                    absence =
+                        (last_seen.elapsed() >= ABSENT_AFTER).then(|| self.book.absences.clone());
                     if last_error.replace(error.kind()) != Some(error.kind()) {
                         tracing::info!(%address, %error, "cannot reach a node, and will keep trying");
                     }
                 }
             }
+            let returned = self.book.returned.notified();
             sleep(pause + TICK * rand::random_range(0..=self.false_alarms.extra_ticks())).await;
+            let longer = (REDIAL_PAUSE_PER_ABSENT * others).mul_f32(rand::random_range(0.0..2.0));
+            if absence.is_some() && others > 0 && timeout(longer, returned).await.is_ok() {
+                // It is no longer taken for absent, until it has failed again.
+                absence = None;
+            }
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
         self.book.seen.lock().remove(&address);

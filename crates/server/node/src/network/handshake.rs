@@ -43,6 +43,8 @@ const HANDSHAKES_MAX: usize = 1024;
 pub(super) enum Refusal {
     AsAbsence,
     AsCut,
+    /// As absence, and so is silence. No detour is tried.
+    Final,
 }
 
 pub(super) enum Verdict {
@@ -105,7 +107,9 @@ impl TcpNetwork {
         let (secured, is_detour) = match self.open(address).await {
             Ok(direct) => (direct, false),
             // Its machine has answered, so the way is clear.
-            Err(error) if error.kind() == Other => return Err(error),
+            Err(error) if error.kind() == Other || refusal == Refusal::Final => {
+                return Err(error);
+            }
             Err(error) if error.kind() == ConnectionRefused && refusal == Refusal::AsAbsence => {
                 return Err(error);
             }

@@ -114,6 +114,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Advisory locks and temporary tables, when the leader keeps no session](what-a-session-owns.md)
 - [Sessions are found by asking every node, at a price](seeing-sessions.md)
 - [Names that follow leaders](names-that-follow-leaders.md)
+- [Addresses that are kept, and nodes that stop or stand still](addresses-that-are-kept.md)
 - [Spreading a split tenant's name](spreading-a-name.md)
 - [Connections that stay behind](retiring-connections.md)
 - [One port for all the nodes of a local cluster](one-port-for-all.md)
@@ -122,6 +123,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## The control plane
 - [Every node mirrors the directory](directory-mirror.md)
 - [Creating a tenant is one transaction](provisioning.md)
+- [Creating a database without its whole cell, and living beside a dead zone](creating-without-the-cell.md)
 - [Keeping dropped databases](keeping-dropped-databases.md)
 - [Three crops of stalls, and what they had in common](reconciling.md)
 - [Cells, and a root that is the first cell's directory](cells.md)

@@ -221,8 +221,10 @@ impl Names {
 
     /// False while this node is cut off from all its peers, or is in no cluster yet.
     pub fn can_answer(&self) -> bool {
-        let members = self.agent.mirror.read().members.len();
-        members == 1 || (members > 1 && self.agent.mates().len() > 1)
+        let network = self.agent.cluster.network();
+        let (linked, mirror) = (network.linked_ids(), self.agent.mirror.read());
+        let is_company = |node: &NodeId| *node != network.me() && mirror.members.contains_key(node);
+        mirror.members.len() == 1 || linked.iter().any(is_company)
     }
 
     /// Whether the database's name leads to this node, or to one that would serve it no better.
@@ -425,6 +427,10 @@ impl Names {
 
     pub(crate) async fn resolve_here(&self, label: Label) -> Result<Endpoints> {
         self.can_answer().then_some(()).ok_or_else(beyond_reach)?;
+        if self.agent.mirror.labelled(label).is_none() {
+            // It may be new, and a pool that is given a decoy may keep its connections there for hours.
+            self.agent.mirror.catch_up_if_behind(NODE_PATIENCE).await;
+        }
         let Some(record) = self.agent.mirror.labelled(label) else {
             return Ok(self.decoy(label).await);
         };

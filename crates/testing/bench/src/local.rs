@@ -328,9 +328,18 @@ impl Api {
 
     fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<Created> {
         let order = json!({ "name": name, "size_bytes": size_bytes, "tps": tps }).to_string();
-        let request = self.agent.post(&self.databases).header("authorization", &self.authorization);
-        let request = request.header("idempotency-key", key).content_type("application/json");
-        decode(request.send(order)?).with_context(|| format!("create database {name}"))
+        let deadline = Instant::now() + API_PATIENCE;
+        loop {
+            let request =
+                self.agent.post(&self.databases).header("authorization", &self.authorization);
+            let request = request.header("idempotency-key", key).content_type("application/json");
+            let response = request.send(&order)?;
+            // That answer asks for a retry, which the key makes safe.
+            if response.status() != 503 || Instant::now() >= deadline {
+                return decode(response).with_context(|| format!("create database {name}"));
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
     }
 
     pub fn start_split(&self, name: &str, order: &serde_json::Value) -> Result<()> {

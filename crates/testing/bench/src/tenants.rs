@@ -66,7 +66,9 @@ pub async fn run(options: Options) -> Result<Report> {
     let nodes = status.processes()?;
     let meter = IdleMeter { empty_bytes: nodes.resident_bytes_of_each()?, options: &options };
 
+    let began = Instant::now();
     let (mut tenants, creations) = create(&status.api(), &options)?;
+    let created_per_second = creations.len() as f64 / began.elapsed().as_secs_f64();
     let cohort = COHORT.min(creations.len());
     let percentiles = |times: &[Duration]| Latencies::from_iter(times.to_vec()).percentiles();
     let fills = stream::iter(&tenants)
@@ -99,6 +101,7 @@ pub async fn run(options: Options) -> Result<Report> {
         create_first: percentiles(&creations[..cohort]),
         create_last: percentiles(&creations[creations.len() - cohort..]),
         create_all: percentiles(&creations),
+        created_per_second,
         fill: percentiles(&fills),
         empty_bytes: meter.empty_bytes,
         after_load,
@@ -243,6 +246,7 @@ pub struct Report {
     create_first: Percentiles,
     create_last: Percentiles,
     create_all: Percentiles,
+    created_per_second: f64,
     fill: Percentiles,
     empty_bytes: Vec<u64>,
     after_load: Phase,
@@ -265,6 +269,7 @@ impl fmt::Display for Report {
         writeln!(f, "create, the last        {}", self.create_last)?;
         writeln!(f, "create, all             {}", self.create_all)?;
         writeln!(f, "add a table and rows    {}", self.fill)?;
+        writeln!(f, "{:.0} were created a second", self.created_per_second)?;
         write!(f, "\nAfter the load:\n{}", self.after_load)?;
         let seconds = self.restart_seconds;
         write!(f, "\nAfter killing all nodes, up again in {seconds:.1} s:\n{}", self.after_restart)

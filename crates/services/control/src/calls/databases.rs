@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -31,8 +30,6 @@ pub const NAME_BYTES_MAX: usize = 63;
 pub(super) const SIZE_BYTES_MIN: u64 = 64_000;
 const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
 const TPS_MAX: u32 = 1_000_000;
-/// How long a creation waits for the name servers of its cell to learn the new label.
-const LABEL_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Control {
     /// Repeating a call with the same `request_key` returns the database that it made.
@@ -266,10 +263,6 @@ impl Control {
     /// it can also be found, even if the directory goes down the very next moment (R12). Most would
     /// not do: after `fleet forget` it may be served from any one of them.
     pub(crate) async fn introduce(&self, replicas: &[NodeId]) -> usize {
-        if self.names.is_some() {
-            // A pool that is given a decoy may keep its connections there for hours.
-            self.agent.ask_all::<()>(&agent::Request::CatchUp, LABEL_PATIENCE).await;
-        }
         let mut nodes = self.cluster.network().linked();
         nodes.retain(|node| replicas.contains(&node.id));
         let request = agent::Request::CatchUp;

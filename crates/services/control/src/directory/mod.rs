@@ -454,6 +454,7 @@ pub struct Directory {
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
     block: tokio::sync::Mutex<ids::Block>,
+    last_roster: Mutex<roster::LastRead>,
 }
 
 /// The directory during one term of leadership.
@@ -493,6 +494,7 @@ impl Directory {
             drain_order: Default::default(),
             reserved,
             block: Default::default(),
+            last_roster: Mutex::default(),
         })))
     }
 }

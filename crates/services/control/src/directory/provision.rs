@@ -96,7 +96,7 @@ impl DirectoryLeader {
             return Err(refusal);
         }
         self.claim(&mut rows, name).await?;
-        let mut fleet = self.fleet(rows.members(SHARED).await?);
+        let mut fleet = self.fleet(self.shared_members(&mut rows).await?);
         self.autopilot().weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
         arrival.inspect(|it| it.mark_full(&mut fleet));
         let crowded = crowded?;

@@ -6,13 +6,30 @@
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 
 use super::room::Room;
-use super::rows::{EXCLUSIVE, Rows};
+use super::rows::{EXCLUSIVE, Rows, SHARED};
 use super::{DirectoryLeader, RootRequest};
 use crate::node::node_sync::PATIENCE;
-use crate::record::{Change, Member, Subject};
+use crate::record::{Change, Member, Subject, Version};
 use crate::{Error, Result};
 
+/// The members as they were last read, with the term and the versions that they had.
+#[derive(Default)]
+pub struct LastRead((u64, Vec<Version>), Vec<Member>);
+
 impl DirectoryLeader {
+    /// As `Rows::members`, for a caller that comes thousands of times a second.
+    pub(super) async fn shared_members(&self, rows: &mut Rows) -> Result<Vec<Member>> {
+        let edition = (self.leader.term(), rows.member_versions(SHARED).await?);
+        if let LastRead(known, members) = &*self.directory.last_roster.lock()
+            && *known == edition
+        {
+            return Ok(members.clone());
+        }
+        let members = rows.members_at(&edition.1, SHARED).await?;
+        *self.directory.last_roster.lock() = LastRead(edition, members.clone());
+        Ok(members)
+    }
+
     pub(super) async fn register(&self, info: NodeInfo) -> Result<()> {
         let info = NodeInfo { cell: Some(self.cell()), ..info };
         let mut rows = Rows::locking(&self.leader).await?;

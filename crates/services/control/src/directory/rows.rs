@@ -314,9 +314,22 @@ impl Rows {
 
     /// The roster. Whoever gives a node a replica shares it, and whoever changes it owns it.
     pub async fn members(&mut self, access: Access) -> Result<Vec<Member>> {
-        let range = KeyRange::prefixed(Subject::MEMBER_PREFIX);
+        let versions = self.member_versions(access).await?;
+        self.members_at(&versions, access).await
+    }
+
+    /// Every change of a member writes one of these rows, so this locks the roster.
+    pub async fn member_versions(&mut self, access: Access) -> Result<Vec<Version>> {
+        self.scan(SUBJECTS, KeyRange::prefixed(Subject::MEMBER_PREFIX), access, None).await
+    }
+
+    pub async fn members_at(
+        &mut self,
+        versions: &[Version],
+        access: Access,
+    ) -> Result<Vec<Member>> {
         let mut members = Vec::new();
-        for version in self.scan(SUBJECTS, range, access, None).await? {
+        for &version in versions {
             match self.change_at(version, access).await? {
                 Change::Member(member) => members.push(member),
                 other => unreachable!("a member points at {other:?}"),

@@ -19,7 +19,7 @@ use rookery_backup::Branches;
 use rookery_cluster::Cluster;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::{Format, FormatError, Formats};
-use rookery_runtime::{CellId, NodeId};
+use rookery_runtime::{CellId, Moment, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::api::{RetirePolicy, Totals};
@@ -39,6 +39,13 @@ const WAITERS_MAX: usize = 1024;
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause between rounds that nobody waits for, so that a burst of changes comes as one page.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
+/// It is longer in a large cell, so that the directory answers about as many rounds as in a small one.
+const FOLLOW_PAUSE_PER_MEMBER: Duration = Duration::from_millis(5);
+/// A round that brings so many changes is part of a burst. Then even those who wait share the next.
+const BURST_CHANGES: usize = 8;
+const BURST_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
+/// The directory would have answered a request for news by then, if it had any.
+const NEWS_TRAVEL_MAX: Duration = Duration::from_millis(20);
 /// How long a change to a tenant may stay unflushed. Every few flushes cause a compaction.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
@@ -59,6 +66,8 @@ pub struct Mirror {
     tenant_generations: [AtomicU64; TENANT_GENERATIONS],
     has_caught_up: AtomicBool,
     is_following: AtomicBool,
+    /// Since when it has been waiting at the directory for news, if it is.
+    quiet_since: Mutex<Option<Moment>>,
     /// Whether it may still be just what this run found on the disk.
     is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
@@ -281,6 +290,7 @@ impl Mirror {
             tenant_generations: [const { AtomicU64::new(0) }; TENANT_GENERATIONS],
             has_caught_up: AtomicBool::new(false),
             is_following: AtomicBool::new(false),
+            quiet_since: Mutex::default(),
             is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
@@ -432,6 +442,20 @@ impl Mirror {
         env.timeout(patience, rounds).await.map_err(|_| Error::no_directory())
     }
 
+    /// The same for callers that anybody can make. They cost the directory nothing while it has no news, and
+    /// otherwise share a few rounds a second.
+    pub async fn catch_up_if_behind(&self, patience: Duration) {
+        let (env, quiet_since) = (self.cluster.env(), *self.quiet_since.lock());
+        if self.is_following() && quiet_since.is_none_or(|it| env.now() - it < NEWS_TRAVEL_MAX) {
+            env.next_tick(FOLLOW_PAUSE).await;
+            _ = env.timeout(patience, self.next_round()).await;
+        }
+    }
+
+    fn for_each_member(&self, time: Duration) -> Duration {
+        time * self.read().members.len() as u32
+    }
+
     async fn next_round(&self) -> Result<()> {
         let (waiter, outcome) = oneshot::channel();
         self.waiters.send(waiter).await.map_err(|_| Error::no_directory())?;
@@ -443,10 +467,13 @@ impl Mirror {
         loop {
             if news {
                 news = self.next_round().await.is_err();
-                self.cluster.env().sleep(FOLLOW_PAUSE).await;
+                let pause = FOLLOW_PAUSE.max(self.for_each_member(FOLLOW_PAUSE_PER_MEMBER));
+                self.cluster.env().sleep(pause).await;
             } else {
                 let request = Request::AwaitNews { after: self.read().cursor };
+                *self.quiet_since.lock() = Some(self.cluster.env().now());
                 news = directory::ask(&self.cluster, &request, NEWS_WAIT * 2).await.unwrap_or(true);
+                *self.quiet_since.lock() = None;
             }
         }
     }
@@ -457,7 +484,9 @@ impl Mirror {
     ) {
         let mut waiters = Vec::new();
         while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
-            let outcome = self.fetch().await;
+            let (began, fetched) = (self.cluster.env().now(), self.fetch().await);
+            let is_in_burst = fetched.as_ref().is_ok_and(|&changes| changes >= BURST_CHANGES);
+            let outcome = fetched.map(drop);
             self.is_following.store(outcome.is_ok(), Ordering::Release);
             match outcome {
                 Ok(()) => {
@@ -467,24 +496,31 @@ impl Mirror {
                 Err(_) => self.copy_from_peers().await,
             }
             waiters.drain(..).for_each(|waiter| drop(waiter.send(outcome.clone())));
+            if is_in_burst {
+                let (env, pause) =
+                    (self.cluster.env(), self.for_each_member(BURST_PAUSE_PER_MEMBER));
+                env.sleep(began + pause - env.now()).await;
+            }
         }
     }
 
-    async fn fetch(&self) -> Result<()> {
+    /// Returns about how many changes there were.
+    async fn fetch(&self) -> Result<usize> {
         loop {
             let cursor = self.read().cursor;
             let page = self.page(cursor).await?;
             // A mirror lacks no tenant that existed at its cursor, or a recovery would drop that.
             if cursor < page.floor || cursor == Version::default() && !page.is_last {
-                return self.reload().await;
+                return self.reload().await.map(|()| 0);
             }
             let is_urgent = page.is_exposed && page.changes.iter().any(|it| self.is_new_login(it));
+            let changes = page.changes.len();
             self.take(page.changes, page.through, Base::Kept).await?;
             if is_urgent {
                 self.local_state.flush().await?;
             }
             if page.is_last {
-                return Ok(());
+                return Ok(changes);
             }
         }
     }

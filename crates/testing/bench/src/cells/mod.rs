@@ -23,7 +23,7 @@ use crate::local::{LocalCluster, Node, Status};
 use crate::process::Processes;
 use crate::report::{self, MIB};
 
-const CREATORS: usize = 16;
+const CREATORS: usize = 128;
 const COMMANDS_AT_ONCE: usize = 8;
 const PASSAGES: usize = 24;
 

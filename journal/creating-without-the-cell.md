@@ -1,0 +1,29 @@
+# Creating a database without its whole cell, and living beside a dead zone
+
+**Problem.** In a cell of 99 with names, a creation called every node, each of which then fetched the directory's news: over 600 packets. And each survivor of a dead zone spent 4.5% of a core on the absent.
+
+## Creating
+All were called so that no name server would give a decoy for the new label.
+
+- **Only the three holders are called.** A name server that lacks a label catches up, but only if it may be behind: not while its request for news waits at the directory. Such lookups share one round in 50 ms, so made-up labels still cost an idle directory nothing.
+  Asking the holders for the label was no option, since the label does not say who they are.
+- **Mirrors follow less often in a large cell,** every 5 ms for each member. In a burst even the holders wait, half a millisecond for each member, and share a round.
+- **The roster is decoded once.** A creation still locks its rows, and compares their versions.
+- A name server copied the list of all its peers to see whether it had any.
+
+Every mirror still applies every creation. That, and hashing the password, is what remains outside the directory's leader.
+
+## A dead zone
+Each absent address was dialled 2.5 times a second, and tried by a detour every two seconds, at a TLS handshake each. Beyond two absent addresses they now share those rates. When any answers, all are tried at once, so a zone that returns is found as soon.
+The price: if a node returns where only a detour reaches it, and does not dial first, that takes a second for each absent node. Asking one peer about all of them would not cost that, but needs a new message.
+
+## Figures
+99 one-core processes on eight cores of a crowded machine, quick builds, 128 callers, one run each. CPU includes the idle load. The last two changes of the list came later.
+
+| | before | after |
+| --- | --- | --- |
+| creations a second | 114 | 344 |
+| for each: CPU of all nodes, and of the directory's leader, ms | 66, 3.6 | 18.5, 1.9 |
+| for each: packets | 718 | 86 |
+| an idle node, % of a core and kB a second | 2.5, 7 | 2.3, 6 |
+| the same 10 s and 38 s after a zone was killed | 6.4, 271 and 7.0, 385 | 2.1, 4 and 2.8, 84 |

@@ -95,6 +95,19 @@ impl Processes {
         self.pids.iter().flat_map(|&pid| Process::new(pid)?.io()).map(|io| io.wchar).sum()
     }
 
+    /// What the kernel's cache did not have, with children's, live or dead.
+    pub fn bytes_from_disk(&self) -> Result<u64> {
+        let is_ours = |stat: Stat| self.pids.contains(&stat.pid) || self.pids.contains(&stat.ppid);
+        let family = all_processes()?.flatten().filter(|it| it.stat().is_ok_and(is_ours));
+        Ok(family.flat_map(|it| it.io()).map(|io| io.read_bytes).sum())
+    }
+
+    /// Resident, and of no file.
+    pub fn anonymous_bytes(&self) -> Result<u64> {
+        let of = |&pid: &i32| Ok(Process::new(pid)?.status()?.rssanon.unwrap_or(0) << 10);
+        self.pids.iter().map(of).sum()
+    }
+
     pub fn resident_bytes_of_each(&self) -> Result<Vec<u64>> {
         let resident_bytes_of = |&pid: &i32| {
             let memory = Process::new(pid).and_then(|process| process.statm());

@@ -29,7 +29,7 @@ const NULL: &str = "\\N";
 #[derive(Serialize)]
 pub struct Loaded {
     warehouses: i32,
-    rows: u64,
+    pub rows: u64,
     copy_seconds: f64,
     /// Indexes, foreign keys and statistics.
     finish_seconds: f64,

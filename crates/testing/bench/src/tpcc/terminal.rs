@@ -42,11 +42,17 @@ pub struct Manner {
     pub names: Names,
     /// Whether it sends [`Batches`], or a statement for each row.
     pub is_batched: bool,
+    /// New-Order has half as many lines, and sends statements for each, whatever the others do.
+    pub has_interactive_orders: bool,
 }
 
 impl Manner {
-    pub const USUAL: Manner =
-        Manner { isolation: Isolation::Serializable, names: Names::Specified, is_batched: false };
+    pub const USUAL: Manner = Manner {
+        isolation: Isolation::Serializable,
+        names: Names::Specified,
+        is_batched: false,
+        has_interactive_orders: false,
+    };
 }
 
 pub struct Terminal {
@@ -102,7 +108,9 @@ impl Terminal {
 
         let is_isolated = self.manner.isolation == Isolation::Serializable;
         let transaction = Transaction { client, sql, ledger: &self.ledger, is_isolated };
-        let ending = match batches {
+        let is_interactive =
+            self.manner.has_interactive_orders && matches!(input, Input::NewOrder(_));
+        let ending = match batches.as_ref().filter(|_| !is_interactive) {
             Some(batches) => batches.run(&transaction, input).await?,
             None => transaction.run(input).await?,
         };
@@ -138,7 +146,13 @@ impl driver::Client for Terminal {
     type Request = Input;
 
     fn next_request(&mut self) -> Input {
-        self.user.next_input()
+        let mut input = self.user.next_input();
+        if let (Input::NewOrder(order), true) = (&mut input, self.manner.has_interactive_orders) {
+            // The last stays, since it may be the one that rolls the order back.
+            let lines = std::mem::take(&mut order.lines);
+            order.lines = lines.into_iter().skip(1).rev().step_by(2).rev().collect();
+        }
+        input
     }
 
     fn kind(input: &Input) -> &'static str {

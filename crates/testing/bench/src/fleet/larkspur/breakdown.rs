@@ -9,7 +9,6 @@ use serde::Serialize;
 use tokio::time::sleep_until;
 
 use super::judge::Verdict;
-use super::network::ROUND_TRIP;
 use super::site::Site;
 use super::summary::Finding;
 use super::{Run, Side};
@@ -41,10 +40,10 @@ impl Kind {
 
     /// The least time, if work took none and nothing queued. Without leases, an answer needs a
     /// follower's word. A payment's first answer does too, and its commit a follower's flush.
-    fn floor(self, flush: Duration) -> Option<Duration> {
+    fn floor(self, (round_trip, flush): (Duration, Duration)) -> Option<Duration> {
         match self {
-            Kind::Read => Some(2 * ROUND_TRIP),
-            Kind::Payment => Some(6 * ROUND_TRIP + flush),
+            Kind::Read => Some(2 * round_trip),
+            Kind::Payment => Some(6 * round_trip + flush),
             Kind::Waking => None,
         }
     }
@@ -63,7 +62,7 @@ struct Requests {
 }
 
 impl Requests {
-    fn of(kind: Kind, mut samples: Vec<&Sample>, flush: Duration) -> Requests {
+    fn of(kind: Kind, mut samples: Vec<&Sample>, delays: (Duration, Duration)) -> Requests {
         samples.sort_unstable_by_key(|it| it.micros);
         let (count, micros) = (samples.len(), Vec::from_iter(samples.iter().map(|it| it.micros)));
         let means = |from: usize, to: usize| {
@@ -74,7 +73,7 @@ impl Requests {
         Requests {
             kind,
             count,
-            floor_ms: kind.floor(flush).map(|it| it.as_secs_f64() * 1e3),
+            floor_ms: kind.floor(delays).map(|it| it.as_secs_f64() * 1e3),
             percentiles_ms: [50, 90, 99, 100].map(|it| millis(percentile(&micros, it))),
             typical_ms: means(45, 55),
             slowest_ms: means(99, 100),
@@ -166,7 +165,7 @@ impl Run<'_> {
             let some = all.flat_map(|(tenant, samples)| {
                 samples.iter().filter(move |it| Kind::of(tenant.class, it) == kind)
             });
-            Requests::of(kind, some.collect(), flush)
+            Requests::of(kind, some.collect(), (self.rig.shape.round_trip(), flush))
         });
         Ok(Breakdown {
             tps: trial.tps,
@@ -229,7 +228,7 @@ mod tests {
             sample
         };
         let samples = [vec![sample(40, 3); 2], vec![sample(0, 2); 198]].concat();
-        let requests = Requests::of(Kind::Read, samples.iter().collect(), Duration::ZERO);
+        let requests = Requests::of(Kind::Read, samples.iter().collect(), Default::default());
         assert_eq!(requests.percentiles_ms, [2.0, 2.0, 2.0, 43.0]);
         assert_eq!(requests.typical_ms[..3], [0.0, 0.0, 2.0]);
         assert_eq!(requests.slowest_ms[..3], [40.0, 0.0, 3.0]);

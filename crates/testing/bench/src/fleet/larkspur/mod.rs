@@ -8,11 +8,13 @@ mod breakdown;
 mod failures;
 mod judge;
 mod network;
+mod page_cache;
 mod postgres;
 mod rig;
 mod rookery;
 mod search;
 mod site;
+mod steady;
 mod summary;
 
 use std::fmt;
@@ -106,6 +108,8 @@ pub struct Options {
     /// How long clients keep an address during those, whatever the answer says. The default is Java's.
     #[arg(long, default_value_t = 30)]
     address_seconds: u64,
+    #[command(flatten)]
+    steady: steady::Options,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -120,6 +124,8 @@ enum Part {
     Time,
     /// What tenants notice of restarts and lost nodes, at --rate on --nodes-min nodes in three zones.
     Failures,
+    /// The highest rate of TPC-C that three nodes keep up, with data on a disk and beyond their memory.
+    Steady,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum, Serialize)]
@@ -139,16 +145,22 @@ fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
     if chosen.is_empty() { T::value_variants() } else { chosen }
 }
 
-pub async fn run(options: Options, format: Format) -> Result<()> {
+pub async fn run(mut options: Options, format: Format) -> Result<()> {
     let (began, parts) = (Instant::now(), or_all(&options.part));
     let Options { nodes_min, nodes_max, from, seed, tenants, products_mib, .. } = options;
     ensure!(nodes_min <= nodes_max, "--nodes-min is above --nodes-max");
     ensure!(from <= Some(nodes_max), "--from is above --nodes-max");
     let has_zones = parts.contains(&Part::Failures);
     ensure!(!has_zones || parts.len() == 1, "--part failures goes with no other part");
+    let is_steady = parts.contains(&Part::Steady);
+    ensure!(!is_steady || parts.len() == 1, "--part steady goes with no other part");
+    if is_steady {
+        options.shape.node_mib = options.steady.steady_node_mib;
+        options.shape.disk_dir = Some(options.steady.data_dir.clone());
+    }
     let nodes = match parts {
-        [Part::Rate] => COPIES,
         [Part::Failures | Part::Time] => nodes_min.into(),
+        [Part::Rate | Part::Steady] => COPIES,
         _ => nodes_max.into(),
     };
     let addresses_kept = Duration::from_secs(options.address_seconds) * has_zones.into();
@@ -172,6 +184,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
                 (Part::Time, _) => run.breakdowns(side).await?,
                 (Part::Failures, Side::Rookery) => run.failures().await?,
                 (Part::Failures, Side::Postgres) => continue,
+                (Part::Steady, _) => run.steady(side).await?,
             };
             eprintln!("{side}: {finding}");
             run.summary.findings.push((side, finding));
@@ -193,10 +206,14 @@ impl Options {
             Retirable::Half => None,
             Retirable::None => Some("\nNo pool can be retired.".into()),
         });
+        let tenants = match self.part[..] {
+            [Part::Steady] => "TPC-C".to_owned(),
+            _ => format!("{tenants} tenants, {products_mib} MiB of products"),
+        };
         format!(
-            "Larkspur, seed {seed}: {tenants} tenants, {products_mib} MiB of products, trials of {seconds} s.\n\
+            "Larkspur, seed {seed}: {tenants}, trials of {seconds} s.\n\
             Nodes of {node_cores} cores and {node_mib} MiB, {:?} apart; flushes of {} us, {} of them and {} MiB a second.",
-            network::ROUND_TRIP,
+            self.shape.round_trip(),
             disk.flush_micros,
             disk.iops,
             disk.mib,

@@ -20,7 +20,6 @@ use anyhow::{Context, Result, ensure};
 use super::rig::confine;
 use crate::process::printed;
 
-pub const ROUND_TRIP: Duration = Duration::from_millis(1);
 /// A packet waits for half a pause to be taken, and for another half to be returned.
 const POLL_PAUSE: Duration = Duration::from_micros(50);
 const PACKETS_AT_ONCE: usize = 64;
@@ -35,11 +34,11 @@ pub fn address_of(node: usize) -> IpAddr {
 }
 
 /// Takes over this network namespace, with a thread on each of the cores, until the process ends.
-pub fn start(nodes: usize, cores: &[usize]) -> Result<()> {
+pub fn start(nodes: usize, cores: &[usize], round_trip: Duration) -> Result<()> {
     for &core in cores {
         let queue = open_queue().context("open a TUN device")?;
         thread::spawn(move || {
-            let Err(error) = delay_packets(queue, core);
+            let Err(error) = delay_packets(queue, core, round_trip);
             eprintln!("error: the network failed: {error:#}");
             std::process::exit(1);
         });
@@ -80,7 +79,11 @@ fn open_queue() -> Result<File> {
     Ok(queue)
 }
 
-fn delay_packets(mut queue: File, core: usize) -> Result<std::convert::Infallible> {
+fn delay_packets(
+    mut queue: File,
+    core: usize,
+    round_trip: Duration,
+) -> Result<std::convert::Infallible> {
     confine(&[core])?;
     rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
     let (mut on_the_way, mut buffer) = (VecDeque::new(), vec![0; PACKET_BYTES_MAX]);
@@ -91,7 +94,7 @@ fn delay_packets(mut queue: File, core: usize) -> Result<std::convert::Infallibl
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 read => read?,
             };
-            let due = Instant::now() + ROUND_TRIP / 2 - POLL_PAUSE;
+            let due = Instant::now() + round_trip / 2 - POLL_PAUSE;
             on_the_way.push_back((due, buffer[..bytes].to_vec()));
             taken += 1;
         }

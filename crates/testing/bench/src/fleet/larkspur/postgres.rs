@@ -32,6 +32,9 @@ const FAILOVER_PAUSE: Duration = Duration::from_millis(100);
 const COMMIT_DELAY_MICRO_FLUSHES: u32 = 2_500_000;
 /// The most that PostgreSQL accepts.
 const COMMIT_DELAY_MICROS_MAX: u32 = 100_000;
+/// A server has one part in so many of its node's memory as buffers.
+const PRIMARY_SHARE: u32 = 4;
+const STANDBY_SHARE: u32 = 12;
 
 const SETTINGS: &str = "
 max_connections = 2500
@@ -49,6 +52,11 @@ dynamic_shared_memory_type = sysv
 pub struct Cluster {
     nodes: Vec<Servers>,
     resolver: Arc<Resolver>,
+}
+
+/// Of a node's three servers.
+pub fn buffer_bytes(node_mib: u32) -> u64 {
+    u64::from(node_mib / PRIMARY_SHARE + 2 * (node_mib / STANDBY_SHARE)) << 20
 }
 
 /// A primary and its standbys share a port.
@@ -86,7 +94,7 @@ impl Cluster {
             let mut servers = Servers::new(home, cores, rig.shape.disk, SETTINGS)?;
             servers.listen_at(address_of(node).to_string());
             servers.offer_tls(&rig.certificate, &rig.key)?;
-            servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / 4));
+            servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / PRIMARY_SHARE));
             let delay = COMMIT_DELAY_MICRO_FLUSHES.checked_div(rig.shape.disk.iops).unwrap_or(0);
             servers.set(&format!("commit_delay = {}", delay.min(COMMIT_DELAY_MICROS_MAX)));
             rig.shape.postgres_settings.iter().for_each(|it| servers.set(it));
@@ -94,7 +102,7 @@ impl Cluster {
             Ok(servers)
         })?;
         for_each_node(nodes.iter_mut().enumerate(), |(node, servers)| {
-            servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / 12));
+            servers.set(&format!("shared_buffers = {}MB", rig.shape.node_mib / STANDBY_SHARE));
             rig.shape.postgres_settings.iter().for_each(|it| servers.set(it));
             for (name, behind) in STANDBYS.into_iter().zip(1..) {
                 let primary = (node + count - behind) % count;

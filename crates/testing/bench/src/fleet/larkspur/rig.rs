@@ -1,5 +1,6 @@
 //! What both sides run on: namespaces of the run's own, cores, a network and a certificate.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -30,6 +31,9 @@ pub struct Shape {
     /// The memory that each node is configured for.
     #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(512..))]
     pub node_mib: u32,
+    /// The time that any packet takes there and back.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(200..=100_000))]
+    pub round_trip_micros: u32,
     #[command(flatten)]
     pub disk: Caps,
     #[command(flatten)]
@@ -51,6 +55,15 @@ pub struct Shape {
     /// If they keep them at all beyond an answer's lifetime, pools use the URL that their driver is given.
     #[arg(skip)]
     pub addresses_kept: Duration,
+    /// Where the nodes' files are, if not in memory.
+    #[arg(skip)]
+    pub disk_dir: Option<PathBuf>,
+}
+
+impl Shape {
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip_micros.into())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -62,7 +75,7 @@ pub enum Retirable {
 
 pub struct Rig {
     pub shape: Shape,
-    /// In memory, and gone when the run ends.
+    /// Gone when the run ends.
     pub dir: PathBuf,
     cores: Cores,
     /// In PEM, as is the key.
@@ -110,11 +123,15 @@ impl Rig {
         let (dir, cores) = inside.rsplit_once(':').context(INSIDE)?;
         let cores = cores.split(',').map(str::parse).collect::<Result<_, _>>()?;
         let cores = Cores::deal(cores, &shape, nodes)?;
-        let mount = ["-t", "tmpfs", "-o", "size=90%,mode=755", "larkspur", dir];
-        printed(Command::new("mount").args(mount))?;
+        if shape.disk_dir.is_none() {
+            printed(
+                Command::new("mount").args(["-t", "tmpfs", "-o", "size=90%", "larkspur", dir]),
+            )?;
+        }
+        std::fs::set_permissions(dir, std::fs::Permissions::from_mode(0o755))?;
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-        network::start(nodes, &cores.network)?;
+        network::start(nodes, &cores.network, shape.round_trip())?;
 
         let made = rcgen::generate_simple_self_signed([format!("*.{ZONE}")])?;
         let mut roots = rustls::RootCertStore::empty();
@@ -152,7 +169,8 @@ async fn run_inside(shape: &Shape, nodes: usize) -> Result<()> {
     ensure!(geteuid().is_root(), "it makes namespaces and a network device, so run it as root");
     let allowed = sched_getaffinity(None)?;
     let all = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
-    let (cores, dir) = (Cores::deal(all.clone(), shape, nodes)?, tempfile::tempdir()?);
+    let cores = Cores::deal(all.clone(), shape, nodes)?;
+    let dir = tempfile::tempdir_in(shape.disk_dir.clone().unwrap_or_else(std::env::temp_dir))?;
     let mut command = tokio::process::Command::new("taskset");
     command.args(["--cpu-list", &list(&cores.clients), "unshare"]);
     command.args(["--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]);

@@ -53,7 +53,7 @@ pub struct Site<'a> {
     tenants: Vec<Tenant>,
     shops: Vec<(Database, Arc<Books>)>,
     killed: Vec<usize>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 /// Traffic that is under way.
@@ -163,21 +163,33 @@ async fn audit(name: String, database: Database, books: Arc<Books>) -> Result<Ve
 }
 
 impl<'a> Site<'a> {
-    /// The `tenants` are at their peaks, the large ones first. Disks are not capped while they are loaded.
-    pub async fn open(rig: &'a Rig, side: Side, nodes: usize, tenants: &[Tenant]) -> Result<Self> {
-        let (began, dir) = (Instant::now(), tempfile::tempdir_in(&rig.dir)?);
+    /// With a database for each tenant. Disks are not capped until it is told to [settle](Site::settle).
+    pub async fn empty(
+        rig: &'a Rig,
+        side: Side,
+        nodes: usize,
+        tenants: &[Tenant],
+    ) -> Result<(Self, Vec<Database>)> {
+        let dir = tempfile::tempdir_in(&rig.dir)?;
         let cluster = match side {
             Side::Rookery => Cluster::Rookery(rookery::Cluster::start(rig, dir.path(), nodes)?),
             Side::Postgres => Cluster::Postgres(postgres::Cluster::start(rig, dir.path(), nodes)?),
         };
         let (shops, killed) = (Vec::new(), Vec::new());
-        let mut site = Site { rig, cluster, tenants: tenants.to_vec(), shops, killed, _dir: dir };
+        let site = Site { rig, cluster, tenants: tenants.to_vec(), shops, killed, dir };
         // Rookery learns its disk from how long flushes take, so that stays.
         site.cap_disks(Caps { iops: 0, mib: LOADING_MIB, ..rig.shape.disk })?;
         let databases = match &site.cluster {
             Cluster::Rookery(cluster) => cluster.create(tenants)?,
             Cluster::Postgres(cluster) => cluster.create(tenants).await?,
         };
+        Ok((site, databases))
+    }
+
+    /// The `tenants` are at their peaks, the large ones first.
+    pub async fn open(rig: &'a Rig, side: Side, nodes: usize, tenants: &[Tenant]) -> Result<Self> {
+        let began = Instant::now();
+        let (mut site, databases) = Site::empty(rig, side, nodes, tenants).await?;
         let created = began.elapsed();
         let mut jobs = tenants.iter().zip(databases).enumerate().map(|(at, (tenant, database))| {
             let database = database.secured_by(rig.tls.clone());
@@ -197,17 +209,27 @@ impl<'a> Site<'a> {
         let filled = at_once(AT_ONCE * nodes, jobs).await;
         let filled = site.unless_a_node_ended(filled)?;
         site.shops.extend(filled);
-        if let Cluster::Postgres(cluster) = &site.cluster {
-            site.cap_disks(Caps { mib: LOADING_MIB, ..Caps::default() })?;
-            cluster.tidy().await?;
-        }
-        site.await_quiet().await?;
-        site.cap_disks(rig.shape.disk)?;
+        site.settle().await?;
         let [created, large, all] = [created, large_filled, began.elapsed()].map(|it| it.as_secs());
         eprintln!(
             "{side} on {nodes} nodes: tenants created after {created} s, the large ones filled after {large} s, all after {all} s"
         );
         Ok(site)
+    }
+
+    /// Leaves the load behind.
+    pub async fn settle(&self) -> Result<()> {
+        if let Cluster::Postgres(cluster) = &self.cluster {
+            self.cap_disks(Caps { mib: LOADING_MIB, ..Caps::default() })?;
+            cluster.tidy().await?;
+        }
+        self.await_quiet().await?;
+        self.cap_disks(self.rig.shape.disk)
+    }
+
+    /// It has a directory for each node, named by its number.
+    pub fn dir(&self) -> &std::path::Path {
+        self.dir.path()
     }
 
     async fn await_quiet(&self) -> Result<()> {
@@ -229,7 +251,7 @@ impl<'a> Site<'a> {
     }
 
     /// Each node's processes, and its disk.
-    fn machines(&self) -> Vec<(Vec<i32>, &Disk)> {
+    pub fn machines(&self) -> Vec<(Vec<i32>, &Disk)> {
         match &self.cluster {
             Cluster::Rookery(cluster) => cluster.machines(),
             Cluster::Postgres(cluster) => cluster.machines(),
@@ -357,9 +379,13 @@ impl<'a> Site<'a> {
             [0, 1].map(|it| after.spare_idle_seconds[it] - before.spare_idle_seconds[it]);
         let stolen_cores = (after.stolen_seconds - before.stolen_seconds) / seconds;
         let done_tps = verdict.done.max(1) as f64 / f64::from(trial.seconds);
+        // The judge's limit is for a round trip of a millisecond.
+        let added = self.rig.shape.round_trip().saturating_sub(Duration::from_millis(1));
+        let usual =
+            Vec::from_iter(trips.iter().map(|it| it.saturating_sub(added.as_micros() as u32)));
         Ok(Outcome {
             tps: trial.tps,
-            void: verdict.void(&trips, 100.0 * stolen_cores / nodes / f64::from(each)),
+            void: verdict.void(&usual, 100.0 * stolen_cores / nodes / f64::from(each)),
             verdict,
             cpu_micros: 1e6 * cores.iter().sum::<f64>() / done_tps,
             busy_percent: cores.iter().map(|cores| 100.0 * cores / f64::from(each)).collect(),

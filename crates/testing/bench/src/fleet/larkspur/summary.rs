@@ -10,6 +10,7 @@ use super::failures::Episode;
 use super::judge::Verdict;
 use super::search::{NodeSearch, RateSearch, rate_at};
 use super::site::Outcome;
+use super::steady::Steady;
 use crate::report::Report;
 
 #[derive(Default, Serialize)]
@@ -53,6 +54,7 @@ pub enum Finding {
         nodes: usize,
         breakdowns: Vec<Breakdown>,
     },
+    Steady(Steady),
     Failures {
         tps: u32,
         nodes: usize,
@@ -126,6 +128,7 @@ impl fmt::Display for Finding {
                 write!(f, "on {nodes} nodes")?;
                 breakdowns.iter().try_for_each(|breakdown| write!(f, "\n  {breakdown}"))
             }
+            Finding::Steady(steady) => steady.fmt(f),
             Finding::NoAutopilot => write!(f, "it has no autopilot, and stays on what it is given"),
         }
     }

@@ -31,6 +31,8 @@ const PARTIAL_USES_MAX: u64 = 64;
 /// A value is common if so many runs have it.
 const COMMON_RUNS_MIN: usize = 3;
 const COMMON_VALUES_MAX: usize = 32;
+/// Fewer pairs of neighbours may all agree by chance.
+const NEIGHBOURS_MIN: usize = 24;
 const BUCKETS: usize = 16;
 
 pub struct Statistics {
@@ -188,6 +190,11 @@ impl Distribution {
         let together = match rest * values.len() as f64 {
             // A value that was not seen has one row, or as many as a sampled row stands for.
             ..0.5 => (rows / values.len() as f64).sqrt(),
+            // None was seen to end. So each has more rows than were sampled, and up to all that its runs stand for.
+            _ if changes == 0 && neighbours().count() >= NEIGHBOURS_MIN => {
+                let distinct = sorted.chunk_by(|a, b| a.value == b.value).count().max(1);
+                ((neighbours().count() as f64 + 1.0) * rows * rest / distinct as f64).sqrt()
+            }
             _ => (neighbours().count() as f64 + 1.0) / (changes as f64 + 1.0),
         };
         let rare = everywhere.max(together.max(1.0) / rows).min(1.0);

@@ -122,9 +122,12 @@ fn gaps(runs: &[Run]) -> impl Iterator<Item = f64> {
     })
 }
 
+/// As short as can be, so that it falls where one value of a leading column ends and the next begins. A longer
+/// one would fall among the small numbers, which take most of the space, and whose spacing hides all the large ones.
 fn midpoint(start: &[u8], end: &[u8]) -> Vec<u8> {
     let (shared, low, high) = diverging(start, end);
-    let middle = [&start[..shared], &low.midpoint(high).to_be_bytes()].concat();
+    let [low, high] = [low, high].map(|it| u16::from(it.to_be_bytes()[0]));
+    let middle = [&start[..shared], &[(low + high).div_ceil(2) as u8]].concat();
     middle.max(start.to_vec()).min(end.to_vec())
 }
 
@@ -172,20 +175,24 @@ mod tests {
 
     use super::*;
 
-    /// Like SQL's keys, it begins with its length.
+    /// As in SQL's keys, a small one is one byte, and any other begins with its length.
     fn number(n: u64) -> Vec<u8> {
+        if n < 110 {
+            return vec![0x88 + n as u8];
+        }
         let bytes = Vec::from_iter(n.to_be_bytes().into_iter().skip_while(|&byte| byte == 0));
         [&[0xf5 + bytes.len() as u8][..], &bytes].concat()
     }
 
     #[test]
     fn a_sample_stands_for_all_parts_of_an_index_and_costs_the_same_at_any_size() {
-        let shapes: [fn(u64) -> Vec<u8>; 5] = [
+        let shapes: [fn(u64) -> Vec<u8>; 6] = [
             number,
             |n| number(1_000_000_007 + 1000 * n),
             |n| FxBuildHasher.hash_one(n).to_be_bytes().to_vec(),
             |n| format!("order-{n:08}").into_bytes(),
             |n| [number(n % 4 + 1), number(n / 4)].concat(),
+            |n| [number(n % 9 + 1), number(n / 9)].concat(),
         ];
         for (shape, key) in shapes.into_iter().enumerate() {
             for count in [0, 1, 320, 321, 5000, 300_000] {
@@ -211,13 +218,14 @@ mod tests {
                     .poll(&mut Context::from_waker(Waker::noop()));
                 let Poll::Ready(Ok(runs)) = polled else { panic!("nothing here waits or fails") };
                 assert!(seeks.get() < 80 && rows_read.get() <= 320, "{shape} {count}");
-                let mut before = 0.0;
+                // Nine leading values leave four runs for each, and the holes within each take some of those.
+                let (mut before, tolerance) = (0.0, if shape == 5 { 0.3 } else { 0.2 });
                 for run in &runs {
                     let place =
                         usize::from_le_bytes(cells::first(&run.rows[0]).try_into().unwrap());
                     let error = (before + run.weight / 2.0 - place as f64).abs();
                     assert!(
-                        error <= 1.0 + 0.2 * count as f64,
+                        error <= 1.0 + tolerance * count as f64,
                         "{shape} {count}: {error} at {place}"
                     );
                     before += run.weight;

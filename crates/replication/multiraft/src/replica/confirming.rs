@@ -1,8 +1,11 @@
 //! How a leader confirms that it still leads (R1).
 //!
 //! A round is numbered before it is sent, so a majority that answers it had seen no later term at
-//! some moment after the reader arrived. One is in flight at a time, and it answers for all who
-//! asked before it left.
+//! some moment after the reader arrived. It answers for all who asked before it left.
+//!
+//! One round at a time is seen through to its end. Those who ask meanwhile would wait for that and then for
+//! their own, so *early* rounds follow it to the same followers. Nothing repeats those: when the round before
+//! them is confirmed, the last of them takes its place.
 //!
 //! A round goes to as few followers as make a majority: the quickest, or one that is nearly as quick
 //! and is being written to anyway. The others are asked only if an answer is late. Who is asked
@@ -10,6 +13,7 @@
 
 use std::time::Duration;
 
+use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
@@ -24,6 +28,8 @@ const ASK_ALL_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) struct Rounds {
     pub wanted: u64,
     pub sent: u64,
+    /// That one, or the last early one.
+    latest: u64,
     pub confirmed: u64,
     answers: Vec<(NodeId, u64)>,
     /// Who has been sent the round in flight, when, and when the others will be.
@@ -40,8 +46,15 @@ impl Rounds {
         self.sent > self.confirmed
     }
 
-    fn has_answered(&self, node: NodeId) -> bool {
-        self.answers.contains(&(node, self.sent))
+    fn await_answers(&mut self, partition: PartitionId, out: &mut ReplicaContext) {
+        let counted_on = self.asked.iter().filter(|it| !self.late.contains(it));
+        let patience = counted_on.map(|&node| out.peers.patience(node)).max();
+        (self.sent_at, self.late_at) = (out.now, out.now + patience.unwrap_or_default());
+        out.rounds_late_at.insert((self.late_at, partition));
+    }
+
+    fn has_answered(&self, node: NodeId, round: u64) -> bool {
+        self.answers.iter().any(|&(from, answered)| from == node && answered >= round)
     }
 }
 
@@ -57,7 +70,7 @@ impl Replica {
     }
 
     pub(super) fn confirmed(&mut self, from: NodeId, term: u64, round: u64) {
-        let Some(rounds) = self.rounds(term) else { return };
+        let Some(rounds) = self.rounds(term).filter(|it| round <= it.latest) else { return };
         rounds.late.retain(|&node| node != from);
         match rounds.answers.iter_mut().find(|(node, _)| *node == from) {
             Some((_, answered)) => *answered = round.max(*answered),
@@ -68,20 +81,38 @@ impl Replica {
     pub fn advance_rounds(&mut self, out: &mut ReplicaContext) {
         let members = &self.raft.store().record.members;
         let Some(leadership) = self.leadership.as_deref_mut() else { return };
-        let (rounds, mut unsent) = (&mut leadership.rounds, false);
-        while rounds.confirmed < rounds.wanted {
-            if !rounds.is_in_flight() {
-                (rounds.sent, unsent) = (rounds.wanted, true);
-            }
-            if !members.majority(|voter| voter == out.me || rounds.has_answered(voter)) {
-                break;
-            }
-            rounds.confirmed = rounds.sent;
-            out.rounds_late_at.remove(&(rounds.late_at, self.partition));
-            out.effects.push(Effect::Confirmed { partition: self.partition, round: rounds.sent });
+        let (rounds, partition) = (&mut leadership.rounds, self.partition);
+        if rounds.confirmed == rounds.wanted {
+            return;
         }
-        if unsent && rounds.is_in_flight() {
-            self.ask_the_quickest(out);
+        let is_confirmed = |&round: &u64| {
+            round > rounds.confirmed
+                && members.majority(|voter| voter == out.me || rounds.has_answered(voter, round))
+        };
+        // A leader that is a majority by itself has no answers.
+        let candidates = rounds.answers.iter().map(|it| it.1).chain([rounds.wanted]);
+        if let Some(round) = candidates.filter(is_confirmed).max() {
+            rounds.confirmed = round;
+            out.effects.push(Effect::Confirmed { partition, round });
+            if round >= rounds.sent {
+                rounds.sent = round;
+                out.rounds_late_at.remove(&(rounds.late_at, partition));
+            }
+        }
+        let is_on_time = out.now < rounds.late_at;
+        if rounds.is_in_flight() {
+            if is_on_time && rounds.latest < rounds.wanted {
+                rounds.latest = rounds.wanted;
+                self.ask(|rounds, voter| rounds.asked.contains(&voter), out);
+            }
+        } else if rounds.confirmed < rounds.wanted {
+            let has_left = is_on_time && rounds.latest == rounds.wanted;
+            (rounds.sent, rounds.latest) = (rounds.wanted, rounds.wanted);
+            if has_left {
+                rounds.await_answers(partition, out);
+            } else {
+                self.ask_the_quickest(out);
+            }
         }
     }
 
@@ -118,9 +149,7 @@ impl Replica {
             self.ask_all(out);
             return;
         }
-        let patience = rounds.asked.iter().map(|&node| out.peers.patience(node)).max();
-        (rounds.sent_at, rounds.late_at) = (now, now + patience.unwrap_or_default());
-        out.rounds_late_at.insert((rounds.late_at, self.partition));
+        rounds.await_answers(self.partition, out);
         rounds.asked.extend(others().filter(|it| out.is_alive(*it) && rounds.late.contains(it)));
         self.ask(|rounds, voter| rounds.asked.contains(&voter), out);
     }
@@ -129,7 +158,7 @@ impl Replica {
     pub fn ask_the_rest(&mut self, out: &mut ReplicaContext) {
         let Some(rounds) = self.rounds(self.term()).filter(|it| it.is_in_flight()) else { return };
         for &node in &rounds.asked {
-            if !rounds.has_answered(node) && !rounds.late.contains(&node) {
+            if !rounds.has_answered(node, rounds.sent) && !rounds.late.contains(&node) {
                 rounds.late.push(node);
                 out.peers.note_unanswered(node, out.now - rounds.sent_at);
             }
@@ -149,7 +178,7 @@ impl Replica {
         };
         let (term, rounds, me) = (leadership.term, &leadership.rounds, out.me);
         for &voter in self.members().voters.iter().filter(|&&it| it != me && whom(rounds, it)) {
-            self.send(voter, ReplicaMessage::Confirm { term, round: rounds.sent }, out);
+            self.send(voter, ReplicaMessage::Confirm { term, round: rounds.latest }, out);
         }
         true
     }

@@ -27,13 +27,14 @@ const READ: &str = "SELECT n FROM counts WHERE id = 1";
 const WRITE: &str = "UPDATE counts SET n = n + 1 WHERE id = 1";
 
 /// What a client sends before it waits.
-enum Exchange {
+#[derive(Debug)]
+pub(super) enum Exchange {
     Query(String),
     /// In the extended protocol, with one Sync at the end.
     Pipeline(Vec<&'static str>),
 }
 
-struct Client(DuplexStream);
+pub(super) struct Client(DuplexStream);
 
 impl Client {
     async fn connect(fleet: &Fleet, stack: &SqlStack, machine: usize) -> Client {
@@ -43,7 +44,7 @@ impl Client {
     }
 
     /// Returns the tag or the SQLSTATE of each statement that was answered, and the session's state.
-    async fn exchange(&mut self, exchange: &Exchange) -> Vec<String> {
+    pub async fn exchange(&mut self, exchange: &Exchange) -> Vec<String> {
         let (mut bytes, mut heard) = (BytesMut::new(), Vec::new());
         match exchange {
             Exchange::Query(script) => frontend::query(script, &mut bytes).unwrap(),
@@ -103,7 +104,7 @@ impl Stage {
         Stage { machines: [leader, other(true), other(false)], fleet, stack }
     }
 
-    async fn client(&self, machine: usize) -> Client {
+    pub async fn client(&self, machine: usize) -> Client {
         Client::connect(&self.fleet, &self.stack, machine).await
     }
 
@@ -164,6 +165,24 @@ fn an_interactive_transaction_waits_for_one_confirmation_and_one_commit() {
         let insert = "INSERT INTO counts (n) VALUES (0) RETURNING id";
         assert_eq!(stage.trips(&one_by_one(&in_block(&[insert, WRITE]))).await, [6, 8, 9]);
         assert_eq!(stage.trips(&one_by_one(&in_block(&[WRITE, insert]))).await, [7, 8, 10]);
+    });
+}
+
+#[test]
+fn a_read_does_not_wait_for_the_confirmation_of_an_earlier_one() {
+    play(async |stage| {
+        let (stage, read) = (&stage, &Exchange::Pipeline(vec![READ]));
+        let reads = (0..8).map(async |eighths| {
+            let mut client = stage.client(stage.machines[0]).await;
+            for _ in 0..4 {
+                stage.fleet.outside.sleep(ROUND_TRIP * eighths / 8).await;
+                let began = stage.fleet.world.now();
+                assert_eq!(client.exchange(read).await, ["SELECT 1", "I"]);
+                let trips = (stage.fleet.world.now() - began).div_duration_f64(ROUND_TRIP);
+                assert!((1.0..1.1).contains(&trips), "{trips}");
+            }
+        });
+        futures::future::join_all(reads).await;
     });
 }
 

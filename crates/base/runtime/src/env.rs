@@ -34,6 +34,12 @@ pub trait Env: Send + Sync + 'static {
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
+    /// For a task that other nodes or many tenants wait for, and whose polls are brief. It goes ahead
+    /// of ordinary tasks, and so do those that it wakes.
+    fn spawn_urgently(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_boxed(task);
+    }
+
     /// For a task that goes through all tenants without a pause. It holds up only others of its kind.
     fn spawn_in_background(&self, task: BoxFuture<'static, ()>) {
         self.spawn_boxed(task);

@@ -79,6 +79,10 @@ impl Env for ServerEnv {
         self.scheduler.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
     }
 
+    fn spawn_urgently(&self, mut task: BoxFuture<'static, ()>) {
+        self.scheduler.spawn_urgently(poll_fn(move |context| poll_vital(&mut task, context)));
+    }
+
     fn spawn_in_background(&self, mut task: BoxFuture<'static, ()>) {
         let (scheduler, lane) = (self.scheduler, self.background_tasks.clone());
         let task = poll_fn(move |context| {

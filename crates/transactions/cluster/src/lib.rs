@@ -152,7 +152,8 @@ impl Cluster {
             failing: Notify::new(),
         });
         let host = (origin, loaded_max);
-        cluster.env.spawn(driver::run(cluster.clone(), disk, host, event_queue, question_queue));
+        let driver = driver::run(cluster.clone(), disk, host, event_queue, question_queue);
+        cluster.env.spawn_urgently(Box::pin(driver));
         cluster.network.serve(ServiceId::Room, Arc::new(room::Listener(cluster.disks.clone())));
         cluster.network.serve(ServiceId::Files, Arc::new(files::Sender(cluster.clone())));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));

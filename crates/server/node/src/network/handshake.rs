@@ -217,7 +217,7 @@ impl TcpNetwork {
     }
 
     fn start_link(self: &Arc<Self>, peer: Arc<Peer>, path: Path) {
-        self.env.spawn(self.clone().maintain(peer, path));
+        self.env.spawn_urgently(Box::pin(self.clone().maintain(peer, path)));
     }
 
     /// Runs a link that has been entered in `peers`, and takes it out again at its end.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 /// The share of the workers' time that ordinary tasks take. Batches grow evenly over this range.
 const LOAD: std::ops::Range<f64> = 0.62..0.7;
-const LOOK_DELAY_MAX: Duration = Duration::from_millis(2);
+const LOOK_DELAY_MAX: Duration = Duration::from_micros(800);
 const HELP_DELAY_MAX: Duration = Duration::from_millis(1);
 /// Long enough that a burst is not taken for load.
 const LOAD_PERIOD: Duration = Duration::from_millis(100);

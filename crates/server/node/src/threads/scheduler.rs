@@ -11,6 +11,10 @@
 //! On a busy node, `batching` lets a worker go on for several rounds before it looks or calls. The
 //! watch still times each round, so a heavy task is noticed as soon.
 //!
+//! A transaction crosses to its followers several times, and each crossing passes the links and the replicas'
+//! host at both ends. Those tasks are *urgent*: they run after each look, ahead of all that is queued, and so
+//! do the tasks that they wake. They wait for that look so that they serve a whole round's sessions at once.
+//!
 //! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
 //! A task that is likely to be heavy *defers* itself, and runs again when no other is ready. So a
@@ -48,6 +52,8 @@ use crate::threads::watchdog::{Thread, Watchdog};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
+/// Urgent tasks that never let up still leave some of each round to the others.
+const URGENT_MAX: Duration = Duration::from_micros(500);
 /// So deferred tasks get at least a quarter of each thread.
 const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
 /// One in so many workers, and at least one of several, is kept from deferred tasks.
@@ -65,6 +71,7 @@ const BLOCKING_THREADS_MAX: usize = 512;
 thread_local! {
     static SEAT: Cell<Option<WorkerLocal>> = const { Cell::new(None) };
     static DEFERS: Cell<bool> = const { Cell::new(false) };
+    static RUNS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Takes effect if the task yields at the end of this poll.
@@ -80,6 +87,9 @@ pub struct Scheduler {
     bell: Arc<AtomicWaker>,
     /// Tasks that were woken by other threads than the workers.
     arrivals: Injector<Runnable>,
+    urgent: Injector<Runnable>,
+    /// Ordinary tasks that an urgent one has woken.
+    resumed: Injector<Runnable>,
     deferred: Injector<Runnable>,
     desks: Box<[CachePadded<WorkerShared>]>,
     crew: Mutex<WorkerPool>,
@@ -138,6 +148,7 @@ impl Scheduler {
             .max_blocking_threads(BLOCKING_THREADS_MAX)
             .thread_stack_size(STACK_BYTES)
             .thread_name("rookery-disk")
+            .on_thread_start(priority::wake_promptly)
             .on_thread_unpark(move || ringer.wake())
             .enable_all()
             .build()?;
@@ -163,6 +174,8 @@ impl Scheduler {
             looking: Mutex::default(),
             bell,
             arrivals: Injector::new(),
+            urgent: Injector::new(),
+            resumed: Injector::new(),
             deferred: Injector::new(),
             desks: (0..workers).map(desk).collect(),
             crew: Mutex::new(WorkerPool { awake: workers, ..WorkerPool::default() }),
@@ -205,21 +218,49 @@ impl Scheduler {
         let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
         let (runnable, task) = async_task::spawn(task, WithInfo(queue));
         task.detach();
+        // New work takes its turn, whoever brings it.
+        let runs_urgent = RUNS_URGENT.take();
+        runnable.schedule();
+        RUNS_URGENT.set(runs_urgent);
+    }
+
+    pub fn spawn_urgently(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let (runnable, task) = async_task::spawn(task, |ready| {
+            self.urgent.push(ready);
+            if self.seat().is_none() {
+                self.call_unless_attended();
+            }
+        });
+        task.detach();
         runnable.schedule();
     }
 
+    fn seat(&self) -> Option<WorkerLocal> {
+        SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held())
+    }
+
     fn queue(&self, task: Runnable, has_yielded: bool) {
-        match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
+        match self.seat() {
             Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
+            Some(_) if RUNS_URGENT.get() => self.resumed.push(task),
             Some(seat) => seat.desk().queue.lock().push(task),
             None => {
                 self.arrivals.push(task);
-                let mut crew = self.crew.lock();
-                if crew.is_one_waiting || crew.awake == 0 {
-                    self.call(&mut crew);
-                }
+                self.call_unless_attended();
             }
         }
+    }
+
+    fn call_unless_attended(&self) {
+        let mut crew = self.crew.lock();
+        if crew.is_one_waiting || crew.awake == 0 {
+            self.call(&mut crew);
+        }
+    }
+
+    /// Whether any task waits that is for whichever worker comes first.
+    fn has_common_tasks(&self) -> bool {
+        !(self.arrivals.is_empty() && self.urgent.is_empty() && self.resumed.is_empty())
     }
 
     /// Gets one more worker up, if one is resting.
@@ -259,7 +300,8 @@ impl Scheduler {
             load.update(&self.batching, self.now(), self.mean_busy_time());
             self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
-            let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
+            let is_unattended = (!crew.is_one_waiting || self.has_common_tasks())
+                && !self.is_anyone_within(WATCH_INTERVAL);
             let holds_up = |desk: &CachePadded<WorkerShared>| {
                 !desk.tasks.is_empty() && !self.is_within(desk, WATCH_INTERVAL)
             };
@@ -341,11 +383,12 @@ impl WorkerLocal {
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
-        let mut placement_due = Duration::ZERO;
+        let (mut placement_due, mut backlog_since) = (Duration::ZERO, Duration::ZERO);
         loop {
             SEAT.set(Some(self));
-            if !self.continues_batch(batch_began) {
-                self.find_tasks();
+            let has_looked = !self.continues_batch(batch_began, &mut backlog_since);
+            if has_looked {
+                self.find_tasks(&mut backlog_since);
                 batch_began = scheduler.now();
             }
             self.round += 1;
@@ -358,20 +401,26 @@ impl WorkerLocal {
                 placement_due = began + PLACEMENT_INTERVAL;
                 self.avoid_other_workers();
             }
-            let is_deferred_round =
-                scheduler.may_run_deferred() && (began >= deferred_due || desk.tasks.is_empty());
+            let is_deferred_round = scheduler.may_run_deferred()
+                && (began >= deferred_due || self.waiting() == 0 && scheduler.urgent.is_empty());
             if is_deferred_round {
                 desk.is_in_deferred_round.store(true, SeqCst);
             }
             let next = || match is_deferred_round {
                 true => scheduler.deferred.steal().success(),
-                false => desk.queue.lock().pop(),
+                false => scheduler.resumed.steal().success().or_else(|| desk.queue.lock().pop()),
             };
+            let mut ends_at = began + ROUND_MAX;
+            if has_looked && !is_deferred_round && !scheduler.urgent.is_empty() {
+                self.run_urgent(began);
+                batch_began = scheduler.now();
+                ends_at = batch_began + ROUND_MAX;
+            }
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
-                while let Some(task) = next() {
+                while let Some(task) = self.is_held().then(next).flatten() {
                     task.run();
-                    if scheduler.now() >= began + ROUND_MAX || !has_budget_remaining() {
+                    if scheduler.now() >= ends_at || !has_budget_remaining() {
                         break;
                     }
                 }
@@ -387,7 +436,7 @@ impl WorkerLocal {
                 batch_began = Duration::ZERO;
             } else {
                 // One heavy task is no load that batches could lighten.
-                let busy = (scheduler.now() - began).min(2 * ROUND_MAX);
+                let busy = (scheduler.now() - began).min(URGENT_MAX + 2 * ROUND_MAX);
                 desk.busy_nanos.fetch_add(busy.as_nanos() as u64, Relaxed);
             }
             self = seat;
@@ -395,6 +444,25 @@ impl WorkerLocal {
         thread.end();
         // It may have queued a task just as it lost the seat.
         scheduler.call(&mut scheduler.crew.lock());
+    }
+
+    fn run_urgent(&self, began: Duration) {
+        let scheduler = self.scheduler;
+        RUNS_URGENT.set(true);
+        scheduler.reactor().block_on(async {
+            while let Some(task) = scheduler.urgent.steal().success() {
+                task.run();
+                if scheduler.now() >= began + URGENT_MAX || !has_budget_remaining() {
+                    break;
+                }
+            }
+        });
+        RUNS_URGENT.set(false);
+    }
+
+    /// The ordinary tasks that it would run next.
+    fn waiting(&self) -> usize {
+        self.desk().tasks.len() + self.scheduler.resumed.len()
     }
 
     fn avoid_other_workers(&self) {
@@ -419,12 +487,13 @@ impl WorkerLocal {
     }
 
     /// Whether its next round is to be of the tasks that it has, with no look at the sockets.
-    fn continues_batch(&self, began: Duration) -> bool {
-        let (scheduler, waiting) = (self.scheduler, self.desk().tasks.len());
+    fn continues_batch(&self, began: Duration, backlog_since: &mut Duration) -> bool {
+        let (scheduler, waiting) = (self.scheduler, self.waiting());
         let now = scheduler.now();
         // A lone task gains nothing from another thread.
-        if waiting > 1
-            && now >= began + scheduler.batching.help_delay(now)
+        if waiting <= 1 {
+            *backlog_since = now;
+        } else if now >= *backlog_since + scheduler.batching.help_delay(now)
             && scheduler.call(&mut scheduler.crew.lock())
         {
             return true;
@@ -436,13 +505,22 @@ impl WorkerLocal {
         continues
     }
 
-    fn find_tasks(&self) {
+    fn find_tasks(&self, backlog_since: &mut Duration) {
+        let scheduler = self.scheduler;
         self.begin_round();
-        if let Some(turn) = self.scheduler.looking.try_lock() {
-            self.scheduler.look(turn, || false);
+        if let Some(turn) = scheduler.looking.try_lock() {
+            // The host goes behind the links, and so takes what they bring along with the sessions' events.
+            let earlier = scheduler.urgent.steal().success();
+            scheduler.look(turn, || false);
+            earlier.into_iter().for_each(|task| scheduler.urgent.push(task));
         }
-        if self.desk().tasks.is_empty() && !self.steal() && !self.scheduler.may_run_deferred() {
+        if self.waiting() == 0
+            && scheduler.urgent.is_empty()
+            && !self.steal()
+            && !scheduler.may_run_deferred()
+        {
             self.rest();
+            *backlog_since = scheduler.now();
         }
     }
 
@@ -465,7 +543,7 @@ impl WorkerLocal {
     fn rest(&self) {
         let scheduler = self.scheduler;
         let mut crew = scheduler.crew.lock();
-        if !scheduler.arrivals.is_empty() {
+        if scheduler.has_common_tasks() {
             return;
         }
         self.desk().round_began_nanos.store(RESTING, Relaxed);
@@ -476,7 +554,7 @@ impl WorkerLocal {
         }
         crew.is_one_waiting = true;
         MutexGuard::unlocked(&mut crew, || {
-            scheduler.look(scheduler.looking.lock(), || scheduler.arrivals.is_empty());
+            scheduler.look(scheduler.looking.lock(), || !scheduler.has_common_tasks());
         });
         crew.is_one_waiting = false;
         self.note_round();
@@ -608,13 +686,51 @@ mod tests {
     }
 
     #[test]
+    fn an_urgent_task_and_the_one_that_it_wakes_go_ahead_of_a_backlog() {
+        let (scheduler, (order, ran)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let ((wake, woken), resumed) = (oneshot::channel(), order.clone());
+        scheduler.spawn(woken.map(move |_| resumed.send("resumed").unwrap()));
+        scheduler.spawn(async move {
+            for order in vec![order.clone(); 100] {
+                scheduler.spawn(async move {
+                    thread::sleep(ROUND_MAX);
+                    order.send("ordinary").unwrap();
+                });
+            }
+            scheduler.spawn_urgently(async move { wake.send(()).unwrap() });
+        });
+        assert!(ran.iter().position(|it| it == "resumed").unwrap() < 20);
+    }
+
+    #[test]
+    fn urgent_tasks_that_never_let_up_starve_no_other() {
+        let (scheduler, (end, ended)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let stop = Arc::new(AtomicBool::new(false));
+        let stopping = stop.clone();
+        scheduler.spawn_urgently(poll_fn(move |context| {
+            context.waker().wake_by_ref();
+            if stopping.load(SeqCst) { Poll::Ready(end.send(()).unwrap()) } else { Poll::Pending }
+        }));
+        scheduler.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            stop.store(true, SeqCst);
+        });
+        ended.recv_timeout(PATIENCE).unwrap();
+    }
+
+    #[test]
     fn no_waking_from_another_thread_is_lost() {
         for workers in [1, 3] {
             let scheduler = Scheduler::start(workers).unwrap();
             let (done, finished) = mpsc::channel();
-            for _ in 0..5000 {
+            for is_urgent in [false, true].repeat(5000) {
                 let ((wake, woken), done) = (oneshot::channel(), done.clone());
-                scheduler.spawn(woken.map(move |_| done.send(()).unwrap()));
+                let task = woken.map(move |_| done.send(()).unwrap());
+                if is_urgent {
+                    scheduler.spawn_urgently(task)
+                } else {
+                    scheduler.spawn(task)
+                }
                 wake.send(()).unwrap();
                 finished.recv_timeout(PATIENCE).unwrap();
             }

@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::sample::Sample;
-use crate::{Access, Direction, IndexId, KeyRange, PackedRows, Result, SchemaVersion, Spread};
+use crate::{
+    Access, Direction, IndexId, KeyRange, PackedRows, Preload, Result, SchemaVersion, Spread,
+};
 
 /// A strictly serializable transaction.
 ///
@@ -57,6 +59,12 @@ pub trait Transaction: Send {
     ) -> BoxFuture<'a, Result<Vec<Option<Vec<u8>>>>> {
         Box::pin(async move { get_each(self, index, keys, access).await })
     }
+
+    /// Whether reads have lately waited for the disk, so that it pays to [`Transaction::preload`].
+    fn is_cold(&self) -> bool;
+
+    /// Brings rows into the cache, many at a time. It takes no lock, and changes no answer.
+    fn preload(&mut self, wanted: Vec<Preload>) -> BoxFuture<'_, ()>;
 
     /// A row that was read in order to update it may hold changes that are not yet durable. These
     /// are then the versions that could come to stand instead, and the client's answer will wait.

@@ -254,6 +254,10 @@ impl Context<'_> {
         Ok(())
     }
 
+    pub(crate) fn has_catalog(&self) -> bool {
+        self.state.committed.is_some()
+    }
+
     pub(crate) fn generation(&self) -> &Arc<Generation> {
         let private = self.state.private.as_ref().map(|private| &private.generation);
         let current = private.or(self.state.committed.as_ref());
@@ -426,12 +430,23 @@ impl Context<'_> {
         (effort.spend(steps).is_err() || effort.is_turn_over()) && !self.state.nesting.never_waits
     }
 
-    /// Announces reads, which matters only where they may be at other partitions.
+    /// Announces reads, which matters only where they may be at other partitions or on the disk.
     pub(crate) async fn prefetch_reads(&mut self, reads: Vec<kv::Read>) -> Result<()> {
+        // A filter answers for most keys that are absent.
+        let present = || reads.iter().filter(|it| it.expects_row);
+        if self.kv.is_cold() && present().count() > 1 {
+            let keys = present().map(|it| kv::Preload::key(it.index, it.key.clone()));
+            self.kv.preload(keys.collect()).await;
+        }
         match self.kv.spread() {
             Some(spread) if !reads.is_empty() => spread.prefetch_reads(reads).await.sql(),
             _ => Ok(()),
         }
+    }
+
+    /// Whether many reads are better announced than made one by one.
+    pub(crate) fn gains_by_announcing(&mut self) -> bool {
+        self.kv.is_cold() || self.kv.spread().is_some()
     }
 
     /// C2. The caller holds the `changed` entries, and has written them.

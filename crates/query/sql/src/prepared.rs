@@ -349,7 +349,13 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Option<Arc<Prepared>>> {
         self.refresh().await?;
-        Ok(self.cached(text, |plan| plan.declared == declared && plan.variables.is_none()))
+        Ok(self.plan_at_hand(text, declared))
+    }
+
+    /// The same, by the catalog as the transaction last saw it, if it has.
+    pub fn plan_at_hand(&self, text: &str, declared: &[Option<Type>]) -> Option<Arc<Prepared>> {
+        let suits = |plan: &Prepared| plan.declared == declared && plan.variables.is_none();
+        self.has_catalog().then(|| self.cached(text, suits))?
     }
 
     fn cached(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {
@@ -505,6 +511,25 @@ impl Context<'_> {
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
+    }
+
+    /// What a run would read first, for [`rookery_kv::Transaction::preload`]. It takes no lock, and has no effect.
+    pub async fn preloads(
+        &mut self,
+        prepared: &Prepared,
+        parameters: Vec<Value>,
+    ) -> Vec<rookery_kv::Preload> {
+        let plan = match &prepared.action {
+            Action::Query(query) => Some(&query.plan),
+            Action::Write(write) => write.search(),
+            _ => None,
+        };
+        let is_plain = prepared.bound.literals.is_empty()
+            && parameters.len() == prepared.parameters().len()
+            && !prepared.parameters().iter().any(|&it| is_named(it));
+        let Some(plan) = plan.filter(|_| is_plain) else { return Vec::new() };
+        let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
+        plan.preloads(self, &mut frame).await
     }
 
     /// For a statement that may compute an index, which cannot wait for an id that another node gives out.

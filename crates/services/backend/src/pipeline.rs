@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use rookery_value::Result;
 
-use crate::protocol::{Finished, Progress, Then, Work};
+use crate::protocol::{Arguments, Finished, Progress, Then, Work};
 use crate::work::Worker;
 
 /// No statement begins later than this into a step, so that its client sees results as they come.
 const LATEST_START: Duration = Duration::from_millis(100);
+
+const PRELOADS_MAX: usize = 512;
 
 /// How late into a step a statement may begin. The gateway times the step as a whole, so this is
 /// also how much longer than `statement_timeout` it allows.
@@ -31,7 +33,15 @@ impl Worker<'_, '_, '_> {
         let (env, mut wire_bytes, mut following) = (self.session.env, 0, following.iter());
         let mut began = env.now();
         let cutoff = began + latest_start(self.session.undoable.summary.statement_timeout);
+        let mut may_preload = following.len() > 1;
         loop {
+            // The first statement decides what the transaction reads, and brings it the catalog.
+            if self.open.has_run_statement
+                && self.open.kv.kv_ref().is_cold()
+                && std::mem::take(&mut may_preload)
+            {
+                Box::pin(self.preload(std::iter::once(work).chain(following.clone()))).await;
+            }
             let next = following.next();
             let progress = self.work(work, next.is_none().then_some(then)).await;
             let Some(next) = next else { return progress };
@@ -51,6 +61,30 @@ impl Worker<'_, '_, '_> {
             self.session.begin_next_statement(took);
             (work, began, wire_bytes) = (next, now, self.wire.len());
             self.begins = false;
+        }
+    }
+
+    /// Has the disk read at once what these would read one after another, as far as their plans are at hand.
+    async fn preload<'w>(&mut self, works: impl Iterator<Item = &'w Work<'w>>) {
+        let mut wanted = Vec::new();
+        for work in works.take(PRELOADS_MAX) {
+            let Work::Execute(query, _) = work else { continue };
+            let Arguments::Bound(encoded, formats) = query.arguments.bare() else { continue };
+            let Some(prepared) = self.sql().0.plan_at_hand(query.text, &query.declared) else {
+                continue;
+            };
+            let settings = &self.session.undoable.for_values;
+            if let Ok((prepared, values)) =
+                Self::decode(prepared, (encoded, settings.encoding), formats, settings)
+            {
+                wanted.extend(self.sql().0.preloads(&prepared, values).await);
+            }
+            if wanted.len() >= PRELOADS_MAX {
+                break;
+            }
+        }
+        if wanted.len() > 1 {
+            self.open.kv.kv().preload(wanted).await;
         }
     }
 

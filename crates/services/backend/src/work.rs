@@ -458,7 +458,7 @@ impl Worker<'_, '_, '_> {
         }
     }
 
-    fn decode(
+    pub fn decode(
         prepared: Arc<Prepared>,
         (encoded, encoding): (&Encoded, value::Encoding),
         formats: &Formats,

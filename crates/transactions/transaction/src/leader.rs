@@ -76,6 +76,7 @@ pub struct Leader {
     pub(crate) env: SharedEnv,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) disks: Arc<Disks>,
+    pub(crate) preloading: crate::reading::preload::Preloading,
     /// When a read first met damage.
     pub(crate) damaged_at: OnceLock<rookery_runtime::Moment>,
     /// What the tenant's open transactions have staged here.
@@ -186,6 +187,7 @@ impl Leader {
             env,
             store,
             disks,
+            preloading: Default::default(),
             damaged_at: OnceLock::new(),
             staged_bytes: Arc::default(),
             host,

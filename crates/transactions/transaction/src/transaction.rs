@@ -1193,6 +1193,14 @@ impl Transaction for LocalTransaction {
         matches!(self.mode, Mode::ReadOnly(_))
     }
 
+    fn is_cold(&self) -> bool {
+        self.leader.is_cold()
+    }
+
+    fn preload(&mut self, wanted: Vec<kv::Preload>) -> BoxFuture<'_, ()> {
+        Box::pin(self.leader.preload(wanted))
+    }
+
     fn get_many<'a>(
         &'a mut self,
         index: IndexId,

@@ -27,6 +27,7 @@ mod pages;
 mod parallel;
 mod pipeline;
 mod postings;
+mod preload;
 mod pushdown;
 mod range;
 mod read_ahead;

@@ -1,6 +1,6 @@
-//! Batched key access: in a split tenant, the lookups of many outer rows share their round trips.
+//! Batched key access: the lookups of many outer rows share their round trips, or their wait for the disk.
 //!
-//! Each is then made as usual, and finds its answer at the anchor. So what is announced changes no answer.
+//! Each is then made as usual, and finds its answer at hand. So what is announced changes no answer.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,8 +23,9 @@ const STRETCHES_MAX: usize = 2 * BATCH_ROWS_MAX;
 pub(super) struct ReadingAhead {
     plan: Arc<Over<Vec<Lookup>>>,
     input: Cursor,
-    /// Zero once it is known that there are no other partitions.
+    /// Zero if that would gain nothing.
     batch_rows: usize,
+    has_begun: bool,
     rows: usize,
     /// Their carried values, one row after another, and then once more those that the input goes on from.
     values: VecDeque<Value>,
@@ -47,6 +48,7 @@ impl ReadingAhead {
             plan: plan.clone(),
             input,
             batch_rows,
+            has_begun: false,
             rows: 0,
             values: VecDeque::new(),
             states_ahead: VecDeque::new(),
@@ -94,10 +96,14 @@ impl ReadingAhead {
         for (lookup, stretches) in lookups.iter().zip(stretches).filter(|it| it.1.len() > 1) {
             let count =
                 lookup.count.as_ref().and_then(|count| count.eval(context, frame).ok()?.as_int());
-            lookup
-                .scan
-                .announce(stretches, count.map(|count| count.max(1) as usize), context)
-                .await?;
+            let limit = count.map(|count| count.max(1) as usize);
+            if context.kv.is_cold() {
+                let wanted = lookup.scan.preloads(stretches.iter().cloned(), limit).collect();
+                context.kv.preload(wanted).await;
+            }
+            if !lookup.is_only_preloaded && context.kv.spread().is_some() {
+                lookup.scan.announce(stretches, limit, context).await?;
+            }
         }
         Ok(())
     }
@@ -160,8 +166,11 @@ impl Operator for ReadingAhead {
         frame: &'a mut Frame,
     ) -> BoxFuture<'a, Result<bool>> {
         Box::pin(async move {
-            if context.kv.spread().is_none() {
-                self.batch_rows = 0;
+            if !std::mem::replace(&mut self.has_begun, true) {
+                let may_announce = self.plan.task.iter().any(|it| !it.is_only_preloaded);
+                if !(context.kv.is_cold() || may_announce && context.kv.spread().is_some()) {
+                    self.batch_rows = 0;
+                }
             }
             if self.batch_rows == 0 {
                 return self.input.next(context, frame).await;

@@ -229,7 +229,7 @@ impl Scanning {
             Stretch::Range(_) => None,
         });
         self.batch = Vec::from_iter(found).into_iter();
-        if self.plan.reads_entries() && context.kv.spread().is_some() {
+        if self.plan.reads_entries() && context.gains_by_announcing() {
             context.prefetch_reads(self.fetches()).await?;
         }
         Ok(true)
@@ -241,7 +241,7 @@ impl Scanning {
             postings.batch(self.batch_rows, self.snapshot.as_deref(), context).await?.into_iter();
         self.postings = Some(postings).filter(|_| self.batch.len() > 0);
         self.batch_rows = self.batch_rows.and_then(|rows| self.next_batch_rows(rows));
-        if context.kv.spread().is_some() {
+        if context.gains_by_announcing() {
             context.prefetch_reads(self.fetches()).await
         } else {
             Ok(())
@@ -350,7 +350,12 @@ impl Scanning {
         let (index, access) = self.index();
         let next =
             self.stretches.as_deref().unwrap_or_default().iter().rev().take(POINTS_ANNOUNCED_MAX);
-        if !access.writes().is_empty() || self.batch_rows.is_some() {
+        if context.kv.is_cold() {
+            let first = next.clone().take(self.batch_rows.unwrap_or(usize::MAX)).cloned();
+            context.kv.preload(self.plan.preloads(first, self.batch_rows).collect()).await;
+        }
+        if !access.writes().is_empty() || self.batch_rows.is_some() || context.kv.spread().is_none()
+        {
             return Ok(());
         }
         if self.plan.is_plain {
@@ -398,7 +403,7 @@ impl Scanning {
                 self.batch = batch?.into_iter();
                 if self.batch.len() > self.to_skip.max(1)
                     && self.plan.reads_entries()
-                    && context.kv.spread().is_some()
+                    && context.gains_by_announcing()
                 {
                     Box::pin(context.prefetch_reads(self.fetches())).await?;
                 }
@@ -413,7 +418,7 @@ impl Scanning {
             }
             self.open = None;
             let left = self.stretches.as_ref().map_or(0, Stretches::len);
-            if left > 1 && left <= self.unannounced && context.kv.spread().is_some() {
+            if left > 1 && left <= self.unannounced && context.gains_by_announcing() {
                 self.unannounced = left.saturating_sub(POINTS_ANNOUNCED_MAX);
                 Box::pin(self.announce(context)).await?;
             }

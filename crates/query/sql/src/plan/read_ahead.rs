@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Lookup, Over, Plan, Planner, Span, Step};
+use super::{Contention, Lookup, Over, Path, Plan, Planner, Scan, Span, Step};
 use crate::expr::{Expr, Op, Slot, Yield};
 
 impl Planner<'_> {
@@ -13,10 +13,13 @@ impl Planner<'_> {
         lookups: impl IntoIterator<Item = Lookup>,
         carried: &[Slot],
     ) -> Plan {
-        let (task, rows) = (Vec::from_iter(lookups), input.rows);
-        if task.is_empty() || rows <= 1.0 || !self.claims.is_empty() {
+        let (mut task, rows) = (Vec::from_iter(lookups), input.rows);
+        let has_claims = !self.claims.is_empty();
+        let all_wait = self.claims.iter().all(|it| it.lock.contention == Contention::Wait);
+        if task.is_empty() || rows <= 1.0 || has_claims && !(all_wait && input.claims_nothing()) {
             return input;
         }
+        task.iter_mut().for_each(|lookup| lookup.is_only_preloaded |= has_claims);
         Plan {
             step: Step::ReadAhead(Arc::new(Over { input, task, carried: carried.to_vec() })),
             rows,
@@ -27,22 +30,51 @@ impl Planner<'_> {
 impl Plan {
     /// The scan that each of its runs begins with, if that depends on the run. `count` limits the rows that are asked of it.
     pub(super) fn first_lookup(&self, count: Option<Expr>) -> Option<Lookup> {
+        let (scan, count) = self.opening_scan(count.as_ref())?;
+        let varies = scan.path.keys().any(|key| !key.slots().is_empty());
+        let is_only_preloaded = !scan.is_plain;
+        varies.then(|| Lookup { scan: scan.clone(), count: count.cloned(), is_only_preloaded })
+    }
+
+    /// The scan that it begins with and the limit on its rows, if computing those and its keys has no effect.
+    pub(crate) fn opening_scan<'a>(
+        &'a self,
+        count: Option<&'a Expr>,
+    ) -> Option<(&'a Arc<Scan>, Option<&'a Expr>)> {
         match &self.step {
             Step::Scan(scan) => {
-                let keys = || scan.path.spans.iter().flat_map(Span::exprs);
-                let is_known = keys().chain(&count).all(|key| key.is_pure() && !key.is_volatile());
-                let varies = keys().any(|key| !key.slots().is_empty());
-                (scan.is_plain && is_known && varies).then(|| Lookup { scan: scan.clone(), count })
+                let is_known = |key: &Expr| key.is_pure() && !key.is_volatile();
+                scan.path.keys().chain(count).all(is_known).then_some((scan, count))
             }
-            Step::Limit(over) => over.input.first_lookup(over.task.count.clone()),
-            Step::Join(join) => join.left.first_lookup(count),
-            Step::Filter(over) | Step::Distinct(over) => over.input.first_lookup(count),
-            Step::Compute(over) => over.input.first_lookup(count),
-            Step::ReadAhead(over) => over.input.first_lookup(count),
-            Step::Sort(over) if over.task.presorted.is_empty() => over.input.first_lookup(None),
-            Step::Group(over) if !over.task.keeps_order => over.input.first_lookup(None),
+            Step::Limit(over) => over.input.opening_scan(over.task.count.as_ref()),
+            Step::Join(join) => join.left.opening_scan(count),
+            Step::Filter(over) | Step::Distinct(over) => over.input.opening_scan(count),
+            Step::Compute(over) => over.input.opening_scan(count),
+            Step::ReadAhead(over) => over.input.opening_scan(count),
+            Step::Sort(over) if over.task.presorted.is_empty() => over.input.opening_scan(None),
+            Step::Group(over) if !over.task.keeps_order => over.input.opening_scan(None),
             _ => None,
         }
+    }
+
+    /// False if in doubt.
+    fn claims_nothing(&self) -> bool {
+        match &self.step {
+            Step::Scan(scan) => scan.is_plain,
+            Step::Values(_) | Step::Computed(_) => true,
+            Step::Join(join) => join.left.claims_nothing() && join.right.claims_nothing(),
+            Step::Filter(over) => over.input.claims_nothing(),
+            Step::Compute(over) => over.input.claims_nothing(),
+            Step::Expand(over) => over.input.claims_nothing(),
+            Step::ReadAhead(over) => over.input.claims_nothing(),
+            _ => false,
+        }
+    }
+}
+
+impl Path {
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Expr> {
+        self.spans.iter().flat_map(Span::exprs)
     }
 }
 

@@ -39,7 +39,7 @@ use crate::catalog::row::POINTER;
 use crate::expr::{Expr, SlotSet};
 
 pub(super) struct OpenClaim {
-    lock: RowLock,
+    pub lock: RowLock,
     /// The scan leaves its rows locked and wholly read, so no lock step is needed.
     met: bool,
 }

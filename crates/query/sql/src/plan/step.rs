@@ -41,7 +41,7 @@ pub enum Step {
     Distinct(Arc<Over<Vec<Expr>>>),
     Limit(Arc<Over<Limit>>),
     Lock(Arc<Over<Locks>>),
-    /// Passes its rows on. In a split tenant it reads many first, and announces their lookups together.
+    /// Passes its rows on. In a split or cold tenant it reads many first, and announces their lookups together.
     ReadAhead(Arc<Over<Vec<Lookup>>>),
 }
 
@@ -65,6 +65,8 @@ pub struct Sort {
 pub struct Lookup {
     pub scan: Arc<Scan>,
     pub count: Option<Expr>,
+    /// Its statement claims rows, so no lock may be taken ahead of its turn.
+    pub is_only_preloaded: bool,
 }
 
 /// A plan, and what to make of each of its rows.

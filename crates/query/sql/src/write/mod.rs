@@ -86,6 +86,11 @@ pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
 }
 
 impl Write {
+    /// How it finds the rows that it changes.
+    pub fn search(&self) -> Option<&crate::plan::Plan> {
+        if let Kind::Modify(modify) = &self.kind { Some(&modify.plan) } else { None }
+    }
+
     pub fn command(&self) -> &'static str {
         match &self.kind {
             Kind::Insert(_) => "INSERT",

@@ -26,6 +26,7 @@ struct State {
     flushed: Rows,
     unflushed: Vec<StoreBatch>,
     cold: bool,
+    cache: Option<Cache>,
     room: Option<Room>,
     is_shredding: bool,
     written_bytes: u64,
@@ -95,6 +96,11 @@ impl MemoryStore {
     /// Snapshots taken while the store is cold refuse every read that is limited to memory.
     pub fn set_cold(&self, cold: bool) {
         self.state.lock().cold = cold;
+    }
+
+    /// Later snapshots refuse such a read unless another, from the same key, has since gone to the disk.
+    pub fn empty_cache(&self) {
+        self.state.lock().cache = Some(Cache::default());
     }
 }
 
@@ -171,7 +177,11 @@ impl Store for MemoryStore {
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
         let state = self.state.lock();
-        Arc::new(MemorySnapshot { rows: state.current.clone(), cold: state.cold })
+        Arc::new(MemorySnapshot {
+            rows: state.current.clone(),
+            cold: state.cold,
+            cache: state.cache.clone(),
+        })
     }
 
     fn flush(&self) -> Result<()> {
@@ -251,17 +261,25 @@ impl TemporaryFile for MemoryFile {
 struct MemorySnapshot {
     rows: Rows,
     cold: bool,
+    cache: Option<Cache>,
 }
 
+type Cache = Arc<Mutex<std::collections::BTreeSet<Vec<u8>>>>;
+
 impl MemorySnapshot {
-    fn rows(&self, reach: Reach) -> Result<&Rows> {
-        if self.cold && reach == Reach::Memory { Err(Error::NotInMemory) } else { Ok(&self.rows) }
+    fn rows(&self, from: &[u8], reach: Reach) -> Result<&Rows> {
+        if reach != Reach::Memory {
+            self.cache.iter().for_each(|it| _ = it.lock().insert(from.to_vec()));
+        } else if self.cold || self.cache.as_ref().is_some_and(|it| !it.lock().contains(from)) {
+            return Err(Error::NotInMemory);
+        }
+        Ok(&self.rows)
     }
 }
 
 impl Snapshot for MemorySnapshot {
     fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
-        Ok(self.rows(reach)?.get(key).map(|value| value.to_vec()))
+        Ok(self.rows(key, reach)?.get(key).map(|value| value.to_vec()))
     }
 
     fn scan(
@@ -271,7 +289,7 @@ impl Snapshot for MemorySnapshot {
         reach: Reach,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
-        let mut rows = between(self.rows(reach)?, keys);
+        let mut rows = between(self.rows(keys.start, reach)?, keys);
         let _ = match order {
             Order::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
             Order::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),

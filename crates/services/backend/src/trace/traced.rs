@@ -429,6 +429,14 @@ impl Transaction for Traced {
         Box::pin(async move { self.inner.kv().complete_locks().await })
     }
 
+    fn is_cold(&self) -> bool {
+        self.inner.kv_ref().is_cold()
+    }
+
+    fn preload(&mut self, wanted: Vec<rookery_kv::Preload>) -> BoxFuture<'_, ()> {
+        self.inner.kv().preload(wanted)
+    }
+
     fn needs_no_locks(&self) -> bool {
         self.inner.kv_ref().needs_no_locks()
     }

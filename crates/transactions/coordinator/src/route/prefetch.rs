@@ -170,6 +170,10 @@ pub(crate) async fn look(
     finding: bool,
     ceilings: &Ceilings,
 ) -> kv::Result<Vec<Sighting>> {
+    if lookups.len() > 1 && at.leader().is_cold() {
+        let keys = lookups.iter().map(|it| kv::Preload::key(it.index, it.key.to_vec()));
+        Box::pin(at.leader().preload(keys.collect())).await;
+    }
     let (mut sightings, mut bytes) = (Vec::with_capacity(lookups.len()), 0);
     for lookup @ &Lookup { index, ref key, access, sees } in &lookups {
         if bytes >= ANSWER_BYTES_MAX {

@@ -553,6 +553,14 @@ impl Transaction for SplitTransaction {
         self.mark(Mark::BeginStatement);
     }
 
+    fn is_cold(&self) -> bool {
+        self.site.leader.is_cold()
+    }
+
+    fn preload(&mut self, wanted: Vec<kv::Preload>) -> BoxFuture<'_, ()> {
+        Box::pin(self.site.leader.preload(wanted))
+    }
+
     fn intend_to_write(&mut self) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move {
             // THROTTLE-2. The party is left free, so that it can give way.

@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod exported;
 pub mod get_many;
 pub mod old_views;
+pub mod preload;
 pub mod read;
 pub mod sample;
 pub mod spill;

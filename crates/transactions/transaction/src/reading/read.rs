@@ -280,6 +280,7 @@ impl<'a> Reader<'a> {
     /// The store has a limit of its own on what long scans leave in the cache.
     pub fn reach_after_a_miss(&self) -> Reach {
         self.leader.meter().count_cache_miss();
+        self.leader.preloading.note_miss();
         let may_cache = self.leader.allowance.get().is_none_or(|it| it.may_cache(BLOCK_BYTES));
         if may_cache { Reach::Disk } else { Reach::DiskInPassing }
     }

@@ -10,6 +10,8 @@ mod backup_store;
 mod backups;
 mod cells;
 #[cfg(test)]
+mod cold;
+#[cfg(test)]
 mod counting;
 #[cfg(test)]
 mod disposal;

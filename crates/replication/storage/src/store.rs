@@ -196,7 +196,7 @@ pub trait Snapshot: Send + Sync + 'static {
 pub enum Reach {
     Memory,
     Disk,
-    /// To the disk, leaving nothing in the cache.
+    /// To the disk, leaving nothing in the cache for more than a moment.
     DiskInPassing,
     /// To the disk, for a query's scan, which may fill the cache at any rate until that is half full.
     DiskEagerly,

@@ -11,6 +11,11 @@
 //! Blocks leave their cache with their file at each compaction, and give way to whatever was read later. Rows
 //! outlast compactions, and give way only to rows that are read again. So this is what keeps a tenant's share.
 //!
+//! A row that is not to be cached is still read several times by its transaction: to find it, to lock it, to refer to it.
+//! So it stays for a moment in a small table of *passing* rows, where it displaces no other kind.
+//!
+//! K6. No write changes a passing row. It serves only while its stripe has had no write since it was read.
+//!
 //! It also keeps hot rows cheap to scan: every few patches, one is replaced by the whole row.
 
 use std::hash::BuildHasher;
@@ -31,6 +36,9 @@ const STRIPES: usize = 32 << 10;
 const ROW_BYTES_MAX: usize = 16 << 10;
 /// A write takes a larger row out, so that it never copies much.
 const UPDATED_ROW_BYTES_MAX: usize = 2 << 10;
+const PASSING_ROW_BYTES_MAX: usize = 2 << 10;
+/// So they add an eighth to the cache at most.
+const BYTES_PER_PASSING_ROW: u64 = 8 * PASSING_ROW_BYTES_MAX as u64;
 /// A key's owner is named by so many of its first bytes. That is a partition.
 const OWNER_BYTES: usize = 8;
 /// Owners whose numbers differ by a multiple of this void each other's rows.
@@ -59,6 +67,16 @@ pub struct RowCache {
 struct Shard {
     rows: Cache<Key, Row, Weight>,
     stripes: Box<[Stripe]>,
+    /// Each has the last row of some stripes.
+    passing: Box<[Option<PassingRow>]>,
+}
+
+struct PassingRow {
+    key_and_value: Box<[u8]>,
+    key_bytes: u32,
+    /// Part of the key's hash, so that a miss follows no pointer.
+    mark: u32,
+    read_at: WriteNumber,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -101,7 +119,10 @@ impl RowCache {
         let count: usize = 1 << (bytes / SHARD_BYTES_MIN).clamp(1, SHARDS_MAX).ilog2();
         let shard = |_| {
             let rows = Cache::with_weighter(bytes / count as u64, Weight);
-            Mutex::new(Shard { rows, stripes: vec![Stripe::default(); STRIPES / count].into() })
+            let places = (bytes / BYTES_PER_PASSING_ROW).min(STRIPES as u64) as usize / count;
+            let passing = std::iter::repeat_with(|| None).take(places.max(1)).collect();
+            let stripes = vec![Stripe::default(); STRIPES / count].into();
+            Mutex::new(Shard { rows, stripes, passing })
         };
         let (hasher, finished) = Default::default();
         let erased_by = (0..OWNER_SLOTS).map(|_| AtomicU64::new(0)).collect();
@@ -141,8 +162,16 @@ impl RowCache {
     }
 
     pub fn get(&self, key: &[u8], held: WriteNumber) -> Option<Vec<u8>> {
-        let (shard, ..) = self.place(key);
-        let row = shard.rows.get(key)?;
+        let (shard, stripe, mark) = self.place(key);
+        let Some(row) = shard.rows.get(key) else {
+            let row = shard.passing[stripe % shard.passing.len()]
+                .as_ref()
+                .filter(|it| it.mark == mark)?;
+            let (own_key, value) = row.key_and_value.split_at(row.key_bytes as usize);
+            let both_hold = row.read_at.min(held);
+            let is_right = own_key == key && shard.stripes[stripe].written_by <= both_hold; // K6
+            return (is_right && self.is_unerased(key, both_hold)).then(|| value.to_vec());
+        };
         let is_right = row.written_by <= held;
         (is_right && self.is_unerased(key, row.read_at.min(held))).then(|| row.value.to_vec())
     }
@@ -167,6 +196,18 @@ impl RowCache {
         }
     }
 
+    /// The same, for a row that is to stay only for a moment.
+    pub fn let_pass(&self, key: &[u8], value: &[u8], read_at: WriteNumber) {
+        if key.len() + value.len() <= PASSING_ROW_BYTES_MAX {
+            let (mut shard, stripe, mark) = self.place(key);
+            let (place, key_bytes) = (stripe % shard.passing.len(), key.len() as u32);
+            rookery_budget::uncharged(|| {
+                let key_and_value = [key, value].concat().into();
+                shard.passing[place] = Some(PassingRow { key_and_value, key_bytes, mark, read_at });
+            });
+        }
+    }
+
     /// K2 and K3, for the write that is under way.
     pub fn note(&self, write: StoreWrite<'_>) -> Option<Advice> {
         let number = self.under_way();
@@ -180,7 +221,7 @@ impl RowCache {
         let key = write.key()?;
         self.absent.note_write(key, number);
         let (mut shard, stripe, mark) = self.place(key);
-        let Shard { rows, stripes } = &mut *shard;
+        let Shard { rows, stripes, .. } = &mut *shard;
         let stripe = &mut stripes[stripe];
         stripe.written_by = number;
         let row = rows.peek_mut(key).filter(|row| self.is_unerased(key, row.read_at));

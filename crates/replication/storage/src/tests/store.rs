@@ -162,6 +162,10 @@ fn a_read_limited_to_memory_is_right_or_says_that_it_needs_the_disk() {
 /// Few keys, so that most reads are of cached rows, and old snapshots meet newer versions there.
 #[test]
 fn the_row_cache_gives_every_snapshot_its_own_version() {
+    [Reach::Disk, Reach::DiskInPassing].into_iter().for_each(read_versions);
+}
+
+fn read_versions(reach: Reach) {
     let mut random = StdRng::seed_from_u64(5);
     let directory = tempfile::tempdir().unwrap();
     let store = Storage::create(directory.path(), options()).unwrap().store;
@@ -184,7 +188,7 @@ fn the_row_cache_gives_every_snapshot_its_own_version() {
         for _ in 0..4 {
             // Key 8 is never read here, and so is cached only for being patched.
             let (key, age) = (&[random.random_range(1..8)], random.random_range(0..pairs.len()));
-            assert_eq!(pairs[age].0.get(key, Reach::Disk), pairs[age].1.get(key, Reach::Disk));
+            assert_eq!(pairs[age].0.get(key, reach), pairs[age].1.get(key, reach));
         }
     }
     let everything = (Order::Ascending, Reach::Disk, usize::MAX);
@@ -253,6 +257,24 @@ fn the_row_cache_agrees_with_scans_while_another_thread_writes() {
             assert_eq!(got, scan(&*snapshot, b""..b"\xff", everything).0);
         }
     });
+}
+
+#[test]
+fn a_row_that_is_read_in_passing_stays_until_others_have_passed() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Storage::create(directory.path(), options()).unwrap().store;
+    let keys: Vec<_> = (0..u16::MAX).map(u16::to_be_bytes).collect();
+    write(&*store, &Vec::from_iter(keys.iter().map(|key| Put { key, value: b"row" })));
+    store.flush().unwrap();
+    let snapshot = store.snapshot();
+    let is_at_hand = |key: &[u8]| snapshot.get(key, Reach::Memory).is_ok();
+    scan(&*snapshot, b""..b"\xff", (Order::Ascending, Reach::DiskInPassing, 1)).1.unwrap();
+    assert!(is_at_hand(&keys[0]) && !is_at_hand(&keys[1]));
+    for key in &keys {
+        snapshot.get(key, Reach::DiskInPassing).unwrap();
+        assert!(is_at_hand(key));
+    }
+    assert!(keys.iter().filter(|key| is_at_hand(&key[..])).count() < keys.len() / 4);
 }
 
 #[test]

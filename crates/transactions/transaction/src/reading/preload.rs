@@ -59,11 +59,7 @@ impl Leader {
         let mut missing = Vec::new();
         for (tries, one) in (1_usize..).zip(wanted) {
             if let Err(storage::Error::NotInMemory) = read(&view, &one, Reach::Memory) {
-                // The tenant may have used up its share of the cache.
-                if Reader::committed(self, &view).reach_after_a_miss() != Reach::Disk {
-                    break;
-                }
-                missing.push(one);
+                missing.push((one, Reader::committed(self, &view).reach_after_a_miss()));
             }
             if tries.is_multiple_of(TRIES_BETWEEN_YIELDS) {
                 self.env.yield_now().await;
@@ -81,7 +77,7 @@ impl Leader {
                 let _held = (permit, running);
                 let next =
                     || work.upgrade().and_then(|it| Some((it.0.clone(), it.1.lock().pop()?)));
-                while next().is_some_and(|(view, one)| read(&view, &one, Reach::Disk).is_ok()) {}
+                while next().is_some_and(|(view, (one, reach))| read(&view, &one, reach).is_ok()) {}
             }));
         }
         drop(running);

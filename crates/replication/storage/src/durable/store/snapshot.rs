@@ -15,6 +15,8 @@ use crate::durable::gaps::successor;
 use crate::durable::rows::WriteNumber;
 use crate::{Order, Owner, Reach, Result, Snapshot, Visit};
 
+/// Of a scan.
+const PASSING_ROWS_MAX: usize = 32;
 /// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
 /// one pass over a large table neither fills the cache nor empties it.
 const SCAN_ADMISSION_BYTES: usize = 256 << 10;
@@ -120,8 +122,9 @@ impl Snapshot for DurableSnapshot {
             return Ok(None);
         };
         began.inspect(|began| shared.note_read(began.elapsed()));
-        if reach != Reach::DiskInPassing {
-            shared.rows.fill(key, &value, view.holds);
+        match reach {
+            Reach::DiskInPassing => shared.rows.let_pass(key, &value, view.holds),
+            _ => shared.rows.fill(key, &value, view.holds),
         }
         Ok(Some(value.to_vec()))
     }
@@ -134,6 +137,15 @@ impl Snapshot for DurableSnapshot {
         visit: &mut Visit<'_>,
     ) -> Result<()> {
         let (view, shared) = (self.borrow_dependent(), &**self.borrow_owner());
+        // A statement that changes them reads each again, and their blocks may not be kept.
+        let mut passing = if reach == Reach::DiskInPassing { PASSING_ROWS_MAX } else { 0 };
+        let visit: &mut Visit<'_> = &mut |key, value| {
+            if let Some(left) = passing.checked_sub(1) {
+                passing = left;
+                shared.rows.let_pass(key, value, view.holds);
+            }
+            visit(key, value)
+        };
         let is_free = reach == Reach::DiskEagerly
             && shared.blocks.get_usage() < shared.block_bytes.load(Ordering::Relaxed) / 2;
         let is_admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)

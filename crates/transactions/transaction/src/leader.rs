@@ -2,7 +2,7 @@
 
 mod housekeeping;
 mod lock_waits;
-mod proposals;
+pub(crate) mod proposals;
 mod readers;
 mod transactions;
 
@@ -348,7 +348,10 @@ impl Leader {
             "APPLY-2: a view is taken during a job"
         );
         let partition = self.partition;
-        let take = || Arc::new(View::new(partition, state.clone(), self.store.snapshot()));
+        let take = || {
+            self.old_views.note_new_view();
+            Arc::new(View::new(partition, state.clone(), self.store.snapshot()))
+        };
         view.get_or_insert_with(take).clone()
     }
 

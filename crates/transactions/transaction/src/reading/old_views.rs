@@ -16,6 +16,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -46,9 +47,11 @@ pub(crate) struct OldViews {
     /// `None` while no task tends them.
     views: Mutex<Option<VecDeque<Retired>>>,
     copies: Arc<SpillSpace>,
+    /// The store's written bytes when the leader's present view was taken.
+    present_since: AtomicU64,
 }
 
-/// A view, and the store's written bytes when it was replaced.
+/// A view, and the store's written bytes when it was taken.
 type Retired = (Weak<View>, u64);
 
 /// A partition's rows in order, in blocks that are each known by their first key.
@@ -62,19 +65,30 @@ struct Released;
 
 impl OldViews {
     pub fn new(env: SharedEnv, store: Arc<dyn Store>) -> Arc<OldViews> {
-        Arc::new(OldViews { env, store, views: Mutex::default(), copies: Arc::default() })
+        Arc::new(OldViews {
+            env,
+            store,
+            views: Mutex::default(),
+            copies: Arc::default(),
+            present_since: 0.into(),
+        })
+    }
+
+    /// Call it when the leader takes a view, unless that is to replace one.
+    pub fn note_new_view(&self) {
+        self.present_since.store(self.store.written_bytes(), Relaxed);
     }
 
     /// Takes a view that the leader will give out no more.
     pub fn retire(self: &Arc<Self>, view: Option<Arc<View>>) {
+        // The write that has replaced it counts too, and may be a whole large transaction.
+        let since = self.present_since.swap(self.store.written_bytes(), Relaxed);
         let Some(view) = view.filter(|view| Arc::strong_count(view) > 1) else { return };
         let mut views = self.views.lock();
         if views.is_none() {
             self.env.spawn(self.clone().tend());
         }
-        views
-            .get_or_insert_default()
-            .push_back((Arc::downgrade(&view), self.store.written_bytes()));
+        views.get_or_insert_default().push_back((Arc::downgrade(&view), since));
     }
 
     async fn tend(self: Arc<Self>) {

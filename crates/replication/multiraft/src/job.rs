@@ -167,14 +167,17 @@ impl Job {
         matches!(self.0, Work::WriteLog(_))
     }
 
+    /// Whether [`Job::try_run`] is worth a try.
+    pub fn is_brief(&self) -> bool {
+        let Work::Apply(applications) = &self.0 else { return false };
+        let bytes = applications.iter().map(Application::plain_bytes).sum::<Option<usize>>();
+        bytes.is_some_and(|bytes| bytes <= IN_PLACE_BYTES_MAX)
+    }
+
     /// Runs a job that is brief and need not wait, which saves waking a thread and being woken by it.
     /// `None` means that nothing was done. An error is as from [`Job::run`].
     pub fn try_run(&self, log: &dyn Log, store: &dyn Store) -> storage::Result<Option<Done>> {
-        let Work::Apply(applications) = &self.0 else { return Ok(None) };
-        let bytes = applications.iter().map(Application::plain_bytes).sum::<Option<usize>>();
-        if bytes.is_none_or(|bytes| bytes > IN_PLACE_BYTES_MAX) {
-            return Ok(None);
-        }
+        let (Work::Apply(applications), true) = (&self.0, self.is_brief()) else { return Ok(None) };
         let (batch, take_views) = apply(applications, log, store)?;
         Ok(store.try_write(&batch)?.then(take_views).map(Done))
     }

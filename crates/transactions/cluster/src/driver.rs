@@ -50,6 +50,8 @@ pub(crate) async fn run(
     host.keep_loaded(loaded_max);
     cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
+    let (brief_jobs, queue) = mpsc::unbounded_channel();
+    env.spawn_urgently(Box::pin(run_brief_jobs(cluster.clone(), disk.clone(), queue)));
     let mut batch = Vec::new();
     let mut alarm: Option<(Moment, BoxFuture<'static, ()>)> = None;
     while cluster.failure.get().is_none() {
@@ -76,7 +78,10 @@ pub(crate) async fn run(
             host.step(now, event);
         }
         for effect in host.flush() {
-            cluster.carry_out(effect, &disk);
+            match effect {
+                Effect::Run(job) if job.is_brief() => _ = brief_jobs.send(job),
+                effect => cluster.carry_out(effect, &disk),
+            }
         }
         if cluster.is_short_of_memory.load(Relaxed) != host.is_short_of_memory() {
             cluster.is_short_of_memory.store(host.is_short_of_memory(), Relaxed);
@@ -93,6 +98,17 @@ pub(crate) async fn run(
     }
     for leader in std::mem::take(&mut *cluster.leaders.write()).values() {
         leader.on_deposed();
+    }
+}
+
+/// They are a third of the work for all replicas, which would otherwise be one core's. A replica has one at most.
+async fn run_brief_jobs(cluster: Arc<Cluster>, disk: Disk, mut jobs: mpsc::UnboundedReceiver<Job>) {
+    while let Some(job) = jobs.recv().await {
+        match job.try_run(&*disk.log, &*disk.store) {
+            Ok(Some(done)) => cluster.tell(Event::Done(done)),
+            Ok(None) => cluster.run(job, disk.clone()),
+            Err(error) => return cluster.fail(error),
+        }
     }
 }
 
@@ -144,11 +160,7 @@ impl Cluster {
                     self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
                     self.run_paced(job, bytes, purpose, disk.clone());
                 }
-                None => match job.try_run(&*disk.log, &*disk.store) {
-                    Ok(Some(done)) => self.tell(Event::Done(done)),
-                    Ok(None) => self.run(job, disk.clone()),
-                    Err(error) => self.fail(error),
-                },
+                None => self.run(job, disk.clone()),
             },
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =

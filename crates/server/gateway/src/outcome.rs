@@ -37,6 +37,7 @@ use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{MESSAGE_BYTES_MAX, Moment, NodeId, ServiceId, format};
+use rookery_transaction::RoundMark;
 use rookery_transaction::{CommitToken, GlobalTxnId, Timestamp};
 use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState};
 
@@ -90,6 +91,8 @@ pub struct RemoteTransaction {
     asked: Mutex<Option<NodeId>>,
     /// That of the leader of its last step, by TIME-5 in `rookery_transaction`.
     clock: Mutex<Timestamp>,
+    /// If its last step was a lone description: so many of the client's bytes had arrived by then.
+    arrival: Option<(u64, RoundMark)>,
     state: State,
     /// Some step of the transaction has seemed to write.
     may_write: bool,
@@ -146,6 +149,7 @@ impl RemoteTransaction {
             last_step,
             asked: Mutex::default(),
             clock: Mutex::default(),
+            arrival: None,
             state,
             may_write: false,
             writing_queries: WritingQueries::default(),
@@ -270,10 +274,7 @@ impl RemoteTransaction {
             State::Open { transaction, .. } => Some(transaction),
             _ => self.check_not_lost().map(|()| None)?,
         };
-        step.backlog.clone_from(&self.backlog);
-        let leaves =
-            ending == Ending::AsFound && transaction.is_none() && self.backlog.savepoints == 0;
-        step.then = if leaves { Then::Leave } else { Then::Stay };
+        self.frame(step, ending, client.as_deref());
         let Route { mut partition, is_guess, unsighted, layout, .. } =
             self.route(&step.work, transaction.is_none());
         if let Some(row) = unsighted {
@@ -706,6 +707,25 @@ impl RemoteTransaction {
         self.state = State::Unbegun;
         self.replay_log.clear();
         self.backlog = Backlog::default();
+    }
+
+    /// Adds what precedes and follows a step's work.
+    fn frame(&mut self, step: &mut Step<'_>, ending: Ending, client: Option<&Client>) {
+        step.backlog.clone_from(&self.backlog);
+        let is_open = matches!(self.state, State::Open { .. });
+        let leaves = ending == Ending::AsFound && !is_open && self.backlog.savepoints == 0;
+        step.then = if leaves { Then::Leave } else { Then::Stay };
+        let describes = leaves && matches!(step.work, Work::Describe { .. });
+        step.arrived_by = self.note_arrival(client.filter(|_| describes));
+    }
+
+    /// Statements that a client prepares together share the first one's confirmation, since all had been sent before it (R1).
+    fn note_arrival(&mut self, describer: Option<&Client>) -> Option<RoundMark> {
+        let (earlier, bytes) = (self.arrival.take(), describer?.bytes_read);
+        let now =
+            || Some((bytes, self.gateway.cluster.ready_leader(self.anchor, false)?.round_mark()));
+        self.arrival = earlier.filter(|it| it.0 == bytes).or_else(now);
+        self.arrival.map(|it| it.1)
     }
 
     /// By a plain call if its leader is on this node, and otherwise as a message.

@@ -131,6 +131,7 @@ impl Backend {
             loose: false,
             layout: None,
             witness: None,
+            arrived_by: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::Never,

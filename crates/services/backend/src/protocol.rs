@@ -114,6 +114,9 @@ pub struct Step<'a> {
     pub layout: Option<LayoutVersion>,
     /// The latest term that the gateway's own replica had seen when it sent the step.
     pub witness: Option<u64>,
+    /// When its message had arrived, if that is known of a leader on the gateway's own node.
+    #[serde(skip)]
+    pub arrived_by: Option<rookery_transaction::RoundMark>,
     /// It was running at a leader that was lost, and may have been the cause.
     pub is_resent: bool,
     /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
@@ -152,6 +155,7 @@ impl<'a> Step<'a> {
             loose: false,
             layout: None,
             witness: None,
+            arrived_by: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::IfLong,

@@ -571,6 +571,7 @@ impl Backend {
             }
         };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
+        step.arrived_by.inspect(|&mark| kv.backdate(mark));
         let mut open = Box::new(Open {
             listed: (!matches!(step.then, Then::Commit(None)) || kv.is_split())
                 .then(|| self.owners.list(kv.owner(), advisory_locks.pid, ())),

@@ -391,6 +391,12 @@ impl TenantTransaction {
         }
     }
 
+    pub fn backdate(&mut self, mark: rookery_transaction::RoundMark) {
+        if let Kind::Whole(whole) = &mut self.kind {
+            whole.backdate(mark);
+        }
+    }
+
     pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
         match &mut self.kind {
             Kind::Whole(whole) => whole.confirm_sequences(witness),

@@ -51,6 +51,7 @@ pub use commit::prepared::{Standing, is_half_moved};
 pub use commit::ready::ReadyCommit;
 pub use contention::idle::{IDLE_AFTER, IDLE_NOTICE_INTERVAL, OVERTAKE_AFTER};
 pub use contention::soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWait};
+pub use leader::proposals::RoundMark;
 pub use leader::{Leader, NodeState, YieldRequest};
 pub use locks::{GlobalTxnId, ListedLock, Reason, Wait};
 pub use reading::sample::SAMPLE_RUNS;

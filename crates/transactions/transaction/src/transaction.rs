@@ -414,6 +414,11 @@ impl LocalTransaction {
         self.confirmed |= self.is_witnessed(node, word);
     }
 
+    /// Says that its only request had arrived by `mark`, so that any confirmation since will do.
+    pub fn backdate(&mut self, mark: crate::RoundMark) {
+        self.began_at_round = self.leader.count_at(mark).unwrap_or(self.began_at_round);
+    }
+
     /// Sequences are outside the transaction, so one confirmation at its start is not enough for
     /// them. If it has used one, this has the next [`LocalTransaction::confirm`] ask again, unless
     /// `witness` shows that this leader led when the present request was sent.

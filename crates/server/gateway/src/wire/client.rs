@@ -60,6 +60,8 @@ pub struct Client {
     /// The rest of a frame for which there was no room.
     skipped_bytes: usize,
     turn_bytes_read: usize,
+    /// All that it has ever read.
+    pub bytes_read: u64,
     /// Once it has logged in.
     budget: Option<Budget>,
     pub output: BytesMut,
@@ -77,6 +79,7 @@ impl Client {
             hung_up: false,
             skipped_bytes: 0,
             turn_bytes_read: 0,
+            bytes_read: 0,
             budget: None,
             output,
             encoding: Default::default(),
@@ -233,7 +236,9 @@ impl Client {
                 return poll_evicted(&self.budget, context).map(Err);
             };
             self.hung_up = !matches!(read, Ok(1..));
-            self.turn_bytes_read += read.unwrap_or(0);
+            let bytes = read.unwrap_or(0);
+            (self.turn_bytes_read, self.bytes_read) =
+                (self.turn_bytes_read + bytes, self.bytes_read + bytes as u64);
             let skipped_bytes = self.skipped_bytes.min(self.input.len());
             self.input.advance(skipped_bytes);
             self.skipped_bytes -= skipped_bytes;

@@ -707,10 +707,11 @@ mod tests {
         let (scheduler, (end, ended)) = (Scheduler::start(1).unwrap(), mpsc::channel());
         let stop = Arc::new(AtomicBool::new(false));
         let stopping = stop.clone();
-        scheduler.spawn_urgently(poll_fn(move |context| {
+        let spin = poll_fn(move |context| {
             context.waker().wake_by_ref();
-            if stopping.load(SeqCst) { Poll::Ready(end.send(()).unwrap()) } else { Poll::Pending }
-        }));
+            if stopping.load(SeqCst) { Poll::Ready(end.send(())) } else { Poll::Pending }
+        });
+        scheduler.spawn_urgently(spin.map(Result::unwrap));
         scheduler.spawn(async move {
             tokio::time::sleep(Duration::from_millis(5)).await;
             stop.store(true, SeqCst);

@@ -60,6 +60,7 @@ impl Gateway {
             loose: false,
             layout: None,
             witness: None,
+            arrived_by: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::Never,

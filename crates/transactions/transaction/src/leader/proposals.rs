@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use rookery_kv as kv;
-use rookery_layout::Layout;
+use rookery_layout::{Layout, PartitionId};
 use rookery_multiraft::{Command, Event, View};
 use rookery_runtime::panic::MutexGuard;
 use rookery_runtime::{NodeId, format};
@@ -60,7 +60,23 @@ impl Shared {
     }
 }
 
+/// A moment in one leader's term. Any round of confirmation that is asked for later shows that it led then.
+#[derive(Clone, Copy)]
+pub struct RoundMark {
+    leader: (PartitionId, u64),
+    count: u64,
+}
+
 impl Leader {
+    pub fn round_mark(&self) -> RoundMark {
+        RoundMark { leader: (self.partition, self.term), count: self.count.load(Ordering::SeqCst) }
+    }
+
+    /// `None` if it is another leader's.
+    pub(crate) fn count_at(&self, mark: RoundMark) -> Option<u64> {
+        (mark.leader == (self.partition, self.term)).then_some(mark.count)
+    }
+
     /// Resolves once the command is applied, and fails if the leadership ends first.
     pub(crate) fn propose(
         &self,

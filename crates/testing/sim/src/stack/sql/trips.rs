@@ -32,6 +32,8 @@ pub(super) enum Exchange {
     Query(String),
     /// In the extended protocol, with one Sync at the end.
     Pipeline(Vec<&'static str>),
+    /// So many times, each with a Sync of its own.
+    Prepare(&'static str, usize),
 }
 
 pub(super) struct Client(DuplexStream);
@@ -58,7 +60,15 @@ impl Client {
                 }
                 frontend::sync(&mut bytes);
             }
+            &Exchange::Prepare(statement, count) => {
+                for _ in 0..count {
+                    frontend::parse("", statement, [], &mut bytes).unwrap();
+                    frontend::describe(b'S', "", &mut bytes).unwrap();
+                    frontend::sync(&mut bytes);
+                }
+            }
         }
+        let mut syncs = if let &Exchange::Prepare(_, count) = exchange { count } else { 1 };
         self.0.write_all_buf(&mut bytes).await.unwrap();
         loop {
             match Message::parse(&mut bytes).unwrap() {
@@ -68,6 +78,7 @@ impl Client {
                     let state = body.fields().find(|it| Ok(it.type_() == b'C')).unwrap().unwrap();
                     heard.push(String::from_utf8_lossy(state.value_bytes()).into());
                 }
+                Some(Message::ReadyForQuery(_)) if syncs > 1 => syncs -= 1,
                 Some(Message::ReadyForQuery(body)) => {
                     heard.push(char::from(body.status()).into());
                     return heard;
@@ -183,6 +194,14 @@ fn a_read_does_not_wait_for_the_confirmation_of_an_earlier_one() {
             }
         });
         futures::future::join_all(reads).await;
+    });
+}
+
+#[test]
+fn statements_share_a_confirmation_only_if_they_are_prepared_together() {
+    play(async |stage| {
+        assert_eq!(stage.trips(&[Exchange::Prepare(READ, 3)]).await[0], 2);
+        assert_eq!(stage.trips(&[(); 3].map(|()| Exchange::Prepare(READ, 1))).await[0], 6);
     });
 }
 

@@ -30,8 +30,9 @@ pub use range::{Direction, KeyRange};
 pub use spill::Spilled;
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
-    GOT_BYTES_MAX, IndexSize, Pair, RangeReader, RangeStart, Savepoint, Scan, Sees, SequenceId,
-    SequenceRule, SequenceState, Transaction, TransactionId, TransactionStatus, Wait, get_each,
+    GOT_BYTES_MAX, IndexSize, Meanwhile, Pair, RangeReader, RangeStart, Savepoint, Scan, Sees,
+    SequenceId, SequenceRule, SequenceState, Transaction, TransactionId, TransactionStatus, Wait,
+    get_each,
 };
 
 /// The longest key, and the largest row, that an index takes.

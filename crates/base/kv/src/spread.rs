@@ -75,6 +75,10 @@ pub trait Spread: Send {
         rows: Option<(IndexId, Access)>,
     ) -> BoxFuture<'_, Result<Vec<Vec<u8>>>>;
 
+    /// Says that the statement's scans of `index` without locks are for rows of `table`, which are wanted along with
+    /// them. Those that others have claimed against `access` do not count towards a scan's limit.
+    fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>);
+
     /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
     /// them without locks, and will take every one that it can.
     fn claim_rows<'a>(

@@ -135,6 +135,16 @@ pub trait Transaction: Send {
         delay: Duration,
     ) -> BoxFuture<'a, Result<Vec<(KeyRange, Access)>>>;
 
+    /// For a search without locks that is about to read `range`: has its partitions keep track of the locks that others free.
+    /// If this returns false, they may not, and [`Meanwhile::claimed`] will be empty.
+    fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool;
+
+    /// What others have done since the watch began. `tables` are the indexes that have their rows.
+    fn meanwhile<'a>(&'a mut self, tables: &'a [IndexId]) -> BoxFuture<'a, Result<Meanwhile>>;
+
+    /// Lets the watch begin where [`Transaction::meanwhile`] was last asked.
+    fn renew_watch(&mut self);
+
     /// Takes the locks that have been left for the commit to take, so that it will wait for none.
     fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>>;
 
@@ -377,4 +387,20 @@ pub trait RangeReader: Send + Sync {
 
     /// Among neighbours a statement keeps to its own turns.
     fn is_among_neighbours(&self) -> bool;
+}
+
+/// See [`Transaction::meanwhile`]. What is not known counts as having happened.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Meanwhile {
+    /// Another has freed a lock that conflicts with one of this transaction's, which must therefore come after it.
+    pub is_preceded: bool,
+    /// Another may have written one of the tables.
+    pub has_changed: bool,
+    /// What [`Transaction::claims`] would have said of the watched range at first. It is given once.
+    pub claimed: Vec<(KeyRange, Access)>,
+}
+
+impl Meanwhile {
+    pub const UNKNOWN: Meanwhile =
+        Meanwhile { is_preceded: true, has_changed: true, claimed: Vec::new() };
 }

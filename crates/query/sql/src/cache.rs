@@ -37,6 +37,7 @@ pub struct Cache {
     statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,
     /// Held while a table is sampled, or after a split every client would sample it at once.
     pub(crate) sampling: futures::lock::Mutex<()>,
+    pub(crate) wariness: crate::execute::Wariness,
 }
 
 /// One state of the catalog, and all that was derived from it.

@@ -457,7 +457,7 @@ impl Context<'_> {
         }
         prepared.warnings.iter().for_each(|it| self.session.notify(it.clone()));
         if !self.state.searches.is_empty() {
-            Box::pin(self.validate_searches_of(|table| prepared.may_use(table))).await?;
+            Box::pin(self.validate_searches_before(|table| prepared.may_use(table))).await?;
         }
         self.tell_searches_of(prepared);
         if let Some(command) = prepared.writing_command() {

@@ -114,6 +114,8 @@ pub struct LocalTransaction {
     has_stopped_guessing: bool,
     has_waited: bool,
     pub(crate) waited_for_searches: Duration,
+    /// See [`kv::Meanwhile::claimed`].
+    pub(crate) claimed_at_watch: Vec<(KeyRange, Access)>,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
     /// A search of this statement has waited for an idle writer for as long as any query does.
@@ -201,6 +203,7 @@ impl LocalTransaction {
             has_stopped_guessing: false,
             has_waited: false,
             waited_for_searches: Duration::ZERO,
+            claimed_at_watch: Vec::new(),
             held_up_by: None,
             was_held_up: false,
             confirmed: false,
@@ -1026,7 +1029,7 @@ impl LocalTransaction {
         self.keep_within_memory().await
     }
 
-    fn claims_here(
+    pub(crate) fn claims_here(
         &self,
         index: IndexId,
         range: &KeyRange,
@@ -1293,6 +1296,21 @@ impl Transaction for LocalTransaction {
                 Venue::StandIn(stand_in) => stand_in.claims(index, range, delay).await,
             }
         })
+    }
+
+    fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool {
+        self.begin_watch(index, range)
+    }
+
+    fn meanwhile<'a>(
+        &'a mut self,
+        tables: &'a [IndexId],
+    ) -> BoxFuture<'a, kv::Result<kv::Meanwhile>> {
+        Box::pin(async move { Ok(self.since_watch(tables)) })
+    }
+
+    fn renew_watch(&mut self) {
+        self.leader.shared().locks.renew_watch(self.owner);
     }
 
     fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {

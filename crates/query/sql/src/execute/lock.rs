@@ -33,6 +33,7 @@ pub(super) struct Locking {
     /// The slots of the rows that were read ahead for that.
     ahead: VecDeque<Vec<Value>>,
     has_run_out: bool,
+    has_limit: bool,
 }
 
 impl Over<Locks> {
@@ -62,6 +63,7 @@ impl Locking {
             },
             ahead: VecDeque::new(),
             has_run_out: false,
+            has_limit: matches!(appetite, Appetite::AtMost(_)),
         }
     }
 
@@ -113,8 +115,10 @@ impl Operator for Locking {
             let Locks { rows, order } = &plan.task;
             let mut searches = SmallVec::<[_; 1]>::new();
             for lock in rows {
-                searches
-                    .extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
+                searches.extend(
+                    lock.search
+                        .map(|it| Search::of(it, lock, (order, self.has_limit), context, frame)),
+                );
             }
             if rows.iter().any(|lock| lock.once)
                 && let Some(key) = frame.changed.take_cancelled()

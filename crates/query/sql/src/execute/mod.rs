@@ -50,7 +50,7 @@ pub use byte_sort::ByteSorter;
 pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
-pub use search::Searches;
+pub use search::{Searches, Wariness};
 pub use snapshot::EarlierRows;
 pub(crate) use snapshot::{Era, Footprint, Snapshot, Snapshots};
 pub use spill::SpillQueue;

@@ -186,6 +186,10 @@ impl Spread for Traced {
         Box::pin(async move { self.inner_spread().claim_rows(index, keys, access).await })
     }
 
+    fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>) {
+        self.inner_spread().expect_claims(index, table, access);
+    }
+
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {
         self.inner.spread_ref().is_some_and(|spread| spread.is_taken(index, key, access))
     }
@@ -423,6 +427,21 @@ impl Transaction for Traced {
         delay: Duration,
     ) -> BoxFuture<'a, Result<Vec<(KeyRange, Access)>>> {
         Box::pin(async move { self.inner.kv().claims(index, range, delay).await })
+    }
+
+    fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool {
+        self.inner.kv().watch(index, range)
+    }
+
+    fn meanwhile<'a>(
+        &'a mut self,
+        tables: &'a [IndexId],
+    ) -> BoxFuture<'a, Result<rookery_kv::Meanwhile>> {
+        self.inner.kv().meanwhile(tables)
+    }
+
+    fn renew_watch(&mut self) {
+        self.inner.kv().renew_watch();
     }
 
     fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>> {

@@ -14,13 +14,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees, cells};
-use rookery_layout::{PartitionId, Placement};
+use rookery_layout::{Destination, PartitionId, Placement};
 use rookery_transaction::{GlobalTxnId, LocalTransaction};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::route::fresh::Ceilings;
+use crate::route::offers::{Held, Offers, Wanted};
 use crate::route::prefetch::{self, Sighting};
 use crate::route::router::{Key, Router, lookup};
 use crate::two_phase::branches::Branches;
@@ -38,10 +39,13 @@ pub(crate) struct Claims {
     /// With the lock that cannot be had.
     taken: FxHashMap<(IndexId, Key), Access>,
     is_open: BTreeMap<GlobalTxnId, bool>,
+    /// A row that it asked for was not to be had.
+    has_lost_a_race: bool,
     /// Those that it has scanned, and so has waited at for the commits from before it.
     pub scanned: BTreeSet<PartitionId>,
     /// See [`kv::Spread::set_validating`].
     pub is_validating: bool,
+    pub offers: Offers,
 }
 
 impl Claims {
@@ -96,7 +100,7 @@ impl Router {
             return Ok(());
         }
         // It has rivals, and the next rows that they hold may be anywhere.
-        if !self.claims.taken.is_empty() {
+        if self.claims.has_lost_a_race {
             self.claims.scanned.iter().for_each(|&it| _ = asked.entry(it).or_default());
         }
         self.route(&[self.anchor])?;
@@ -118,10 +122,16 @@ impl Router {
             });
             held.extend(others);
             for (key, sighting) in keys.into_iter().zip(sightings) {
+                self.claims.has_lost_a_race |= !matches!(sighting, Sighting::Locked(Some(_)));
                 match sighting {
                     Sighting::Locked(Some(row)) => {
                         let claim = lookup(index, &key, access, Sees::EarlierStatements);
                         self.place(&claim, Some(partition));
+                        if let Destination::Beside(parent, key) =
+                            self.layout.scheme.destination(index, &key, &row)
+                        {
+                            self.parents.note_likely((parent, &key), partition);
+                        }
                         self.prefetch.note(claim, Some((partition, row.into_vec())));
                     }
                     Sighting::Locked(None) | Sighting::Missed => {
@@ -131,13 +141,33 @@ impl Router {
                 }
             }
         }
+        self.note_held(branches, (index, access), held).await;
+        Ok(())
+    }
+
+    /// For the rows that partitions have offered as held.
+    pub async fn note_offers(&mut self, branches: &mut Branches) {
+        let Offers { wanted, held, .. } = &mut self.claims.offers;
+        if let Some((_, Wanted { table, access: Some(access) })) = *wanted
+            && !held.is_empty()
+        {
+            let held = std::mem::take(held);
+            self.note_held(branches, (table, access), held).await;
+        }
+    }
+
+    async fn note_held(
+        &mut self,
+        branches: &mut Branches,
+        (index, access): (IndexId, Access),
+        held: Held,
+    ) {
         self.ask_after(branches, held.iter().flat_map(|it| it.1.clone()).collect()).await;
         for (key, holders) in held {
             if holders.iter().all(|it| self.claims.is_open[it]) {
                 self.claims.note_taken(index, &key, access);
             }
         }
-        Ok(())
     }
 
     /// CLAIM-2.

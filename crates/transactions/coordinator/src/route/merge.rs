@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use rookery_kv::{self as kv, Direction, KeyRange, Pair, Scan};
 use rookery_layout::PartitionId;
 
+use crate::route::offers::Offers;
 use crate::route::router::{Router, WHEREABOUTS_MAX};
 use crate::two_phase::branches::Branches;
-use crate::two_phase::op::Op;
 
 const MERGES_MAX: usize = 4;
 /// When one partition of a scan without a limit runs dry, so are those asked that have fewer rows left than this.
@@ -82,8 +82,9 @@ impl Merge {
         &mut self,
         branches: &mut Branches,
         scan: &mut Scan,
+        offers: &mut Offers,
     ) -> kv::Result<Vec<(PartitionId, Pair)>> {
-        self.refill(branches, scan).await?;
+        self.refill(branches, scan, offers).await?;
         let mut rows: Vec<(PartitionId, Pair)> = Vec::new();
         // Until a source runs dry that may have more: its next key could be anything.
         while rows.len() < scan.limit.unwrap_or(usize::MAX).max(1)
@@ -120,7 +121,12 @@ impl Merge {
         Ok(rows)
     }
 
-    async fn refill(&mut self, branches: &mut Branches, scan: &Scan) -> kv::Result<()> {
+    async fn refill(
+        &mut self,
+        branches: &mut Branches,
+        scan: &Scan,
+        offers: &mut Offers,
+    ) -> kv::Result<()> {
         let owners = self.sources.len() / self.rounds;
         let is_dry = |it: &Source| it.rows.is_empty() && !it.rest.is_empty();
         let is_long = scan.limit.is_none() && self.rounds == 1 && self.sources.iter().any(is_dry);
@@ -134,14 +140,11 @@ impl Merge {
         for sources in dry.chunks_mut(at_once) {
             let op = |it: &&mut Source| {
                 let scan = Scan { range: it.rest.clone(), ..scan.clone() };
-                match &self.fragment {
-                    Some(fragment) => (it.partition, Op::Evaluate(scan, fragment.clone().into())),
-                    None => (it.partition, Op::Scan(scan)),
-                }
+                (it.partition, offers.op(scan, self.fragment.as_deref()))
             };
             let answers = branches.call_each(sources.iter().map(op).collect()).await?;
             for (source, answer) in sources.iter_mut().zip(answers) {
-                let (rows, rest) = answer.into_rows();
+                let (rows, rest) = offers.accept(source.partition, answer);
                 source.rows.extend(rows);
                 source.rest = rest;
             }
@@ -165,7 +168,10 @@ impl Router {
         scan: &mut Scan,
     ) -> kv::Result<Vec<Pair>> {
         let Scan { index, access, sees, .. } = *scan;
-        let rows = merge.next(branches, scan).await?;
+        let rows = merge.next(branches, scan, &mut self.claims.offers).await?;
+        if !self.claims.offers.held.is_empty() {
+            Box::pin(self.note_offers(branches)).await;
+        }
         if !scan.range.is_empty() {
             self.merges.truncate(MERGES_MAX - 1);
             self.merges.insert(0, merge);

@@ -29,11 +29,23 @@ type Parent<'k> = (IndexId, &'k [u8]);
 #[derive(Default)]
 pub(crate) struct Parents {
     known: FxHashMap<(IndexId, Key), PartitionId>,
+    /// Those of rows that it has claimed. It is only a guess.
+    likely: FxHashMap<(IndexId, Key), PartitionId>,
     /// The statement may have gathered orphans, which its own query still sees where they were.
     pub gathered: bool,
 }
 
 impl Parents {
+    pub fn likely(&self, (index, key): Parent<'_>) -> Option<PartitionId> {
+        self.likely.get(&(index, key.into())).copied()
+    }
+
+    pub fn note_likely(&mut self, (index, key): Parent<'_>, partition: PartitionId) {
+        if self.likely.len() < PARENTS_MAX {
+            self.likely.insert((index, key.into()), partition);
+        }
+    }
+
     pub fn get(&self, (index, key): Parent<'_>) -> Option<PartitionId> {
         self.known.get(&(index, key.into())).copied()
     }

@@ -267,6 +267,11 @@ impl Router {
                 .into_row()
                 .map(|row| (self.anchor, row)));
         }
+        if (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements)
+            && let Some(offered) = self.claims.offers.take_row(index, &lookup.key)
+        {
+            return Ok(Some(offered));
+        }
         let owners = self.owners_of_key(branches, index, &lookup.key, (access, sees)).await?;
         self.route_to_row(branches, &owners, (index, &lookup.key)).await?;
         if let Some(found) = self.prefetch.get(&lookup).filter(|_| access != Access::UNLOCKED) {
@@ -286,6 +291,7 @@ impl Router {
         if !self.layout.is_copied(index) {
             let known = self.whereabouts(index, &lookup.key);
             let known = known.or_else(|| self.claims.likely_holder(index, &lookup.key));
+            let known = known.or_else(|| self.parents.likely((index, &lookup.key)));
             let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
             found = branches.find(asked, Op::Find(lookup.clone())).await?;
         }

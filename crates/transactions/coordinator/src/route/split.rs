@@ -12,6 +12,7 @@ use rookery_kv::{
     TransactionStatus, Wait,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, ReadyCommit, unless_moved};
 use serde::de::DeserializeOwned;
@@ -19,6 +20,7 @@ use tokio::sync::MutexGuard;
 
 use crate::route::fresh::{self, FreshKeys, Origin};
 use crate::route::merge::Merge;
+use crate::route::offers::Wanted;
 use crate::route::router::{AnchorChoice, Router, lookup, post_each};
 use crate::sequence::Spares;
 use crate::size::Growth;
@@ -80,6 +82,8 @@ enum Unsent {
     Abandon,
     /// Members must know which of their locks were undone before the transaction waits anywhere.
     Undo,
+    Watch(IndexId, Box<KeyRange>),
+    RenewWatch,
 }
 
 impl Drop for SplitTransaction {
@@ -317,6 +321,8 @@ impl SplitTransaction {
             match *unsent {
                 Unsent::Mark(mark) => branches.mark(mark),
                 Unsent::Abandon => branches.abandon_writes(),
+                Unsent::Watch(index, ref range) => branches.watch(index, range)?,
+                Unsent::RenewWatch => branches.renew_watch()?,
                 Unsent::Undo if branches.mode != Mode::Writing => {}
                 Unsent::Undo => {
                     let holders = branches.members_that(|_, it| it.touched && !it.queue.is_empty());
@@ -407,7 +413,9 @@ impl SplitTransaction {
         router.route_key(&owners, index, &scan.range.start)?;
         let is_search = (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements);
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
-        if let (&[owner], None, None) = (&owners[..], known, fragment) {
+        let is_offered =
+            is_search && router.claims.offers.wanted.is_some() && owners[..] != [router.anchor];
+        if let (&[owner], None, None, false) = (&owners[..], known, fragment, is_offered) {
             if is_search && router.claims.is_validating && owner == router.anchor {
                 let here = branches.here()?;
                 Box::pin(here.await_new_rows(index, &scan.range)).await?;
@@ -712,6 +720,29 @@ impl Transaction for SplitTransaction {
                 |answer| if let Answer::Ranges(ranges) = answer { ranges } else { Vec::new() };
             Ok(answers.into_iter().flat_map(ranges).collect())
         })
+    }
+
+    fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool {
+        let can_watch = self.coordinator.format() >= Format::TWELVE;
+        self.unsent.extend(can_watch.then(|| Unsent::Watch(index, Box::new(range.clone()))));
+        can_watch
+    }
+
+    fn meanwhile<'a>(
+        &'a mut self,
+        tables: &'a [IndexId],
+    ) -> BoxFuture<'a, kv::Result<kv::Meanwhile>> {
+        Box::pin(async move {
+            if self.coordinator.format() < Format::TWELVE {
+                return Ok(kv::Meanwhile::UNKNOWN);
+            }
+            self.branches().await?.meanwhile(tables).await
+        })
+    }
+
+    fn renew_watch(&mut self) {
+        self.unsent
+            .extend((self.coordinator.format() >= Format::TWELVE).then_some(Unsent::RenewWatch));
     }
 
     fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {
@@ -1068,6 +1099,14 @@ impl Spread for SplitTransaction {
             let (mut branches, router) = self.enter().await?;
             router.claim_rows(&mut branches, index, keys, access).await
         })
+    }
+
+    fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>) {
+        let offers = &mut self.router.claims.offers;
+        offers.forget_rows();
+        offers.held.clear();
+        offers.wanted = (self.coordinator.format() >= Format::TWELVE)
+            .then_some((index, Wanted { table, access }));
     }
 
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {

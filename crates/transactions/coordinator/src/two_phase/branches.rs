@@ -120,7 +120,7 @@ impl Branches {
         }
     }
 
-    fn member(&mut self, partition: PartitionId) -> &mut Branch {
+    pub fn member(&mut self, partition: PartitionId) -> &mut Branch {
         let member = self.members.entry(partition).or_insert_with(|| {
             self.signals.has_remote_branch.store(true, Relaxed);
             let mut member = Branch::new(Place::Unjoined);

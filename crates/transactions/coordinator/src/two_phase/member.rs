@@ -65,6 +65,8 @@ pub(crate) struct Branch {
     pub visited: bool,
     pub wrote: bool,
     has_waited: bool,
+    /// It may have taken a lock, or been overtaken, since it was last asked what others did meanwhile.
+    pub has_new_locks: bool,
     /// As of its last answer.
     pub clock: Timestamp,
     /// It holds locks on something that was read. The anchor always does: on the layout.
@@ -89,6 +91,7 @@ impl Branch {
             advice,
             update_lock_waits: Duration::ZERO,
             has_waited: false,
+            has_new_locks: false,
             clock: Timestamp::ZERO,
             queue,
             queue_bytes,
@@ -115,6 +118,7 @@ impl Branch {
         self.touched |= op.locks();
         self.visited |= op.locks() || op.finds();
         self.wrote |= op.writes();
+        self.has_new_locks |= op.locks() || op.finds() || matches!(op, Op::Certify);
     }
 
     /// An error here, unlike one in the answer, means that the member is lost.

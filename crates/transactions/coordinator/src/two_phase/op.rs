@@ -17,10 +17,10 @@ use serde_bytes::ByteBuf;
 use crate::Coordinator;
 use crate::export::{Ask, Inventory};
 use crate::repartition::catch_up;
-use crate::route::claims;
 use crate::route::fresh::{self, Ceilings};
 use crate::route::prefetch::{self, Sighting};
 use crate::route::prefetch_scans::{self, Follow, ScanStart};
+use crate::route::{claims, offers};
 use crate::two_phase::participant::Request;
 use crate::two_phase::snapshot;
 
@@ -114,6 +114,12 @@ pub(crate) enum Op {
     DiskNeed {
         commits: bool,
     },
+    // From format 12.
+    Watch(IndexId, KeyRange),
+    Meanwhile(Vec<IndexId>),
+    RenewWatch,
+    /// A `Scan` or an `Evaluate` for SKIP LOCKED: see [`crate::route::offers`].
+    Offer(offers::Wanted, Scan, Option<ByteBuf>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +153,8 @@ pub(crate) enum Answer {
     /// With the rows that others have claimed, and those of them that may have ended.
     Claimed(Vec<Sighting>, Vec<(ByteBuf, Vec<GlobalTxnId>)>),
     DiskNeed(rookery_transaction::DiskNeed),
+    Meanwhile(kv::Meanwhile),
+    Offer(Box<offers::Offer>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -253,11 +261,17 @@ impl Op {
     pub fn glances(&self) -> bool {
         let (Op::Get(Lookup { access, sees, .. })
         | Op::Scan(Scan { access, sees, .. })
-        | Op::Evaluate(Scan { access, sees, .. }, _)) = self
+        | Op::Evaluate(Scan { access, sees, .. }, _)
+        | Op::Offer(_, Scan { access, sees, .. }, _)) = self
         else {
             return false;
         };
         (*access, *sees) == (Access::UNLOCKED, Sees::EarlierStatements)
+    }
+
+    /// Whether its answer leaves no lock for the anchor to ask about later (R1).
+    pub fn needs_confirming(&self) -> bool {
+        self.glances() || matches!(self, Op::Meanwhile(tables) if !tables.is_empty())
     }
 
     pub fn writes(&self) -> bool {
@@ -355,10 +369,18 @@ impl Op {
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
             Op::InsertTogether(it, rows) => at.insert_together(it, &rows).await.map(Answer::Flag),
-            Op::Evaluate(mut scan, fragment) => {
-                // Without one, the node is still starting.
-                let evaluate = coordinator.evaluator.get().ok_or(kv::Error::LeaderLost)?;
-                Ok(Answer::Rows(evaluate(at, &mut scan, &fragment).await?, scan.range))
+            Op::Evaluate(mut scan, fragment) => Ok(Answer::Rows(
+                coordinator.evaluator()?(at, &mut scan, &fragment).await?,
+                scan.range,
+            )),
+            Op::Offer(wanted, scan, fragment) => {
+                Box::pin(wanted.answer(at, scan, fragment, coordinator)).await
+            }
+            Op::Watch(index, range) => Ok(Answer::Flag(at.watch(index, &range))),
+            Op::Meanwhile(tables) => at.meanwhile(&tables).await.map(Answer::Meanwhile),
+            Op::RenewWatch => {
+                at.renew_watch();
+                Ok(Answer::Done)
             }
             Op::Lock(it, wait) => {
                 Box::pin(lock(at, &it, wait, coordinator)).await.map(Answer::Flag)
@@ -478,6 +500,11 @@ async fn end_holders(
 }
 
 impl Coordinator {
+    /// Without one, the node is still starting.
+    pub(crate) fn evaluator(&self) -> kv::Result<kv::Evaluator> {
+        self.evaluator.get().copied().ok_or(kv::Error::LeaderLost)
+    }
+
     /// A client is told that its transaction has ended before all of its parts are. So before a lock
     /// is refused, its holders' anchors are asked whether they still want it. False if one does.
     pub(crate) async fn end_if_over(

@@ -526,8 +526,7 @@ impl Coordinator {
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
         let witnessed = witness.is_some_and(|term| transaction.is_witnessed(node, term));
-        // Such a look leaves no lock for the anchor to ask about later (R1).
-        if op.glances()
+        if op.needs_confirming()
             && !witnessed
             && let Err(error) = transaction.confirm().await
         {

@@ -5,3 +5,4 @@ pub mod conditional;
 pub mod idle;
 pub mod searched;
 pub mod soft_locks;
+mod watch;

@@ -214,6 +214,7 @@ impl LockTable {
             waiters: _,
             stale: _,
             verdicts: _,
+            freed: _,
         } = self;
         let unused = unused_table_locks.iter().filter(|it| it.0 == owner);
         ExportedLocks {

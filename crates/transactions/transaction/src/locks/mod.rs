@@ -10,6 +10,7 @@
 mod advisory;
 mod carrying;
 mod claimed;
+mod freed;
 mod holders;
 mod listing;
 mod overtaking;
@@ -31,6 +32,7 @@ use smallvec::SmallVec;
 
 pub(crate) use carrying::{CarriedLock, CarriedLocks, LockHistory};
 use claimed::{Claimed, may_be_skipped};
+use freed::Freed;
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
@@ -150,6 +152,7 @@ pub(crate) struct LockTable {
     holdings: FxHashMap<GlobalTxnId, Holdings>,
     waiters: Queue,
     stale: Stale,
+    freed: Freed,
     /// Of those that have had a span.
     claimed: BTreeMap<GlobalTxnId, Claimed>,
     serial: Serial,
@@ -511,6 +514,8 @@ impl LockTable {
     }
 
     pub fn release(&mut self, owner: GlobalTxnId) {
+        self.freed.end_watch(owner);
+        self.list_as_freed(owner);
         self.remove_all(owner);
         self.cancel_wait(owner);
     }
@@ -534,6 +539,7 @@ impl LockTable {
 
     /// Lets those who wait for `owner`, and may pass a lender, do so.
     pub fn lend(&mut self, owner: GlobalTxnId) {
+        self.list_as_freed(owner);
         self.set_role(owner, Role::EarlyReleaser);
         self.cancel_wait(owner);
     }

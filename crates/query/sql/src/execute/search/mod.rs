@@ -8,22 +8,33 @@
 //! - nobody had claimed it during the search, and nobody has claimed it now.
 //!
 //! The transaction's own writes are kept out of that (`own`). It is also checked around later statements, so that not even a transaction that fails shows both
-//! a search and what it missed. To make phantoms rare, inserts wait a little (`transaction::searched`).
+//! a search and what it missed.
+//!
+//! Mostly the range need not be read again. The transaction [watches](rookery_kv::Transaction::watch) the locks that others free:
+//!
+//! SEARCH-1. If nobody has written the table since the search or its last validation, it still holds.
+//! SEARCH-2. If none of those locks conflicts with one of its own, the transaction comes before all who freed them.
+//!           The rows that they added were locked while it ran, and count as skipped. That is allowed for a *batch*, which has a
+//!           LIMIT and has taken a row, and for any search until its client is answered. Others say that no more such rows exist.
+//!
+//! Where neither is likely, inserts wait a little, to make phantoms rare (`wariness`, `transaction::searched`).
 
 mod own;
+mod wariness;
 
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Sees, Stretch};
+use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Meanwhile, Sees, Stretch};
 use rookery_value::key::Order;
 use rookery_value::{AbortCause, Error, Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::own::OwnWrites;
+pub use self::wariness::Wariness;
 use super::Frame;
 use super::range::Stretches;
 use super::scan::Scanning;
@@ -32,7 +43,7 @@ use crate::catalog::{Entry, Oid, row};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::{Expr, NoSession, Slot};
-use crate::plan::{CacheId, Scan, SearchOrder, TableRow};
+use crate::plan::{CacheId, RowLock, Scan, SearchOrder, TableRow};
 
 /// How long inserts wait for a worker whose search they are likely to spoil.
 const DELAY: Duration = Duration::from_millis(500);
@@ -50,6 +61,10 @@ pub struct Searches {
     /// A statement has used a table since the client was last answered.
     pub has_read_on: bool,
     pub own: OwnWrites,
+    /// SEARCH-2. No search has begun or gone on since the watch began, but for the one that began it.
+    is_settled: bool,
+    /// The look that began the watch.
+    watched: Option<Arc<Look>>,
 }
 
 /// One statement's search of one table.
@@ -60,6 +75,8 @@ pub(super) struct Search {
     columns: Vec<Slot>,
     /// Whether rows that are equal in those keys may come in any order.
     is_whole_order: bool,
+    access: Access,
+    has_limit: bool,
     progress: Mutex<Progress>,
 }
 
@@ -72,7 +89,9 @@ struct Progress {
     /// Digests of their keys.
     skipped: FxHashSet<u64>,
     claimed: FxHashSet<u64>,
-    /// It has asked inserts to wait, as it does before its client is first answered.
+    /// It may rely on SEARCH-2, and so has no insert wait.
+    is_trusting: bool,
+    /// It has asked inserts to wait, if need be, as it does before its client is first answered.
     is_guarded: bool,
     /// A cursor or a portal has gone on with it since, and it has yet to be validated.
     has_resumed: bool,
@@ -109,8 +128,8 @@ impl Search {
     /// The search of `row` in this run of the statement, which begins now unless it has already.
     pub fn of(
         cache: CacheId,
-        row: &TableRow,
-        order: &SearchOrder,
+        RowLock { row, access, .. }: &RowLock,
+        (order, has_limit): (&SearchOrder, bool),
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Arc<Search> {
@@ -127,6 +146,8 @@ impl Search {
             table: row.table.oid,
             is_whole_order: order.is_known && keys.len() == order.keys.len(),
             order: keys,
+            access: *access,
+            has_limit,
             columns,
             progress: Mutex::default(),
         });
@@ -176,14 +197,44 @@ impl Search {
         context.state.searches.own.looks += 1;
         let look = Arc::new(Look { number, plan, columns, filter, stretches, seen });
         let (index, ranges) = (look.plan.index(), look.ranges());
-        let is_remote = context
+        let rows = look.plan.row.table.rows;
+        let is_watched = matches!(&look.stretches[..], [Stretch::Range(range)] if number == 0 && context.kv.watch(index, range));
+        let is_trusting = is_watched && !context.cache.wariness.is_called_for(rows);
+        context.state.searches.is_settled = is_watched;
+        if !is_trusting {
+            let is_remote = context
+                .kv
+                .spread()
+                .is_some_and(|it| ranges.iter().any(|range| it.is_remote(index, range)));
+            let delay = if is_remote { EARLY_DELAY } else { Duration::ZERO };
+            look.note_claims(ranges, delay, context).await?;
+        }
+        context
             .kv
             .spread()
-            .is_some_and(|it| ranges.iter().any(|range| it.is_remote(index, range)));
-        let delay = if is_remote { EARLY_DELAY } else { Duration::ZERO };
-        look.note_claims(ranges, delay, context).await?;
-        self.progress.lock().looks.push(look.clone());
+            .into_iter()
+            .for_each(|it| it.expect_claims(index, rows, Some(self.access)));
+        context.state.searches.watched =
+            is_watched.then(|| look.clone()).or(context.state.searches.watched.take());
+        let mut progress = self.progress.lock();
+        progress.looks.push(look.clone());
+        progress.is_trusting = is_trusting;
         Ok(look)
+    }
+
+    fn is_batch(&self) -> bool {
+        self.has_limit && !self.progress.lock().claimed.is_empty()
+    }
+
+    /// SEARCH-2.
+    fn may_come_first(&self) -> bool {
+        self.is_batch() || !self.progress.lock().is_guarded
+    }
+
+    /// A sort by one ascending key is taken for the order of arrival.
+    fn new_rows_come_later(&self) -> bool {
+        matches!(&self.order[..], [(_, order)] if !order.descending)
+            && !self.progress.lock().has_run_out
     }
 
     fn keys(&self, columns: &[Value]) -> Option<Vec<Ranked>> {
@@ -255,11 +306,12 @@ impl Search {
 
     /// Has inserts wait where they are likely to be phantoms.
     async fn guard(&self, context: &mut Context<'_>) -> Result<()> {
-        // A sort by one ascending key is taken for the order of arrival, in which new rows come last.
-        let new_rows_come_later = matches!(&self.order[..], [(_, order)] if !order.descending)
-            && !self.progress.lock().has_run_out;
+        if self.is_batch() && context.state.searches.is_settled && self.progress.lock().is_trusting
+        {
+            return Ok(());
+        }
         for look in self.looks_at_risk(context) {
-            if !(new_rows_come_later && look.seen.lock().has_ended) {
+            if !(self.new_rows_come_later() && look.seen.lock().has_ended) {
                 look.note_claims(look.passed_ranges(), DELAY, context).await?;
             }
         }
@@ -268,10 +320,15 @@ impl Search {
 
     async fn validate(&self, context: &mut Context<'_>) -> Result<()> {
         for look in self.looks_at_risk(context) {
-            context.kv.spread().into_iter().for_each(|it| it.set_validating(true));
+            let rows = look.plan.row.table.rows;
+            if let Some(spread) = context.kv.spread() {
+                spread.set_validating(true);
+                spread.expect_claims(look.plan.index(), rows, None);
+            }
             if self.has_pinned_phantom(&look, context)?
                 || self.finds_phantom(&look, context).await?
             {
+                context.cache.wariness.raise(rows);
                 let message = format!(
                     "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
                     look.plan.row.table.name
@@ -411,12 +468,16 @@ impl Look {
                 .claims(self.plan.index(), range, delay)
                 .await
                 .map_err(crate::error::read_error)?;
-            let is_of_one_entry = |range: &KeyRange| *range == KeyRange::only(&range.start);
-            let claims = claims.into_iter().filter(|it| it.1.is_claim());
-            let entries = claims.map(|it| it.0).filter(is_of_one_entry);
-            self.seen.lock().claimed.extend(entries.map(|it| it.start));
+            self.excuse(claims);
         }
         Ok(())
+    }
+
+    fn excuse(&self, claims: Vec<(KeyRange, Access)>) {
+        let is_of_one_entry = |range: &KeyRange| *range == KeyRange::only(&range.start);
+        let claims = claims.into_iter().filter(|it| it.1.is_claim());
+        let entries = claims.map(|it| it.0).filter(is_of_one_entry);
+        self.seen.lock().claimed.extend(entries.map(|it| it.start));
     }
 
     async fn is_claimed_now(&self, key: &[u8], context: &mut Context<'_>) -> Result<bool> {
@@ -456,7 +517,20 @@ impl Look {
 
 impl Context<'_> {
     /// Before a statement that `uses` a table that was searched. Even its error might show a phantom.
-    pub(crate) async fn validate_searches_of(&mut self, uses: impl Fn(Oid) -> bool) -> Result<()> {
+    /// A batch is left until afterwards, when the statement's locks show whether it could have.
+    pub(crate) async fn validate_searches_before(
+        &mut self,
+        uses: impl Fn(Oid) -> bool,
+    ) -> Result<()> {
+        let Searches { all, is_settled, .. } = &self.state.searches;
+        let is_due = |it: &Arc<Search>| uses(it.table) && !(*is_settled && it.is_batch());
+        if all.iter().any(is_due) && !self.do_searches_stand().await? {
+            self.validate_searches_of(uses).await?;
+        }
+        Ok(())
+    }
+
+    async fn validate_searches_of(&mut self, uses: impl Fn(Oid) -> bool) -> Result<()> {
         let used = self.state.searches.all.iter().filter(|search| uses(search.table));
         for search in Vec::from_iter(used.cloned()) {
             search.validate(self).await?;
@@ -464,9 +538,62 @@ impl Context<'_> {
         Ok(())
     }
 
+    async fn validate_all_searches(&mut self) -> Result<()> {
+        if !self.do_searches_stand().await? {
+            self.validate_searches_of(|_| true).await?;
+            self.settle_searches();
+        }
+        Ok(())
+    }
+
+    /// For when all are known to have held when the watch was last asked, or later.
+    fn settle_searches(&mut self) {
+        self.kv.renew_watch();
+        self.state.searches.is_settled = true;
+    }
+
+    /// Whether SEARCH-1 or SEARCH-2 holds for all of them.
+    async fn do_searches_stand(&mut self) -> Result<bool> {
+        let Searches { all, is_settled, .. } = &self.state.searches;
+        let at_risk =
+            Vec::from_iter(all.iter().filter(|it| !it.looks_at_risk(self).is_empty()).cloned());
+        if at_risk.is_empty() {
+            return Ok(true);
+        }
+        let may_come_first = *is_settled && at_risk.iter().all(|it| it.may_come_first());
+        if may_come_first && !self.meanwhile(&[]).await?.is_preceded {
+            return Ok(true);
+        }
+        let mut tables = Vec::new();
+        for search in &at_risk {
+            let looks = search.looks_at_risk(self);
+            tables.extend(looks.iter().map(|it| it.plan.row.table.rows));
+            if may_come_first && !search.new_rows_come_later() {
+                self.cache.wariness.raise(looks[0].plan.row.table.rows);
+            }
+        }
+        tables.sort_unstable();
+        tables.dedup();
+        let stand = !self.meanwhile(&tables).await?.has_changed;
+        if stand {
+            self.settle_searches();
+        }
+        Ok(stand)
+    }
+
+    async fn meanwhile(&mut self, tables: &[IndexId]) -> Result<Meanwhile> {
+        let mut meanwhile = self.kv.meanwhile(tables).await.sql()?;
+        let claimed = std::mem::take(&mut meanwhile.claimed);
+        self.state.searches.watched.as_ref().inspect(|it| it.excuse(claimed));
+        Ok(meanwhile)
+    }
+
     /// For a table that the transaction has just got to itself, and may now change in any way.
     pub(crate) async fn conclude_searches_of(&mut self, table: Oid) -> Result<()> {
-        self.validate_searches_of(|it| it == table).await?;
+        if self.state.searches.all.iter().any(|it| it.table == table) {
+            self.state.searches.is_settled = false;
+            self.validate_all_searches().await?;
+        }
         self.state.searches.all.retain(|search| search.table != table);
         Ok(())
     }
@@ -475,13 +602,17 @@ impl Context<'_> {
     pub(crate) async fn tend_searches(&mut self) -> Result<()> {
         self.validate_resumed_searches().await?;
         let is_new = |search: &&Arc<Search>| !search.progress.lock().is_guarded;
-        for search in Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned()) {
+        let new = Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned());
+        for search in &new {
             search.guard(self).await?;
-            search.progress.lock().is_guarded = true;
         }
-        if std::mem::take(&mut self.state.searches.has_read_on) && !self.state.searches.stand_alone
-        {
-            self.validate_searches_of(|_| true).await?;
+        let is_due = std::mem::take(&mut self.state.searches.has_read_on)
+            && !self.state.searches.stand_alone;
+        if is_due {
+            self.validate_all_searches().await?;
+        }
+        new.into_iter().for_each(|it| it.progress.lock().is_guarded = true);
+        if is_due {
             self.state.searches.drop_redundant();
         }
         Ok(())
@@ -489,18 +620,20 @@ impl Context<'_> {
 
     /// The last thing before a commit.
     pub(crate) async fn validate_searches(&mut self) -> Result<()> {
+        self.validate_resumed_searches().await?;
         if !self.state.searches.stand_alone {
             self.kv.complete_locks().await.sql()?;
-            return self.validate_searches_of(|_| true).await;
+            self.validate_all_searches().await?;
         }
-        self.validate_resumed_searches().await
+        Ok(())
     }
 
     /// What a search gives now must agree with what it gave before, even if it stands alone.
     async fn validate_resumed_searches(&mut self) -> Result<()> {
         let has_resumed = |it: &&Arc<Search>| std::mem::take(&mut it.progress.lock().has_resumed);
-        for search in Vec::from_iter(self.state.searches.all.iter().filter(has_resumed).cloned()) {
-            search.validate(self).await?;
+        if self.state.searches.all.iter().filter(has_resumed).count() > 0 {
+            self.state.searches.is_settled = false;
+            self.validate_all_searches().await?;
         }
         Ok(())
     }

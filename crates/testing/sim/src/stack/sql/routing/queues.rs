@@ -4,7 +4,9 @@ use futures::future::{join, join_all};
 use rookery_control::api::Cut;
 use rookery_layout::{Declaration, DeclaredPlacement, Slot};
 
-use super::{PARTITIONS, Story, ask, play};
+use tokio_postgres::Client;
+
+use super::{PARTITIONS, Story, ask, number, play};
 
 const SCRIPT: &str = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
     INSERT INTO t (bank) SELECT generate_series(1, 600)";
@@ -84,4 +86,91 @@ async fn late_job(it: Story) {
 #[test]
 fn a_worker_that_found_no_job_does_not_see_what_was_committed_along_with_one() {
     play(0, late_job);
+}
+
+#[test]
+fn rows_that_are_found_by_an_index_come_along_with_its_entries() {
+    play(0, |it| async move {
+        let script = format!(
+            "{SCRIPT}; ALTER TABLE t ADD due int; UPDATE t SET due = id; CREATE INDEX ON t (due)"
+        );
+        let (holder, worker) = (it.float(&script).await, it.connect().await);
+        let take = |count| format!("BEGIN; {}", take(count).replace("BY id", "BY due"));
+        assert_eq!(ask(&holder, &take(100)).await, ids(1..=100));
+        assert_eq!(ask(&worker, &format!("{}; ROLLBACK", take(10))).await, ids(101..=110));
+        let before = it.requests(&["rows", "location"]);
+        assert_eq!(ask(&worker, &take(10)).await, ids(101..=110));
+        let requests = it.requests(&["rows", "location"]) - before;
+        assert!(requests < 6 * PARTITIONS as u64, "{requests} requests to pass 100 rows");
+    });
+}
+
+/// A worker and a producer, once the worker is known to keep to itself.
+async fn batches(it: &Story, is_split: bool) -> (Client, Client) {
+    let script = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
+        CREATE TABLE flag (id int PRIMARY KEY, n int); INSERT INTO flag SELECT generate_series(1, 40), 0";
+    let worker = if is_split { it.float(script).await } else { it.connect().await };
+    if !is_split {
+        ask(&worker, script).await.unwrap();
+    }
+    for _ in 0..100 {
+        ask(&worker, &take(8)).await.unwrap();
+    }
+    (worker, it.connect().await)
+}
+
+#[test]
+fn a_batch_that_touches_nothing_of_a_producers_neither_holds_it_up_nor_fails() {
+    for is_split in [false, true] {
+        play(0, move |it| async move {
+            let (worker, producer) = batches(&it, is_split).await;
+            let add = |bank| format!("INSERT INTO t (bank) VALUES ({bank}) RETURNING id");
+            number(&producer, &add(0)).await;
+            for bank in 1..=20 {
+                let job = number(&worker, &format!("BEGIN; {}", take(8))).await;
+                let began = it.fleet.outside.now();
+                number(&producer, &add(bank)).await;
+                assert!((it.fleet.outside.now() - began).as_millis() < 250);
+                let finish = format!("DELETE FROM t WHERE id = {job}");
+                ask(&worker, &finish).await.unwrap();
+                ask(&worker, &format!("UPDATE flag SET n = 1 WHERE id = {bank}")).await.unwrap();
+                ask(&worker, "COMMIT").await.unwrap();
+            }
+        });
+    }
+}
+
+/// The worker has taken all jobs, and then does something that puts it after the one who added another.
+#[test]
+fn a_batch_that_must_come_after_a_producer_does_not_miss_its_job() {
+    const ADD: &str = "INSERT INTO t (bank) VALUES ($n)";
+    const READ: &str = "SELECT n FROM flag WHERE id = $n";
+    const WRITE: &str = "UPDATE flag SET n = n + 1 WHERE id = $n";
+    let cases: [(&[&str], &str); 5] = [
+        (&["BEGIN", READ, ADD, "COMMIT"], WRITE),
+        (&["BEGIN", WRITE, ADD, "COMMIT"], READ),
+        (&[ADD, WRITE], READ),
+        (
+            &["BEGIN", "INSERT INTO flag VALUES (-$n)", ADD, "COMMIT"],
+            "INSERT INTO flag VALUES (-$n)",
+        ),
+        (&[ADD], "SELECT count(*) FROM t"),
+    ];
+    for (is_split, (producing, working)) in
+        [false, true].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        play(0, move |it| async move {
+            let (worker, producer) = batches(&it, is_split).await;
+            for n in 1..=4 {
+                let fill = |sql: &str| sql.replace("$n", &n.to_string());
+                ask(&producer, &format!("DELETE FROM t; {}", fill(ADD))).await.unwrap();
+                number(&worker, &format!("BEGIN; {}", take(8))).await;
+                for sql in producing {
+                    ask(&producer, &fill(sql)).await.unwrap();
+                }
+                assert_eq!(ask(&worker, &fill(working)).await, Err("40001".into()), "{working}");
+                ask(&worker, "ROLLBACK").await.unwrap();
+            }
+        });
+    }
 }

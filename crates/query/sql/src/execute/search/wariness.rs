@@ -1,0 +1,34 @@
+//! Whether a table's producers should wait for its workers.
+//!
+//! They need not while its workers touch nothing that others have just touched. That is learned from the workers
+//! themselves, and until then they are taken to. No answer depends on it.
+
+use parking_lot::Mutex;
+use rookery_kv::IndexId;
+use rustc_hash::FxHashMap;
+
+/// For how many searches inserts wait: at first, and after one that would have needed it.
+const FIRST_SEARCHES: u16 = 16;
+const SEARCHES_AFTER_ALARM: u16 = 1024;
+const TABLES_MAX: usize = 1024;
+
+/// By the index that has each table's rows.
+#[derive(Default)]
+pub struct Wariness(Mutex<FxHashMap<IndexId, u16>>);
+
+impl Wariness {
+    /// For a search that begins.
+    pub(super) fn is_called_for(&self, rows: IndexId) -> bool {
+        let mut tables = self.0.lock();
+        if tables.len() >= TABLES_MAX {
+            tables.clear();
+        }
+        let left = rookery_budget::uncharged(|| *tables.entry(rows).or_insert(FIRST_SEARCHES));
+        tables.insert(rows, left.saturating_sub(1));
+        left > 0
+    }
+
+    pub(super) fn raise(&self, rows: IndexId) {
+        self.0.lock().entry(rows).and_modify(|it| *it = SEARCHES_AFTER_ALARM);
+    }
+}

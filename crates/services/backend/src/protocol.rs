@@ -22,7 +22,7 @@ use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
 use crate::settings::Settings;
 use crate::wire::{Column, Formats, Preface};
-use rookery_coordinator::Draws;
+use rookery_coordinator::{Draws, MadeRows};
 
 #[derive(Serialize, Deserialize)]
 pub struct Request<A> {
@@ -241,6 +241,8 @@ pub enum Work<'a> {
     Inherit(Box<Draws>),
     /// From format 6.
     ImportSnapshot(&'a str),
+    /// From format 12, and only in a [`ReplayedStep`].
+    Adopt(Box<MadeRows>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -388,6 +390,8 @@ pub enum Progress {
     Described(Description),
     /// Only builds of formats 6 and 7 send it, for a transaction that has written.
     Adrift(Box<(Progress, Draws)>),
+    /// From format 12, for one that is adrift though it has written. The gateway [takes that off](Reply::take_made_rows).
+    Made(Box<(Progress, MadeRows)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
 use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
-use rookery_coordinator::Begun;
+use rookery_coordinator::{Begun, MadeRows, Superseding};
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::panic::Panicked;
@@ -131,6 +131,9 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
+    /// Both last for one step: see [`crate::replay_log`].
+    pub made_rows: Option<Box<MadeRows>>,
+    pub superseding: Option<Superseding>,
 }
 
 pub(crate) struct Savepoint {
@@ -167,6 +170,7 @@ impl Open {
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
             && self.portals.is_empty()
+            && (self.made_rows.is_some() || !self.kv.has_writes())
             && self.kv.drift()
             && self.kv.scheduling.as_mut().is_none_or(|it| it.let_drift());
         if *is_relocatable { None } else { self.kv.pin_anchor() }
@@ -451,6 +455,7 @@ impl Backend {
             None => self.begin(advisory_locks, step, *began).await?,
         };
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
+        let (superseding, begins) = (open.superseding.take(), begins && !open.kv.has_writes());
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = open.kv.await_end();
@@ -481,6 +486,7 @@ impl Backend {
                 error = loss => return Err(resend::lost(error).into()),
             }
         };
+        drop(superseding);
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
         let result = settle(result, resent.is_some(), wire, finished_bytes)
             .map_err(|it| failure(it, true))?;
@@ -511,6 +517,8 @@ impl Backend {
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
                 reply.effects.holds_locks = advisory_locks.holds_any();
                 reply.effects.lingers = open.kv.is_split() && result.is_ok();
+                let made = open.made_rows.take().filter(|_| reply.effects.is_relocatable);
+                let result = result.map(|it| it.with_made_rows(made));
                 (reply.result, reply.effects.has_run_statement) = (result, open.has_run_statement);
                 Ok(open)
             }
@@ -594,6 +602,8 @@ impl Backend {
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Prolonged::new(),
+            made_rows: None,
+            superseding: None,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;

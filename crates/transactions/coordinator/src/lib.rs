@@ -51,6 +51,7 @@ pub use contention::{SerialLock, SerialReach};
 pub use export::{Export, Inventory};
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
+pub use route::made_rows::{MadeRows, Superseding};
 pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};
 pub use two_phase::deadlock::AdvisoryWaitEdge;

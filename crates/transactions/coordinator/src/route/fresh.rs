@@ -63,7 +63,7 @@ const SURVEY_WAIT_MAX: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct FreshKeys(FxHashMap<Vec<u8>, SmallVec<[Origin; 1]>>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     Chance,
     Sequence(Streak),
@@ -126,8 +126,8 @@ impl FreshKeys {
         self.0.get(key)?.iter().find_map(|it| it.streak())
     }
 
-    pub fn spend(&mut self, key: &[u8]) {
-        self.0.remove(key);
+    pub fn spend(&mut self, key: &[u8]) -> SmallVec<[Origin; 1]> {
+        self.0.remove(key).unwrap_or_default()
     }
 
     /// For when a statement's rows may have reached the client, who could use them elsewhere.

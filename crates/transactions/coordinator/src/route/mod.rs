@@ -5,6 +5,7 @@ pub mod fresh;
 pub mod glance;
 pub mod key_map;
 pub mod load;
+pub mod made_rows;
 pub mod merge;
 pub mod offers;
 pub mod parents;

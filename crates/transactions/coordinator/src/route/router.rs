@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Redirect;
 use crate::route::claims::Claims;
 use crate::route::fresh::{self, FreshKeys, Origin};
+use crate::route::made_rows::Made;
 use crate::route::merge::Merge;
 use crate::route::parents::Parents;
 use crate::route::prefetch::{Found, Prefetch, Wanted};
@@ -48,6 +49,7 @@ pub(crate) struct Router {
     pub new_keys: Vec<(IndexId, Key, PartitionId)>,
     /// It has inserted a row that goes [where it was made](rookery_layout::Placement::WhereMade).
     pub has_made_rows: bool,
+    pub made: Made,
 }
 
 /// A transaction would rather be anchored where its first row is, but for copies and rows that go where they are made.
@@ -191,7 +193,13 @@ impl Router {
         if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
             return Box::pin(self.claim(branches, lookup)).await;
         }
+        self.check_not_adopting()?;
         self.get(branches, lookup).await
+    }
+
+    /// MADE-4. To ask all partitions would be to wait for the transaction whose rows it adopts.
+    fn check_not_adopting(&self) -> kv::Result<()> {
+        if self.made.is_adopting { Err(kv::Error::StaleRead(None)) } else { Ok(()) }
     }
 
     /// Looks up a key that is probably new, at as few partitions as will prove that.
@@ -216,6 +224,7 @@ impl Router {
             self.fresh = Some((index, lookup.key.into_vec()));
             return Ok(None);
         }
+        self.check_not_adopting()?;
         let found = self.get(branches, lookup).await?;
         match streak {
             _ if found.is_some() || !inserts => {}
@@ -404,7 +413,7 @@ impl Router {
         // Another key may have been claimed since this one was.
         let may_be_fresh = is_fresh
             || self.vouchers.has(key) && self.layout.scheme.placement(index).can_be_parent();
-        self.vouchers.spend(key);
+        let origins = self.vouchers.spend(key);
         let is_mapped = branches.terms.site.ceilings.maps.has(index);
         let partitions = self.destination(branches, index, key, &row).await?;
         // A new key is no argument of its statement, but its family may be.
@@ -416,6 +425,13 @@ impl Router {
         }
         self.route_key(&partitions, index, key)?;
         self.prefetch.forget(index, key);
+        if self.mooring.is_open() && self.layout.scheme.goes_where_made(index) {
+            self.made.note(
+                index,
+                (key, &row),
+                if may_be_fresh { origins.into_vec() } else { Vec::new() },
+            );
+        }
         let op =
             Op::Insert { index, key: key.to_vec().into(), row: row.into(), is_fresh: may_be_fresh };
         post_each(branches, &partitions, op).await?;

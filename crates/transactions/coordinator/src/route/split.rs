@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
 use crate::route::fresh::{self, FreshKeys, Origin};
+use crate::route::made_rows::{self, MadeRows, Superseding};
 use crate::route::merge::Merge;
 use crate::route::offers::Wanted;
 use crate::route::router::{AnchorChoice, Router, lookup, post_each};
@@ -115,6 +116,7 @@ impl SplitTransaction {
             claims: Default::default(),
             new_keys: Vec::new(),
             has_made_rows: false,
+            made: Default::default(),
         };
         SplitTransaction {
             growth,
@@ -162,9 +164,29 @@ impl SplitTransaction {
         std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)
     }
 
-    /// Whether it has so far needed only to read copies, and so could as well be anchored anywhere.
+    /// Whether it has so far needed no partition in particular.
     pub fn is_unattached(&self) -> bool {
-        self.router.mooring.is_open() && !self.wrote
+        self.router.mooring.is_open()
+    }
+
+    pub async fn made_rows(&mut self) -> kv::Result<Option<MadeRows>> {
+        if self.coordinator.format() < Format::TWELVE || self.savepoints > 0 || self.id.is_some() {
+            return Ok(None);
+        }
+        let (mut branches, router) = self.enter().await?;
+        router.made_rows(&mut branches).await
+    }
+
+    pub fn begin_adoption(&mut self, made: &MadeRows) -> bool {
+        self.begin_statement();
+        self.set_lock_timeout(Some(made_rows::LOCK_WAIT_MAX));
+        self.router.begin_adoption(made)
+    }
+
+    pub async fn end_adoption(&mut self, made: &MadeRows) -> kv::Result<Option<Superseding>> {
+        self.router.made.is_adopting = false;
+        self.set_lock_timeout(None);
+        self.branches().await?.end_adoption(made).await
     }
 
     pub fn set_adrift(&mut self) {
@@ -379,6 +401,7 @@ impl SplitTransaction {
 
     async fn enter_to_write(&mut self) -> kv::Result<(MutexGuard<'_, Branches>, &mut Router)> {
         self.wrote = true;
+        self.router.made.writes += 1;
         self.router.merges.retain(|merge| merge.scan().sees == Sees::EarlierStatements);
         self.enter().await
     }
@@ -883,6 +906,7 @@ impl Transaction for SplitTransaction {
 
     fn discard(&mut self, index: IndexId) {
         self.wrote = true;
+        self.router.made.writes += 1;
         self.growth.free(index, self.site.size(index).bytes);
         self.unsent.push_back(Unsent::Discard(index));
     }

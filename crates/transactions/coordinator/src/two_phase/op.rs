@@ -120,6 +120,8 @@ pub(crate) enum Op {
     RenewWatch,
     /// A `Scan` or an `Evaluate` for SKIP LOCKED: see [`crate::route::offers`].
     Offer(offers::Wanted, Scan, Option<ByteBuf>),
+    /// MADE-5.
+    Supersede(GlobalTxnId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -378,6 +380,10 @@ impl Op {
             }
             Op::Watch(index, range) => Ok(Answer::Flag(at.watch(index, &range))),
             Op::Meanwhile(tables) => at.meanwhile(&tables).await.map(Answer::Meanwhile),
+            Op::Supersede(maker) => {
+                at.leader().supersede(maker);
+                Ok(Answer::Done)
+            }
             Op::RenewWatch => {
                 at.renew_watch();
                 Ok(Answer::Done)

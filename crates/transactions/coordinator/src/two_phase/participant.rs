@@ -105,6 +105,9 @@ pub(crate) enum Request {
     WaitedElsewhere(Vec<GlobalTxnId>, Duration),
     /// From format 12: the sender's clock. It is answered with this partition's.
     ExchangeClocks(Timestamp),
+    /// From format 12, to a transaction's anchor: MADE-3 and MADE-5.
+    HasLocks(GlobalTxnId),
+    Supersede(GlobalTxnId),
 }
 
 impl Request {
@@ -239,6 +242,13 @@ impl Services {
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::IsOpen(owner) => reply(Ok(is_open(owner))),
             Request::AreOpen(owners) => reply(Ok(Vec::from_iter(owners.into_iter().map(is_open)))),
+            Request::HasLocks(owner) => {
+                reply(leader.confirm().await.map(|()| leader.has_locks(owner)))
+            }
+            Request::Supersede(owner) => {
+                leader.supersede(owner);
+                reply(Ok(()))
+            }
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),

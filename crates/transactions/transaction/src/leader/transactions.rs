@@ -159,6 +159,20 @@ impl Leader {
         }
     }
 
+    /// Aborts a transaction that is anchored here, unless it has begun to commit.
+    pub fn supersede(&self, owner: GlobalTxnId) {
+        if let Ok(mut shared) = self.lock()
+            && shared.barriers.place_of(owner) == Some(false)
+        {
+            self.wound_locked(&mut shared, owner, kv::Error::LeaderLost);
+        }
+    }
+
+    /// Whether a transaction that writes is still running here.
+    pub fn has_locks(&self, owner: GlobalTxnId) -> bool {
+        self.lock().is_ok_and(|it| it.locks.is_writer(owner) && it.check_unwounded(owner).is_ok())
+    }
+
     pub(crate) fn wound_locked(&self, shared: &mut Shared, owner: GlobalTxnId, error: kv::Error) {
         if self.note_wound(shared, owner, error) {
             shared.locks.release(owner);

@@ -411,6 +411,10 @@ impl LockTable {
         Ok(())
     }
 
+    pub fn held_by(&self, owner: GlobalTxnId) -> &[LockRequest] {
+        self.holdings.get(&owner).map_or(&[], |it| &it.claims)
+    }
+
     pub fn holds(&self, owner: GlobalTxnId, claim: &LockRequest) -> bool {
         self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, claim))
     }

@@ -72,8 +72,7 @@ async fn headers(it: Story) {
     // Its leader may have changed, which skips values.
     ask(&client, "SELECT setval('posting_id_seq', 399)").await.unwrap();
     post(&client, 400..420).await;
-    let crossing = it.crossing(post(&client, 420..460)).await;
-    assert!(crossing > 0.0 && crossing < 1.0, "{crossing} cross");
+    assert_eq!(it.crossing(post(&client, 420..460)).await, 0.0);
     // It sees its own header, and does not wait for that.
     for turn in 460..468 {
         assert_eq!(number(&client, HEADER).await, turn);
@@ -105,4 +104,119 @@ async fn headers(it: Story) {
 #[test]
 fn a_header_is_committed_as_its_client_was_told_wherever_its_entries_are() {
     super::seeds(1).for_each(|seed| play(seed, headers));
+}
+
+/// A database whose headers have this key, and a client whose gateway knows where accounts are.
+async fn trained(it: &Story, key: &str) -> Client {
+    let client = it.connect().await;
+    let script = format!(
+        "CREATE TABLE account (id int PRIMARY KEY, coins int DEFAULT 0);
+        CREATE TABLE posting (id {key} PRIMARY KEY, turn int);
+        CREATE TABLE entry (id serial PRIMARY KEY, posting {} REFERENCES posting, account int REFERENCES account);
+        CREATE INDEX ON posting (turn);
+        INSERT INTO account SELECT generate_series(1000, 1039)",
+        key.replace("serial", "int").split(' ').next().unwrap()
+    );
+    ask(&client, &script).await.unwrap();
+    post_by_id(&client, 1..400).await;
+    it.split(Cut::Workload).await;
+    post_by_id(&client, 400..440).await;
+    client
+}
+
+async fn begin_posting(client: &Client, turn: i64) -> String {
+    let header = format!("BEGIN; INSERT INTO posting (turn) VALUES ({turn}) RETURNING id");
+    ask(client, &header).await.unwrap().remove(0)
+}
+
+async fn post_by_id(client: &Client, turns: std::ops::Range<i64>) {
+    for turn in turns {
+        let (id, account) = (begin_posting(client, turn).await, 1000 + turn * 7 % 40);
+        number(client, &pay(turn, "coins + 1")).await;
+        let entry =
+            format!("INSERT INTO entry (posting, account) VALUES ('{id}', {account}); COMMIT");
+        ask(client, &entry).await.unwrap();
+    }
+}
+
+const KEYS: [&str; 2] = ["serial", "uuid DEFAULT gen_random_uuid()"];
+
+#[test]
+fn a_header_that_has_moved_is_stored_once_and_keeps_its_key_to_itself() {
+    for key in KEYS {
+        play(0, move |it| async move {
+            let (client, rival) = (trained(&it, key).await, it.connect().await);
+            assert_eq!(it.crossing(post_by_id(&client, 440..480)).await, 0.0);
+            // The rival comes before the header has moved, and after.
+            for turn in 480..496 {
+                let id = begin_posting(&client, turn).await;
+                let take = async {
+                    it.wait(turn as u64 % 2 * 200).await;
+                    ask(&rival, &format!("INSERT INTO posting VALUES ('{id}', -1)")).await
+                };
+                let go_on = async {
+                    it.wait(100).await;
+                    number(&client, &pay(turn, "coins + 1")).await;
+                    it.wait(300).await;
+                    ask(&client, "COMMIT").await
+                };
+                assert_eq!(join(take, go_on).await, (Err("23505".into()), Ok(Vec::new())));
+            }
+            for turn in 500..508 {
+                begin_posting(&client, turn).await;
+                ask(&client, "SAVEPOINT s").await.unwrap();
+                number(&client, &pay(turn, "coins + 1")).await;
+                ask(&client, "ROLLBACK TO s").await.unwrap();
+                ask(&client, if turn % 2 == 0 { "COMMIT" } else { "ROLLBACK" }).await.unwrap();
+            }
+            for count in
+                ["count(*) FROM posting", "count(DISTINCT turn) FROM posting WHERE turn > 0"]
+            {
+                assert_eq!(number(&client, &format!("SELECT {count}")).await, 495 + 4);
+            }
+            assert_eq!(number(&client, "SELECT sum(coins) FROM account").await, 495);
+        });
+    }
+}
+
+#[test]
+fn a_change_of_the_schema_waits_for_a_header_wherever_that_goes() {
+    play(0, |it| async move {
+        let (client, other) = (trained(&it, KEYS[0]).await, it.connect().await);
+        for turn in 440..448 {
+            begin_posting(&client, turn).await;
+            let add = format!(
+                "ALTER TABLE posting ADD c{turn} int DEFAULT random(); CREATE INDEX ON posting (turn, c{turn})"
+            );
+            let go_on = async {
+                it.wait(100).await;
+                number(&client, &pay(turn, "coins + 1")).await;
+                ask(&client, "COMMIT").await.unwrap();
+            };
+            join(ask(&other, &add), go_on).await.0.unwrap();
+            let filled = format!("SELECT count(c{turn}) FROM posting WHERE turn = {turn}");
+            assert_eq!(number(&client, &filled).await, 1);
+        }
+    });
+}
+
+/// The other has the account, and waits for the header where that was made.
+#[test]
+fn a_header_that_was_left_behind_holds_nobody_up() {
+    play(0, |it| async move {
+        let (client, other) = (trained(&it, KEYS[0]).await, it.connect().await);
+        for turn in 440..448 {
+            number(&other, &format!("BEGIN; {}", pay(turn, "coins + 1"))).await;
+            begin_posting(&client, turn).await;
+            let began = it.fleet.outside.now();
+            let counting = ask(&other, "SELECT count(*) FROM posting; COMMIT");
+            let go_on = async {
+                it.wait(100).await;
+                ask(&client, &format!("{}; COMMIT", pay(turn, "coins + 1"))).await
+            };
+            let (counted, paid) = join(counting, go_on).await;
+            assert!(counted.is_ok() && paid.is_ok(), "{counted:?} {paid:?}");
+            assert!((it.fleet.outside.now() - began).as_secs() < 3);
+        }
+    });
 }

@@ -442,7 +442,8 @@ impl RemoteTransaction {
     fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
         let hint = reply.effects.hint.take().map(|it| *it);
         if let Work::Execute(query, _) = step.last_begun(reply)
-            && (hint.is_some() || matches!(reply.fate, TxnOutcome::Elsewhere(_)))
+            && (hint.is_some()
+                || matches!(reply.fate, TxnOutcome::Elsewhere(it) if it != self.anchor))
             && let Some((row, partition)) =
                 self.gateway.route_cache.correct(self.tenant.account.tenant, query, hint)
         {

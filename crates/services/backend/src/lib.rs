@@ -31,6 +31,7 @@ mod cutting;
 mod declared;
 pub mod hint;
 mod leftovers;
+mod local_views;
 pub mod logins;
 mod open_txns;
 mod owners;

@@ -22,6 +22,7 @@ use crate::Backend;
 use crate::advisory::{AdvisoryLocks, Freeing, Prolonged};
 use crate::consent::Consent;
 use crate::contention::Predictor;
+use crate::local_views::LocalViews;
 use crate::owners::Listed;
 use crate::protocol::{
     Effects, Need, PortalId, Progress, Reply, Step, StepId, Then, TxnOutcome, Work, withdrawn,
@@ -97,6 +98,7 @@ impl Draft {
 pub(crate) struct Attachment {
     pub cache: sql::Cache,
     pub predictor: Arc<Predictor>,
+    pub local_views: LocalViews,
     /// One is running, or has failed and is not to be tried again for now.
     pub has_chore: std::sync::atomic::AtomicBool,
 }
@@ -134,6 +136,8 @@ pub(crate) struct Open {
     /// Both last for one step: see [`crate::replay_log`].
     pub made_rows: Option<Box<MadeRows>>,
     pub superseding: Option<Superseding>,
+    /// The statement that may be reading only its anchor's view.
+    pub viewing: Option<kv::QueryId>,
 }
 
 pub(crate) struct Savepoint {
@@ -159,6 +163,13 @@ impl Open {
         }
     }
 
+    fn conclude_reply(&mut self, reply: &mut Reply, result: Result<Progress>) {
+        reply.effects.lingers = self.kv.is_split() && result.is_ok();
+        reply.effects.has_run_statement = self.has_run_statement;
+        let made = self.made_rows.take().filter(|_| reply.effects.is_relocatable);
+        reply.result = result.map(|it| it.with_made_rows(made));
+    }
+
     /// After a step that `is_relocatable` unless this finds otherwise. Returns the
     /// partition that the transaction has failed for want of.
     pub fn pin_anchor(
@@ -166,6 +177,8 @@ impl Open {
         result: &Result<Progress>,
         is_relocatable: &mut bool,
     ) -> Option<PartitionId> {
+        self.superseding = None;
+        self.judge_local_view(matches!(result, Ok(Progress::Done { .. }) | Err(_)));
         *is_relocatable = *is_relocatable
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
@@ -455,7 +468,7 @@ impl Backend {
             None => self.begin(advisory_locks, step, *began).await?,
         };
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
-        let (superseding, begins) = (open.superseding.take(), begins && !open.kv.has_writes());
+        let begins = begins && !open.kv.has_writes();
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = open.kv.await_end();
@@ -486,7 +499,6 @@ impl Backend {
                 error = loss => return Err(resend::lost(error).into()),
             }
         };
-        drop(superseding);
         let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
         let result = settle(result, resent.is_some(), wire, finished_bytes)
             .map_err(|it| failure(it, true))?;
@@ -516,10 +528,7 @@ impl Backend {
                 }
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
                 reply.effects.holds_locks = advisory_locks.holds_any();
-                reply.effects.lingers = open.kv.is_split() && result.is_ok();
-                let made = open.made_rows.take().filter(|_| reply.effects.is_relocatable);
-                let result = result.map(|it| it.with_made_rows(made));
-                (reply.result, reply.effects.has_run_statement) = (result, open.has_run_statement);
+                open.conclude_reply(reply, result);
                 Ok(open)
             }
         }
@@ -604,6 +613,7 @@ impl Backend {
             prolonged: Prolonged::new(),
             made_rows: None,
             superseding: None,
+            viewing: None,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;

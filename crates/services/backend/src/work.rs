@@ -325,7 +325,7 @@ impl Worker<'_, '_, '_> {
                 .with_hint("Declare the functions STABLE if they write nothing, or the cursor without these options."));
         }
         if self.begins && lone && prepared.is_pure_read() {
-            self.open.kv.declare_read_only();
+            self.open.begin_lone_query(prepared.id());
         }
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
             Box::pin(self.finish_portals(Some(&prepared))).await?;

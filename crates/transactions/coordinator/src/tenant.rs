@@ -294,6 +294,18 @@ impl TenantTransaction {
         }
     }
 
+    /// Has a lone query of a split tenant take no locks, if it could still begin again. It must then be judged before it is answered.
+    pub fn read_local_view(&mut self) {
+        if let Kind::Split(split) = &mut self.kind {
+            split.read_local_view();
+        }
+    }
+
+    /// Says whether its view stands, if it has one. If not, [`TenantTransaction::pin_anchor`] has it begin again here, which it does with locks.
+    pub fn judge_local_view(&mut self, is_done: bool) -> Option<bool> {
+        if let Kind::Split(split) = &mut self.kind { split.judge_local_view(is_done) } else { None }
+    }
+
     /// Has one that is read-only, and has read nothing, read an exported snapshot. Says whether that is still there.
     pub async fn import_snapshot(&mut self, id: u128) -> kv::Result<bool> {
         self.declare_read_only();

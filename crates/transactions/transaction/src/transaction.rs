@@ -79,6 +79,7 @@ pub struct LocalTransaction {
     anchor_guard: Option<AnchorGuard>,
     /// Whether it is one part of a transaction across partitions.
     enlisted: bool,
+    commits_alone: bool,
     /// The layout that it was begun for, if it has no anchorage here to keep that from changing.
     pub(crate) layout_version: Option<LayoutVersion>,
     /// The view that it will keep if the snapshot now being taken succeeds.
@@ -179,6 +180,7 @@ impl LocalTransaction {
             owner,
             anchor_guard: None,
             enlisted: false,
+            commits_alone: false,
             layout_version: None,
             candidate: None,
             account,
@@ -264,6 +266,38 @@ impl LocalTransaction {
         if self.reads_one_view() {
             self.anchor_guard = None;
         }
+    }
+
+    /// For the anchor's part of one that has read nothing, and will not write: see [`crate::reading::local_view`].
+    /// Returns the catalog's version in that view, if it now reads it.
+    pub fn read_local_view(&mut self) -> Option<SchemaVersion> {
+        let leader = self.leader.clone();
+        let mut shared = leader.lock().ok()?;
+        let is_fresh = matches!(self.mode, Mode::Reading)
+            && shared.locks.held_by(self.owner).is_empty()
+            && shared.barriers.place_of(self.owner) == Some(false);
+        // LOCAL-3.
+        if !is_fresh || !shared.captures.is_empty() {
+            return None;
+        }
+        let view = self.current_view(&mut shared);
+        self.mode =
+            Mode::GaveWay(RetainedSnapshot { view, reads: Vec::new(), other_statement: None });
+        shared.readers.viewers.insert(self.owner);
+        shared.locks.watch_crossers(self.owner);
+        Some(self.state.schema)
+    }
+
+    /// LOCAL-2, once it has read all.
+    pub fn local_view_stands(&self) -> bool {
+        let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &self.mode else { return false };
+        let partition = self.leader.partition();
+        self.leader.lock().is_ok_and(|it| it.local_view_stands(partition, self.owner, reads))
+    }
+
+    /// LOCAL-2, for the anchor's part of one that is about to commit, and has no other.
+    pub fn note_commit_is_alone(&mut self) {
+        self.commits_alone = true;
     }
 
     /// Notes the present view, while every gate is closed.
@@ -545,6 +579,9 @@ impl LocalTransaction {
             let shared = self.leader.lock_to_log(self.owner)?;
             let has_passed = !has_gate || shared.barriers.is_inside(self.owner);
             let mut shared = uphold(shared, has_passed, "H4: a commit has not passed the gate");
+            if self.commits_alone {
+                shared.transactions.open.entry(self.owner).and_modify(|it| it.commits_alone = true);
+            }
             let lends = plain && entry.len() <= LENDER_BYTES_MAX && has_gate;
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let sequel = OnApply::Committed(holds, self.anchor_guard.take_if(|_| has_gate));

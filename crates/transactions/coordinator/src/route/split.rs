@@ -25,7 +25,7 @@ use crate::route::offers::Wanted;
 use crate::route::router::{AnchorChoice, Router, lookup, post_each};
 use crate::sequence::Spares;
 use crate::size::Growth;
-use crate::two_phase::branches::{Branches, Mode};
+use crate::two_phase::branches::{Branches, LocalView, Mode};
 use crate::two_phase::op::{Answer, Lookup, Mark, Op};
 use crate::two_phase::participant::Request;
 use crate::two_phase::site::CoordinatorState;
@@ -56,6 +56,8 @@ pub(crate) struct SplitTransaction {
     pub owner: GlobalTxnId,
     pub wrote: bool,
     pub read_only: bool,
+    /// It has yet to be judged.
+    has_local_view: bool,
     pub session_has_waited: bool,
 }
 
@@ -136,6 +138,7 @@ impl SplitTransaction {
             id: None,
             wrote: false,
             read_only: false,
+            has_local_view: false,
             session_has_waited: false,
         }
     }
@@ -143,6 +146,26 @@ impl SplitTransaction {
     pub fn declare_read_only(&mut self) {
         self.read_only = true;
         self.site.leader.end_youth(self.owner);
+    }
+
+    pub fn read_local_view(&mut self) {
+        self.has_local_view = self.router.mooring == AnchorChoice::Loose
+            && self.cell.branches.try_lock().is_ok_and(|mut it| it.read_local_view());
+    }
+
+    /// See [`crate::TenantTransaction::judge_local_view`].
+    pub fn judge_local_view(&mut self, is_done: bool) -> Option<bool> {
+        let is_sent_on = matches!(self.router.mooring, AnchorChoice::BetterAt(_));
+        if !std::mem::take(&mut self.has_local_view) || is_sent_on {
+            return None;
+        }
+        let stands = self.cell.branches.try_lock().is_ok_and(|mut it| {
+            let is_enough = is_done && it.local_view == Some(LocalView::Enough);
+            is_enough && it.here().is_ok_and(|here| here.local_view_stands())
+        });
+        self.router.mooring =
+            if stands { AnchorChoice::Fast } else { AnchorChoice::BetterAt(self.router.anchor) };
+        Some(stands)
     }
 
     pub fn report_idle(&self) {
@@ -376,6 +399,7 @@ impl SplitTransaction {
         if self.growth.take_disk_check(true) {
             Box::pin(self.branches().await?.check_disks(true)).await?;
         }
+        assert!(!self.has_local_view, "LOCAL-2: a view has not been judged");
         self.branches().await?.ready_to_commit(receipt).await
     }
 

@@ -55,6 +55,8 @@ pub(crate) struct Branches {
     pub tally: Tally,
     /// Set when the members may no longer agree on what the transaction has done.
     pub doom: Option<kv::Error>,
+    /// Its snapshot is only its anchor's view (LOCAL-1).
+    pub local_view: Option<LocalView>,
     /// MADE-5. The transaction whose rows it has adopted.
     pub superseded: Option<GlobalTxnId>,
 }
@@ -64,6 +66,13 @@ pub(crate) enum Mode {
     Reading,
     Writing,
     Snapshot,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LocalView {
+    Enough,
+    /// It has needed another partition.
+    TooSmall,
 }
 
 impl Branch {
@@ -102,6 +111,7 @@ impl Branches {
             interrupted: false,
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
+            local_view: None,
             superseded: None,
         })
     }
@@ -112,6 +122,15 @@ impl Branches {
 
     pub fn check(&self) -> kv::Result<()> {
         self.doom.clone().map_or(Ok(()), Err)
+    }
+
+    /// LOCAL-1.
+    fn check_within_view(&mut self, partition: PartitionId) -> kv::Result<()> {
+        if self.local_view.is_none() || partition == self.anchor() {
+            return Ok(());
+        }
+        self.local_view = Some(LocalView::TooSmall);
+        Err(kv::Error::StaleLayout)
     }
 
     /// The anchor's own part, for what needs no other and makes the transaction depend on none.
@@ -254,6 +273,7 @@ impl Branches {
 
     async fn attempt_one(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
         self.check()?;
+        self.check_within_view(partition)?;
         self.member(partition);
         let began = self.time_update_lock(&op);
         let member = self.members.get_mut(&partition).expect("it was just made");
@@ -350,6 +370,7 @@ impl Branches {
         assert!(ops.is_sorted_by(|one, next| one.0 < next.0));
         let asked: Owners = ops.iter().map(|it| it.0).collect();
         for &partition in &asked {
+            self.check_within_view(partition)?;
             self.member(partition);
         }
         // What is left behind if this future is dropped.
@@ -474,7 +495,8 @@ impl Branches {
     /// partition asks it once, and one that only writes at a partition never does.
     pub async fn confirm(&mut self) -> kv::Result<()> {
         self.recover().await?;
-        let locking = self.mode != Mode::Snapshot;
+        // A snapshot of all partitions has confirmed their leaders.
+        let locking = self.mode != Mode::Snapshot || self.local_view.is_some();
         let ops = self.members.iter().filter_map(|(&partition, member)| {
             if if locking { member.read && !member.confirmed } else { self.has_kept_locks } {
                 return Some((partition, Op::Reconfirm));

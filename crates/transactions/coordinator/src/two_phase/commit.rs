@@ -88,6 +88,9 @@ impl Branches {
             self.terms.site.leader.count(ready.tally());
             return Ok(());
         }
+        if self.members.iter().all(|(&it, member)| it == anchor || !member.touched) {
+            self.here()?.note_commit_is_alone();
+        }
         if self.mode == Mode::Writing {
             let timestamp = timestamp_of(&ready);
             let read =

@@ -8,8 +8,8 @@
 //! 2. *Seal*, which waits for the commits that may have an earlier timestamp.
 //! 3. *Complete*, which lays those over the view of round 1, and proves that the one true leader has.
 //!
-//! Even a reader that has touched only one partition takes them all. It may go on to any, and could
-//! then only be aborted, since no earlier rows are kept.
+//! Even a reader that has touched only one partition takes them all. It may go on to any, and could then only be
+//! aborted. A lone query can begin again unnoticed, and so [reads its anchor's view](Branches::read_local_view).
 //!
 //! Most readers end sooner than those rounds would. So a young one first gets a *grace*, as long as the last
 //! snapshot took. As in the ski rental problem, the writer then waits at most twice as long as it had to.
@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::Coordinator;
-use crate::two_phase::branches::{Branches, Mode};
+use crate::two_phase::branches::{Branches, LocalView, Mode};
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::participant::Notice;
 
@@ -219,6 +219,19 @@ impl Branches {
             self.note_views_behind_gates().await?;
         }
         self.keep_noted_views().await
+    }
+
+    /// For one that has read nothing, and can begin again. Says whether it now reads only its anchor's view.
+    pub fn read_local_view(&mut self) -> bool {
+        let may = self.mode == Mode::Reading && self.members.len() == 1;
+        let Some(schema) = self.here().ok().filter(|_| may).and_then(|it| it.read_local_view())
+        else {
+            return false;
+        };
+        *self.signals.schema.lock() = Some(schema);
+        (self.mode, self.local_view) = (Mode::Snapshot, Some(LocalView::Enough));
+        self.anchor_guard.iter().for_each(|anchor_guard| anchor_guard.leave());
+        true
     }
 
     /// See [`kv::Transaction::export_snapshot`].

@@ -209,6 +209,9 @@ impl Leader {
 
     pub(crate) fn let_go(&self, shared: &mut Shared, hold @ Hold { owner, .. }: Hold) {
         assert!(!shared.is_in_doubt(owner), "COMMIT-4: locks are freed before the decision");
+        if shared.locks.are_crossers_watched() && shared.may_commit_across(self.partition, owner) {
+            shared.locks.list_as_freed_by_a_crosser(owner);
+        }
         shared.transactions.remove(hold);
         shared.waiting.remove(&owner);
         shared.readers.remove(owner);

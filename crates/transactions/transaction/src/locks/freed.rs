@@ -2,6 +2,7 @@
 //!
 //! A transaction none of whose locks conflicts with those could have held them all ever since. So it may take
 //! its place in the serial order at the beginning of its watch. SKIP LOCKED uses that (`sql::execute::search`).
+//! A second list has only the locks of commits across partitions, for those who read a `local_view`.
 //!
 //! FREED-1. A lock is listed when it is freed, and before that if it is lent.
 //! FREED-2. Nothing is kept while nobody watches. A watch that has lasted for too many locks knows nothing.
@@ -10,9 +11,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Meanwhile};
 
-use super::{CLAIMS_SEARCHED_MAX, GlobalTxnId, LockRequest, LockTable};
+use super::{CLAIMS_SEARCHED_MAX, GlobalTxnId, Holdings, LockRequest, LockTable};
 
 const FREED_MAX: usize = 1 << 15;
+/// The leader's mutex is held meanwhile.
+const COMPARISONS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Freed {
@@ -43,16 +46,26 @@ impl Freed {
             }
         }
     }
-}
 
-impl LockTable {
-    /// FREED-1. Of one that has very many, whole indexes are listed.
-    pub(super) fn list_as_freed(&mut self, owner: GlobalTxnId) {
-        let Freed { locks, count, watches } = &mut self.freed;
-        let Some(holdings) = self.holdings.get(&owner).filter(|_| !watches.is_empty()) else {
-            return;
-        };
-        let before = locks.len();
+    /// An earlier watch goes on.
+    fn watch(&mut self, owner: GlobalTxnId) {
+        self.watches
+            .entry(owner)
+            .or_insert(Watch { since: Some(self.count), asked_at: self.count });
+    }
+
+    fn since_watch(
+        &self,
+        owner: GlobalTxnId,
+    ) -> Option<impl Iterator<Item = &LockRequest> + Clone> {
+        let skipped = self.watches.get(&owner)?.since?.checked_sub(self.first())?;
+        Some(self.locks.range(skipped as usize..))
+    }
+
+    /// Of one that has very many, whole indexes are listed.
+    fn list(&mut self, holdings: &Holdings) {
+        let before = self.locks.len() as u64;
+        let locks = &mut self.locks;
         if holdings.claims.len() <= CLAIMS_SEARCHED_MAX {
             locks.extend(holdings.claims.iter().cloned());
         } else {
@@ -61,14 +74,41 @@ impl LockTable {
                 LockRequest::range(index, KeyRange::ALL, access)
             }));
         }
-        *count += (locks.len() - before) as u64;
+        self.count += locks.len() as u64 - before;
         locks.drain(..locks.len().saturating_sub(FREED_MAX));
     }
+}
 
-    /// An earlier watch goes on.
+impl LockTable {
+    /// FREED-1.
+    pub(super) fn list_as_freed(&mut self, owner: GlobalTxnId) {
+        if !self.freed.watches.is_empty() {
+            self.holdings.get(&owner).inspect(|it| self.freed.list(it));
+        }
+    }
+
+    pub fn watch_crossers(&mut self, owner: GlobalTxnId) {
+        self.freed_by_crossers.watch(owner);
+    }
+
+    pub fn are_crossers_watched(&self) -> bool {
+        !self.freed_by_crossers.watches.is_empty()
+    }
+
+    pub fn list_as_freed_by_a_crosser(&mut self, owner: GlobalTxnId) {
+        self.holdings.get(&owner).inspect(|it| self.freed_by_crossers.list(it));
+    }
+
+    /// Whether a lock that conflicts with one of `reads` may have been, since `owner` began to watch.
+    pub fn was_freed_by_a_crosser(&self, owner: GlobalTxnId, reads: &[LockRequest]) -> bool {
+        let Some(freed) = self.freed_by_crossers.since_watch(owner) else { return true };
+        let mut writes = freed.filter(|it| !it.access.writes().is_empty());
+        writes.clone().count() * reads.len() > COMPARISONS_MAX
+            || writes.any(|write| reads.iter().any(|read| read.conflicts_with(write)))
+    }
+
     pub fn watch(&mut self, owner: GlobalTxnId) {
-        let now = self.freed.count;
-        self.freed.watches.entry(owner).or_insert(Watch { since: Some(now), asked_at: now });
+        self.freed.watch(owner);
     }
 
     /// See [`rookery_kv::Transaction::renew_watch`].
@@ -78,13 +118,10 @@ impl LockTable {
 
     /// See [`rookery_kv::Transaction::meanwhile`]. It does not know of commits that have yet to free their locks.
     pub fn meanwhile(&mut self, owner: GlobalTxnId, tables: &[IndexId]) -> Meanwhile {
-        let (first, asked_at) = (self.freed.first(), self.freed.count);
+        let asked_at = self.freed.count;
         let watch = self.freed.watches.entry(owner).or_insert(Watch { since: None, asked_at });
         watch.asked_at = asked_at;
-        let Some(skipped) = watch.since.and_then(|it| it.checked_sub(first)) else {
-            return Meanwhile::UNKNOWN;
-        };
-        let mut freed = self.freed.locks.range(skipped as usize..);
+        let Some(mut freed) = self.freed.since_watch(owner) else { return Meanwhile::UNKNOWN };
         let classes = self.holdings.get(&owner).map_or(&[][..], |it| &it.weights);
         let conflicts = |other: &LockRequest| {
             let may_conflict = |&((index, writes), _): &_| {

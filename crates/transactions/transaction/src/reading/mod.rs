@@ -3,6 +3,7 @@
 pub mod ahead;
 pub mod exported;
 pub mod get_many;
+pub mod local_view;
 pub mod old_views;
 pub mod preload;
 pub mod read;

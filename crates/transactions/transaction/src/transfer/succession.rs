@@ -57,6 +57,8 @@ pub(crate) struct OpenPart {
     pub tenant: Option<(Account, LayoutVersion)>,
     /// Its commit or its prepare is in the log.
     pub is_logged: bool,
+    /// LOCAL-2. Its commit involves no other partition.
+    pub commits_alone: bool,
     /// It has drawn its id at another partition, and will log its commit here even if it writes nothing.
     pub has_id_elsewhere: bool,
     /// STAND-IN-1, if it is a stand-in.

@@ -8,6 +8,7 @@ mod couriers;
 mod depot;
 mod fences;
 mod keys;
+mod local_views;
 mod made_rows;
 mod migrations;
 mod queues;

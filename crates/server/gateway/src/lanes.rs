@@ -127,6 +127,7 @@ pub fn seems_to_write(work: &Work<'_>) -> bool {
         | Work::Continue
         | Work::ImportSnapshot(_) => false,
         Work::Inherit(_)
+        | Work::Adopt(_)
         | Work::Copy { .. }
         | Work::ClaimIdempotencyKey(_)
         | Work::DdlContinuation(..) => true,

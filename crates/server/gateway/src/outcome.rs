@@ -297,10 +297,7 @@ impl RemoteTransaction {
             if let Some(id) = step.work.snapshot_to_import().filter(|_| !self.holds_locks()) {
                 Box::pin(self.find_exporter(id)).await;
             }
-        } else if (partition != self.anchor || is_guess && !self.is_adrift_with_rows)
-            && !is_sent_once
-        {
-            // Even where it is already, since only a beginning can be sent on to the right place.
+        } else if self.may_shift(partition, is_guess) && !is_sent_once {
             let shift = self.shift(partition, step, ending, watch, client.as_deref_mut());
             if let Some(reply) = Box::pin(shift).await? {
                 return Ok(reply);
@@ -386,6 +383,11 @@ impl RemoteTransaction {
         let layout = self.gateway.route_cache.layout(self.tenant.account.tenant);
         let mut serving = layout.iter().flat_map(|it| it.partitions());
         serving.find(is_led_here).unwrap_or(self.anchor)
+    }
+
+    /// Even to where it is already, since only a beginning can be sent on to the right place. Rows cannot be adopted there.
+    fn may_shift(&self, partition: PartitionId, is_guess: bool) -> bool {
+        partition != self.anchor || is_guess && !self.is_adrift_with_rows
     }
 
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to

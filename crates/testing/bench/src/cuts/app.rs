@@ -38,6 +38,11 @@ pub trait App: Send + Sync + 'static {
 
     fn adds_row(request: &Self::Request) -> bool;
 
+    /// It needs no BEGIN.
+    fn is_lone_query(_request: &Self::Request) -> bool {
+        false
+    }
+
     /// What comes between BEGIN and COMMIT.
     fn transact(
         &self,
@@ -166,6 +171,9 @@ impl<A: App> driver::Client for User<A> {
         };
         let (rows, mut commit_sent) = (A::adds_row(request).into(), false);
         let transaction = async {
+            if A::is_lone_query(request) {
+                return app.transact(&mut sql, request).await;
+            }
             sql.client.batch_execute("BEGIN").await?;
             let made = app.transact(&mut sql, request).await?;
             commit_sent = true;

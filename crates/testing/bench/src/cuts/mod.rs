@@ -6,13 +6,19 @@
 //!
 //! With rivals there are three such tenants on the same nodes, and they take each step in turn. Short
 //! stretches then meet the same weather on a machine that does other work too.
+//!
+//! *The reference* is what sharding by hand would give: each node leads a separate tenant with its share of the
+//! groups, and nothing crosses. Clients come to any node, as those of a split tenant do.
 
 mod app;
 mod bank;
+mod clinics;
 mod documents;
 mod market;
+mod outbox;
 mod postings;
 mod stretch;
+mod tills;
 mod tracker;
 mod workload;
 
@@ -21,10 +27,12 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use futures::future::try_join_all;
 use serde::Serialize;
 
 use self::stretch::{Gauge, HEADING, Stretch};
 use self::workload::{Kind, Workload};
+use crate::database::Database;
 use crate::driver::Load;
 use crate::local::{LocalCluster, Status};
 use crate::report;
@@ -32,6 +40,7 @@ use crate::round_trip::RoundTrip;
 use crate::tpcc::Scale;
 
 const SIZE_BYTES: u64 = 2_000_000_000;
+const MOVE_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -48,6 +57,9 @@ pub struct Options {
     /// Also run a tenant that is split by hash instead, and one that is never split.
     #[arg(long)]
     rivals: bool,
+    /// Run the reference instead: a separate tenant on each node, all at once.
+    #[arg(long, conflicts_with = "rivals")]
+    reference: bool,
     /// The rate that the tenant declares.
     #[arg(long, default_value_t = 20_000)]
     tps: u32,
@@ -120,12 +132,16 @@ pub async fn run(options: Options) -> Result<Report> {
     let (status, number) = (options.round_trip.impose_on(cluster).await?, rand::random::<u16>());
     let roles = [("cut", Role::AsTold), ("hash", Role::Hashed), ("whole", Role::Unsplit)];
     let (mut tenants, mut report) = (Vec::new(), Report::default());
-    for &(name, role) in &roles[..if options.rivals { roles.len() } else { 1 }] {
+    for &(name, role) in
+        &roles[..if options.rivals { roles.len() } else { usize::from(!options.reference) }]
+    {
         let name = format!("{name}-{number:04x}");
         let database = status.api().create(&name, SIZE_BYTES, options.tps)?;
-        let size = (options.groups, options.scale);
-        let workload = Workload::load(options.workload, database, size, *seed).await?;
+        let workload = options.load(database, 1).await?;
         tenants.push(Tenant { name, role, workload, after: Vec::new() });
+    }
+    if options.reference {
+        tenants = options.reference_tenants(&status, number).await?;
     }
     let (mut clients, mut rate, mut warmup_seconds) = (*clients, *rate, 0);
     for (&step, seed) in steps.iter().zip(seed << 16..) {
@@ -136,6 +152,15 @@ pub async fn run(options: Options) -> Result<Report> {
             _ => {}
         }
         let load = Load { clients, seconds: 0, warmup_seconds, rate, seed };
+        if options.reference {
+            let share = |all: u32| all.div_ceil(tenants.len() as u32);
+            let load = Load { clients: share(clients), rate: rate.map(share), ..load };
+            let each =
+                try_join_all(tenants.iter_mut().map(|it| it.take(step, (cluster, &status), load)));
+            let all = Stretch::together(each.await?.into_iter().flatten().collect());
+            report.stretches.extend(all.inspect(|stretch| eprint!("{stretch}")));
+            continue;
+        }
         for tenant in &mut tenants {
             let stretch = tenant.take(step, (cluster, &status), load).await?;
             report.stretches.extend(stretch.inspect(|stretch| eprint!("{stretch}")));
@@ -145,6 +170,29 @@ pub async fn run(options: Options) -> Result<Report> {
         report.wrong.extend(tenant.workload.audit().await?);
     }
     Ok(report)
+}
+
+impl Options {
+    /// With one of so many `shares` of the groups.
+    async fn load(&self, database: Database, shares: usize) -> Result<Workload> {
+        let groups = self.groups.unwrap_or(self.workload.usual_groups()) as usize;
+        Workload::load(self.workload, database, (groups.div_ceil(shares), self.scale), self.seed)
+            .await
+    }
+
+    async fn reference_tenants(&self, status: &Status, number: u16) -> Result<Vec<Tenant>> {
+        let (api, mut tenants) = (status.api(), Vec::new());
+        let addresses = Vec::from_iter(status.nodes.iter().map(|it| &it.sql));
+        for node in &status.nodes {
+            let name = format!("share-{number:04x}-{}", node.index);
+            let database =
+                api.create(&name, SIZE_BYTES, self.tps.div_ceil(addresses.len() as u32))?;
+            api.move_partition(&name, api.placement(&name)?.id, node.index, MOVE_PAUSE)?;
+            let workload = self.load(database.behind(&addresses)?, addresses.len()).await?;
+            tenants.push(Tenant { name, role: Role::Unsplit, workload, after: Vec::new() });
+        }
+        Ok(tenants)
+    }
 }
 
 impl Tenant {

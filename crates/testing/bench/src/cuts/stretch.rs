@@ -130,6 +130,38 @@ impl Gauge<'_> {
     }
 }
 
+impl Stretch {
+    /// Of whole tenants that ran at the same time, and each of which saw all the nodes' processor time.
+    pub fn together(all: Vec<Stretch>) -> Option<Stretch> {
+        let per_second: f64 = all.iter().map(|it| it.per_second).sum();
+        let mean = |of: fn(&Stretch) -> f64| {
+            all.iter().map(|it| of(it) * it.per_second).sum::<f64>() / per_second
+        };
+        Some(Stretch {
+            tenant: "reference".into(),
+            after: String::new(),
+            partitions: all.len(),
+            clients: all.iter().map(|it| it.clients).sum(),
+            per_second,
+            p99_ms: all.iter().map(|it| it.p99_ms).reduce(f64::max)?,
+            retried_percent: mean(|it| it.retried_percent),
+            cross_partition_percent: 0.0,
+            best_percent: 0.0,
+            busiest_load: all.iter().map(|it| it.per_second).reduce(f64::max)? * all.len() as f64
+                / per_second,
+            lookups_fanned_out_each: 0.0,
+            requests_each: BTreeMap::new(),
+            lock_waits_each: mean(|it| it.lock_waits_each),
+            lock_wait_ms_each: mean(|it| it.lock_wait_ms_each),
+            server_cpu_micros_each: mean(|it| it.server_cpu_micros_each) / all.len() as f64,
+            busiest_node_micros_each: mean(|it| it.busiest_node_micros_each) / all.len() as f64,
+            used_bytes: all.iter().map(|it| it.used_bytes).sum(),
+            moves_running: 0,
+            moves_done: 0,
+        })
+    }
+}
+
 impl fmt::Display for Stretch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Stretch { partitions, per_second, p99_ms, retried_percent, busiest_load, .. } = self;

@@ -7,10 +7,13 @@ use futures::future::try_join_all;
 
 use super::app::Running;
 use super::bank::Bank;
+use super::clinics::Clinics;
 use super::documents::Documents;
 use super::market::Market;
+use super::outbox::Outbox;
 use super::postings::Postings;
 use super::stretch::{Gauge, Stretch};
+use super::tills::Tills;
 use super::tracker::Tracker;
 use crate::database::Database;
 use crate::driver::Load;
@@ -40,6 +43,23 @@ pub enum Kind {
     Circles,
     /// Transfers between any two accounts, for which there is no good cut
     Strangers,
+    /// Appointments, with seven lone queries for three bookings
+    Clinics,
+    /// Sales that begin with a receipt under a random id
+    Tills,
+    /// Every change leaves a message, and senders take those in batches
+    Outbox,
+}
+
+impl Kind {
+    pub fn usual_groups(self) -> u32 {
+        match self {
+            Kind::Tpcc | Kind::TpccDisguised => 16,
+            Kind::HotPostings => 64,
+            Kind::Circles | Kind::Strangers => 200,
+            _ => 500,
+        }
+    }
 }
 
 pub enum Workload {
@@ -50,40 +70,41 @@ pub enum Workload {
     Postings(Arc<Running<Postings>>),
     Documents(Arc<Running<Documents>>),
     Bank(Arc<Running<Bank>>),
+    Clinics(Arc<Running<Clinics>>),
+    Tills(Arc<Running<Tills>>),
+    Outbox(Arc<Running<Outbox>>),
 }
 
 impl Workload {
     pub async fn load(
         kind: Kind,
         at: Database,
-        (groups, scale): (Option<u32>, Scale),
+        (groups, scale): (usize, Scale),
         seed: u64,
     ) -> Result<Workload> {
-        let groups = |usual| groups.unwrap_or(usual) as usize;
         Ok(match kind {
             Kind::Tpcc | Kind::TpccDisguised => {
-                tpcc::load(&at, groups(16) as i32, scale, LOADERS).await?;
+                tpcc::load(&at, groups as i32, scale, LOADERS).await?;
                 let ledger = Arc::new(Ledger::open(&at).await?);
                 let undo = if kind == Kind::Tpcc { None } else { Some(tpcc::disguise(&at).await?) };
                 Workload::Tpcc(at.into(), ledger, undo)
             }
-            Kind::Orm => {
-                Workload::Tracker(Running::load(at, Tracker::new(groups(500), seed)).await?)
-            }
-            Kind::Market => {
-                Workload::Market(Running::load(at, Market::new(groups(500), seed)).await?)
-            }
+            Kind::Orm => Workload::Tracker(Running::load(at, Tracker::new(groups, seed)).await?),
+            Kind::Market => Workload::Market(Running::load(at, Market::new(groups, seed)).await?),
             Kind::Postings => {
-                Workload::Postings(Running::load(at, Postings::new(groups(500), 0.5, seed)).await?)
+                Workload::Postings(Running::load(at, Postings::new(groups, 0.5, seed)).await?)
             }
             Kind::HotPostings => {
-                Workload::Postings(Running::load(at, Postings::new(groups(64), 1.0, seed)).await?)
+                Workload::Postings(Running::load(at, Postings::new(groups, 1.0, seed)).await?)
             }
             Kind::Documents => {
-                Workload::Documents(Running::load(at, Documents::new(groups(500), seed)).await?)
+                Workload::Documents(Running::load(at, Documents::new(groups, seed)).await?)
             }
+            Kind::Clinics => Workload::Clinics(Running::load(at, Clinics(groups)).await?),
+            Kind::Tills => Workload::Tills(Running::load(at, Tills(groups)).await?),
+            Kind::Outbox => Workload::Outbox(Running::load(at, Outbox(groups)).await?),
             Kind::Circles | Kind::Strangers => {
-                let bank = Bank::new(groups(200), kind == Kind::Circles, seed);
+                let bank = Bank::new(groups, kind == Kind::Circles, seed);
                 Workload::Bank(Running::load(at, bank).await?)
             }
         })
@@ -98,6 +119,8 @@ impl Workload {
             Workload::Market(_) => Market::SHARE_BETWEEN_GROUPS,
             Workload::Postings(_) => Postings::SHARE_BETWEEN_GROUPS,
             Workload::Documents(_) => Documents::SHARE_BETWEEN_GROUPS,
+            Workload::Clinics(_) | Workload::Tills(_) => 0.0,
+            Workload::Outbox(_) => Outbox::SHARE_BETWEEN_GROUPS,
             Workload::Bank(bank) => bank.app.share_between_groups,
         }
     }
@@ -124,6 +147,9 @@ impl Workload {
             Workload::Postings(postings) => postings.drive(load, gauge).await,
             Workload::Documents(documents) => documents.drive(load, gauge).await,
             Workload::Bank(bank) => bank.drive(load, gauge).await,
+            Workload::Clinics(clinics) => clinics.drive(load, gauge).await,
+            Workload::Tills(tills) => tills.drive(load, gauge).await,
+            Workload::Outbox(outbox) => outbox.drive(load, gauge).await,
         }
     }
 
@@ -140,6 +166,9 @@ impl Workload {
             Workload::Postings(postings) => postings.audit().await,
             Workload::Documents(documents) => documents.audit().await,
             Workload::Bank(bank) => bank.audit().await,
+            Workload::Clinics(clinics) => clinics.audit().await,
+            Workload::Tills(tills) => tills.audit().await,
+            Workload::Outbox(outbox) => outbox.audit().await,
         }
     }
 }

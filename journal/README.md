@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Lending a hot row before its flush](lending-hot-rows.md)
 - [Avoiding the aborts that an application never retries](avoiding-aborts.md)
 - [Serial locks by key, and a queue that was its own evidence](serial-locks-by-key.md)
+- [Serial locks at the anchor](serial-locks-at-the-anchor.md)
 - [Transactions larger than memory](large-transactions.md)
 - [What a client is told when its leader dies mid-commit](commit-outcomes.md)
 - [The errors of a failover or a move that are not 40001, and why](errors-that-are-not-40001.md)
@@ -42,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One round to commit at several partitions](one-round-commit.md)
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
 - [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
+- [Readers of one partition](readers-of-one-partition.md)
 - [Reads without locks lost a race](reads-without-locks.md)
 - [What a new kind of transaction locks](new-kinds.md)
 - [Waits that were ended, and those that must remain](waits-that-remain.md)
@@ -53,6 +55,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Store keys, and where a family's rows are](keys-and-families.md)
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
+- [Headers that move](headers-that-move.md)
 - [Asking one partition about a floating key](key-maps.md)
 - [Cutting ordinary schemas, and checking the split](cutting-ordinary-schemas.md)
 - [What binds a split tenant](what-binds-a-split.md)

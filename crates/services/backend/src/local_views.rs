@@ -1,6 +1,6 @@
 //! Which lone queries of a split tenant are worth trying without locks.
 //!
-//! One that needs a second partition, or meets a commit across partitions, must begin again. So each time that happens, its statement is not tried for twice
+//! One that meets a commit across partitions, or has many rows to send, must begin again. So each time that happens, its statement is not tried for twice
 //! as many runs. Statements share their counts by a hash, and no answer depends on them.
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};

@@ -288,6 +288,22 @@ impl LocalTransaction {
         Some(self.state.schema)
     }
 
+    /// LOCAL-1. Goes on with locks, if all that it has read is still so. Otherwise it can only be dropped.
+    pub async fn leave_local_view(&mut self) -> kv::Result<()> {
+        let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Reading) else {
+            return Err(kv::Error::StaleRead(None));
+        };
+        {
+            let mut shared = self.leader.lock()?;
+            shared.readers.viewers.remove(&self.owner);
+            shared.locks.unwatch_crossers(self.owner);
+        }
+        match kept.reads.len() <= UNLOCKED_READS_MAX {
+            true => self.relock(&kept).await,
+            false => Err(kv::Error::StaleRead(None)),
+        }
+    }
+
     /// LOCAL-2, once it has read all.
     pub fn local_view_stands(&self) -> bool {
         let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &self.mode else { return false };

@@ -148,7 +148,7 @@ impl Router {
     /// For the rows that partitions have offered as held.
     pub async fn note_offers(&mut self, branches: &mut Branches) {
         let Offers { wanted, held, .. } = &mut self.claims.offers;
-        if let Some((_, Wanted { table, access: Some(access) })) = *wanted
+        if let Some((_, Wanted { table, access: Some(access), .. })) = *wanted
             && !held.is_empty()
         {
             let held = std::mem::take(held);

@@ -5,7 +5,8 @@
 //! the first is rolled back. No statement is run again: what is adopted are the rows themselves, and the locks.
 //!
 //! MADE-1. All that the first has done is to read copies and to insert such rows, at its anchor. Its locks show that.
-//! MADE-2. The second takes the same locks on its own copies, and must find the same rows under them.
+//! MADE-2. The second takes the same locks on its own copies, and must find the same rows under them. A name has
+//!         no row, so the first must still have its lock on that.
 //! MADE-3. It proves each key new at its own anchor, by the first one's vouchers. Only for a key of random bits must
 //!         the first still have its lock by then, since a client may have passed that on.
 //! MADE-4. It waits for no lock meanwhile, and if it fails, the first is as it was.
@@ -14,9 +15,7 @@
 
 use std::time::Duration;
 
-use rookery_kv::{
-    self as kv, Access, Direction, IndexId, KeyRange, Scan, SchemaVersion, Sees, Transaction,
-};
+use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction};
 use rookery_layout::LayoutVersion;
 use rookery_runtime::format;
 use rookery_transaction::GlobalTxnId;
@@ -44,7 +43,6 @@ const SUPERSEDE_AFTER: Duration = Duration::from_millis(25);
 pub struct MadeRows {
     maker: GlobalTxnId,
     layout: LayoutVersion,
-    schema: SchemaVersion,
     reads: Vec<CopyRead>,
     rows: Vec<MadeRow>,
 }
@@ -138,9 +136,8 @@ impl Router {
             let Some(digest) = digest(here, (index, &keys, access)).await? else { return Ok(None) };
             reads.push(CopyRead { index, keys, access, digest });
         }
-        let (layout, schema, rows) =
-            (self.layout.version, here.schema_version()?, self.made.rows.clone());
-        Ok(Some(MadeRows { maker, layout, schema, reads, rows }))
+        let (layout, rows) = (self.layout.version, self.made.rows.clone());
+        Ok(Some(MadeRows { maker, layout, reads, rows }))
     }
 
     /// Says whether it may go on to [`MadeRows::make_again`].
@@ -168,9 +165,6 @@ impl MadeRows {
                 return Ok(false);
             }
         }
-        if kv.schema_version()? != self.schema {
-            return Ok(false);
-        }
         for MadeRow { index, key, row, origins } in &self.rows {
             if !origins.is_empty() && kv.claim_new(*index, key, Access::EXCLUSIVE).await?.is_some()
             {
@@ -183,12 +177,13 @@ impl MadeRows {
 }
 
 impl Branches {
-    /// MADE-3 and MADE-5.
+    /// MADE-2, MADE-3 and MADE-5.
     pub async fn end_adoption(&mut self, made: &MadeRows) -> kv::Result<Option<Superseding>> {
         let (coordinator, maker) = (self.terms.coordinator.clone(), made.maker);
         let is_random = made.rows.iter().any(|it| it.origins.contains(&Origin::Chance));
+        let has_names = made.reads.iter().any(|it| it.index == IndexId::NAMES);
         if self.members.len() > 1
-            || is_random
+            || (is_random || has_names)
                 && !coordinator.ask::<bool>(maker.anchor, &Request::HasLocks(maker)).await?
         {
             return Ok(None);

@@ -28,6 +28,8 @@ pub(crate) type Held = Vec<(ByteBuf, Vec<GlobalTxnId>)>;
 pub(crate) struct Wanted {
     pub table: IndexId,
     pub access: Option<Access>,
+    /// Only in the first round, which goes to all owners of the range.
+    pub begins_watch: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,8 +68,11 @@ impl Offers {
 
     /// Takes the answer to [`Offers::op`].
     pub fn accept(&mut self, from: PartitionId, answer: Answer) -> (Vec<Pair>, KeyRange) {
-        let (mut offer, Wanted { table, .. }) = match (answer, self.wanted) {
-            (Answer::Offer(offer), Some((_, wanted))) => (*offer, wanted),
+        let (mut offer, table) = match (answer, &mut self.wanted) {
+            (Answer::Offer(offer), Some((_, wanted))) => {
+                wanted.begins_watch = false;
+                (*offer, wanted.table)
+            }
             (answer, _) => return answer.into_rows(),
         };
         for (key, row) in offer.rows {
@@ -100,6 +105,9 @@ impl Wanted {
         fragment: Option<ByteBuf>,
         coordinator: &Coordinator,
     ) -> kv::Result<Answer> {
+        if self.begins_watch {
+            at.watch(scan.index, &scan.range);
+        }
         let claimants = self.access.map(|it| at.claimants(self.table, it)).transpose()?;
         let mut claimants = FxHashMap::from_iter(claimants.into_iter().flatten());
         let (mut entries, mut rows, mut held) = (Vec::new(), Vec::new(), Held::new());

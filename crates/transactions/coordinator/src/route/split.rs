@@ -58,6 +58,8 @@ pub(crate) struct SplitTransaction {
     pub read_only: bool,
     /// It has yet to be judged.
     has_local_view: bool,
+    /// The next search's partitions are to begin one.
+    is_watch_due: bool,
     pub session_has_waited: bool,
 }
 
@@ -139,6 +141,7 @@ impl SplitTransaction {
             wrote: false,
             read_only: false,
             has_local_view: false,
+            is_watch_due: false,
             session_has_waited: false,
         }
     }
@@ -159,9 +162,10 @@ impl SplitTransaction {
         if !std::mem::take(&mut self.has_local_view) || is_sent_on {
             return None;
         }
-        let stands = self.cell.branches.try_lock().is_ok_and(|mut it| {
-            let is_enough = is_done && it.local_view == Some(LocalView::Enough);
-            is_enough && it.here().is_ok_and(|here| here.local_view_stands())
+        let stands = self.cell.branches.try_lock().is_ok_and(|mut it| match it.local_view {
+            Some(LocalView::Kept) => is_done && it.here().is_ok_and(|it| it.local_view_stands()),
+            Some(LocalView::Lost) => false,
+            None => true,
         });
         self.router.mooring =
             if stands { AnchorChoice::Fast } else { AnchorChoice::BetterAt(self.router.anchor) };
@@ -266,7 +270,9 @@ impl SplitTransaction {
             && self.site.size(scan.index).rows > LOCKED_SCAN_ROWS_MAX
         {
             self.pin_anchor();
-            Box::pin(self.branches().await?.give_way()).await?;
+            let mut branches = self.branches().await?;
+            Box::pin(branches.leave_local_view()).await?;
+            Box::pin(branches.give_way()).await?;
         }
         Ok(())
     }
@@ -366,7 +372,7 @@ impl SplitTransaction {
             match *unsent {
                 Unsent::Mark(mark) => branches.mark(mark),
                 Unsent::Abandon => branches.abandon_writes(),
-                Unsent::Watch(index, ref range) => branches.watch(index, range)?,
+                Unsent::Watch(index, ref range) => _ = branches.here()?.watch(index, range),
                 Unsent::RenewWatch => branches.renew_watch()?,
                 Unsent::Undo if branches.mode != Mode::Writing => {}
                 Unsent::Undo => {
@@ -460,8 +466,8 @@ impl SplitTransaction {
         router.route_key(&owners, index, &scan.range.start)?;
         let is_search = (access, sees) == (Access::UNLOCKED, Sees::EarlierStatements);
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
-        let is_offered =
-            is_search && router.claims.offers.wanted.is_some() && owners[..] != [router.anchor];
+        let is_validating_here = router.claims.is_validating && owners[..] == [router.anchor];
+        let is_offered = is_search && router.claims.offers.wanted.is_some() && !is_validating_here;
         if let (&[owner], None, None, false) = (&owners[..], known, fragment, is_offered) {
             if is_search && router.claims.is_validating && owner == router.anchor {
                 let here = branches.here()?;
@@ -772,6 +778,7 @@ impl Transaction for SplitTransaction {
     fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool {
         let can_watch = self.coordinator.format() >= Format::TWELVE;
         self.unsent.extend(can_watch.then(|| Unsent::Watch(index, Box::new(range.clone()))));
+        self.is_watch_due = can_watch;
         can_watch
     }
 
@@ -1150,11 +1157,12 @@ impl Spread for SplitTransaction {
     }
 
     fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>) {
+        let begins_watch = std::mem::take(&mut self.is_watch_due);
         let offers = &mut self.router.claims.offers;
         offers.forget_rows();
         offers.held.clear();
         offers.wanted = (self.coordinator.format() >= Format::TWELVE)
-            .then_some((index, Wanted { table, access }));
+            .then_some((index, Wanted { table, access, begins_watch }));
     }
 
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool {

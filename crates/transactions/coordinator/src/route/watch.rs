@@ -1,23 +1,12 @@
-//! [`kv::Transaction::watch`] across partitions. Its beginning and its renewal travel with other requests.
+//! [`kv::Transaction::watch`] across partitions. It begins with the first of the `offers`, and its renewal
+//! travels with the next request.
 
-use rookery_kv::{self as kv, IndexId, KeyRange, Meanwhile, Transaction};
+use rookery_kv::{self as kv, IndexId, Meanwhile, Transaction};
 
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Op};
 
 impl Branches {
-    /// The search's first scan goes to all owners of its range at once, so they begin before it ends.
-    pub fn watch(&mut self, index: IndexId, range: &KeyRange) -> kv::Result<()> {
-        self.here()?.watch(index, range);
-        let (anchor, is_copied) = (self.anchor(), self.layout.is_copied(index));
-        for owner in self.layout.owners_of_range(index, range) {
-            if owner != anchor && !is_copied {
-                self.member(owner).queue.push(Op::Watch(index, range.clone()));
-            }
-        }
-        Ok(())
-    }
-
     pub fn renew_watch(&mut self) -> kv::Result<()> {
         self.here()?.renew_watch();
         let anchor = self.anchor();

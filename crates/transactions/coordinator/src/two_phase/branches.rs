@@ -70,9 +70,9 @@ pub(crate) enum Mode {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LocalView {
-    Enough,
-    /// It has needed another partition.
-    TooSmall,
+    Kept,
+    /// It has needed another partition, and has failed to go on with locks.
+    Lost,
 }
 
 impl Branch {
@@ -122,15 +122,6 @@ impl Branches {
 
     pub fn check(&self) -> kv::Result<()> {
         self.doom.clone().map_or(Ok(()), Err)
-    }
-
-    /// LOCAL-1.
-    fn check_within_view(&mut self, partition: PartitionId) -> kv::Result<()> {
-        if self.local_view.is_none() || partition == self.anchor() {
-            return Ok(());
-        }
-        self.local_view = Some(LocalView::TooSmall);
-        Err(kv::Error::StaleLayout)
     }
 
     /// The anchor's own part, for what needs no other and makes the transaction depend on none.
@@ -273,7 +264,9 @@ impl Branches {
 
     async fn attempt_one(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
         self.check()?;
-        self.check_within_view(partition)?;
+        if self.local_view.is_some() && partition != self.anchor() {
+            return Ok(Box::pin(self.call_each(vec![(partition, op)])).await?.remove(0));
+        }
         self.member(partition);
         let began = self.time_update_lock(&op);
         let member = self.members.get_mut(&partition).expect("it was just made");
@@ -335,6 +328,9 @@ impl Branches {
 
     /// Like [`Branches::broadcast`]. A reader that is kept waiting gives way, and reads on from there.
     pub async fn call_each(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
+        if self.local_view.is_some() && ops.iter().any(|it| it.0 != self.anchor()) {
+            Box::pin(self.leave_local_view()).await?;
+        }
         if self.mode != Mode::Reading {
             return self.attempt_in_order(ops).await;
         }
@@ -367,10 +363,10 @@ impl Branches {
 
     pub async fn attempt(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
         self.recover().await?;
+        assert!(self.local_view.is_none() || ops.iter().all(|it| it.0 == self.anchor()), "LOCAL-1");
         assert!(ops.is_sorted_by(|one, next| one.0 < next.0));
         let asked: Owners = ops.iter().map(|it| it.0).collect();
         for &partition in &asked {
-            self.check_within_view(partition)?;
             self.member(partition);
         }
         // What is left behind if this future is dropped.

@@ -115,7 +115,6 @@ pub(crate) enum Op {
         commits: bool,
     },
     // From format 12.
-    Watch(IndexId, KeyRange),
     Meanwhile(Vec<IndexId>),
     RenewWatch,
     /// A `Scan` or an `Evaluate` for SKIP LOCKED: see [`crate::route::offers`].
@@ -378,7 +377,6 @@ impl Op {
             Op::Offer(wanted, scan, fragment) => {
                 Box::pin(wanted.answer(at, scan, fragment, coordinator)).await
             }
-            Op::Watch(index, range) => Ok(Answer::Flag(at.watch(index, &range))),
             Op::Meanwhile(tables) => at.meanwhile(&tables).await.map(Answer::Meanwhile),
             Op::Supersede(maker) => {
                 at.leader().supersede(maker);

@@ -229,13 +229,28 @@ impl Branches {
             return false;
         };
         *self.signals.schema.lock() = Some(schema);
-        (self.mode, self.local_view) = (Mode::Snapshot, Some(LocalView::Enough));
+        (self.mode, self.local_view) = (Mode::Snapshot, Some(LocalView::Kept));
         self.anchor_guard.iter().for_each(|anchor_guard| anchor_guard.leave());
         true
     }
 
+    /// LOCAL-1.
+    pub async fn leave_local_view(&mut self) -> kv::Result<()> {
+        match self.local_view {
+            None => return Ok(()),
+            Some(LocalView::Lost) => return Err(kv::Error::StaleLayout),
+            Some(LocalView::Kept) => self.local_view = Some(LocalView::Lost),
+        }
+        self.anchor_guard.as_ref().ok_or(kv::Error::StaleLayout)?.rejoin().await?;
+        self.here()?.leave_local_view().await?;
+        *self.signals.schema.lock() = None;
+        (self.mode, self.local_view) = (Mode::Reading, None);
+        Ok(())
+    }
+
     /// See [`kv::Transaction::export_snapshot`].
     pub async fn export_snapshot(&mut self) -> kv::Result<Option<u128>> {
+        self.leave_local_view().await?;
         self.give_way().await?;
         if self.mode != Mode::Snapshot {
             return Ok(None);

@@ -47,11 +47,8 @@ impl Freed {
         }
     }
 
-    /// An earlier watch goes on.
     fn watch(&mut self, owner: GlobalTxnId) {
-        self.watches
-            .entry(owner)
-            .or_insert(Watch { since: Some(self.count), asked_at: self.count });
+        self.watches.insert(owner, Watch { since: Some(self.count), asked_at: self.count });
     }
 
     fn since_watch(
@@ -89,6 +86,10 @@ impl LockTable {
 
     pub fn watch_crossers(&mut self, owner: GlobalTxnId) {
         self.freed_by_crossers.watch(owner);
+    }
+
+    pub fn unwatch_crossers(&mut self, owner: GlobalTxnId) {
+        self.freed_by_crossers.end_watch(owner);
     }
 
     pub fn are_crossers_watched(&self) -> bool {

@@ -328,7 +328,7 @@ impl Search {
             if self.has_pinned_phantom(&look, context)?
                 || self.finds_phantom(&look, context).await?
             {
-                context.cache.wariness.raise(rows);
+                context.cache.wariness.raise(rows, self.progress.lock().is_guarded);
                 let message = format!(
                     "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
                     look.plan.row.table.name
@@ -569,7 +569,9 @@ impl Context<'_> {
             let looks = search.looks_at_risk(self);
             tables.extend(looks.iter().map(|it| it.plan.row.table.rows));
             if may_come_first && !search.new_rows_come_later() {
-                self.cache.wariness.raise(looks[0].plan.row.table.rows);
+                self.cache
+                    .wariness
+                    .raise(looks[0].plan.row.table.rows, search.progress.lock().is_guarded);
             }
         }
         tables.sort_unstable();

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use rookery_kv::IndexId;
 use rustc_hash::FxHashMap;
 
-/// For how many searches inserts wait: at first, and after one that would have needed it.
+/// For how many searches inserts wait, after one that would have needed it. One whose client has not been
+/// answered is mostly run again unnoticed, and counts for less. So does the beginning.
 const FIRST_SEARCHES: u16 = 16;
 const SEARCHES_AFTER_ALARM: u16 = 1024;
 const TABLES_MAX: usize = 1024;
@@ -28,7 +29,8 @@ impl Wariness {
         left > 0
     }
 
-    pub(super) fn raise(&self, rows: IndexId) {
-        self.0.lock().entry(rows).and_modify(|it| *it = SEARCHES_AFTER_ALARM);
+    pub(super) fn raise(&self, rows: IndexId, was_answered: bool) {
+        let searches = if was_answered { SEARCHES_AFTER_ALARM } else { FIRST_SEARCHES };
+        self.0.lock().entry(rows).and_modify(|it| *it = searches.max(*it));
     }
 }

@@ -4,11 +4,12 @@
 //! serializable. Nothing here knows whether such a commit has begun, but it does hold its locks. So:
 //!
 //! LOCAL-1. It reads no other partition. No timestamp would say which commits there came before it.
+//!          To go on, it locks what it has read, which must be unchanged.
 //! LOCAL-2. Its answer *stands* only if nothing that it has read was locked for writing, when it began, by one who
 //!          may be committing across partitions. Any other writer comes after it, and neither waits for the other.
 //! LOCAL-3. It does not begin while a snapshot is being captured, which may hold a commit that is in flight here.
 //!
-//! Whoever breaks one of these begins again, with locks. `model` checks them.
+//! One whose view is of no use begins again, with locks. `model` checks these rules.
 
 #[cfg(test)]
 mod model;

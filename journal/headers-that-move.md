@@ -1,0 +1,21 @@
+# Headers that move
+
+**Problem.** An order mostly begins with a header, which says nothing of where its lines will be. Such a transaction stayed where it began, and did the rest from afar: 76% of `postings` crossed, with five requests for rows each.
+It had once been begun again at the right partition, but that [ran an answered INSERT a second time](bugs/answered-insert-is-run-again.md).
+
+**Options.**
+
+| option | verdict |
+| --- | --- |
+| put the header where the lines are, at the commit | every statement is still run from afar, and the anchor still prepares. Only the count of crossings would fall |
+| record each call of the transaction, and repeat those | every future kind of call would have to remember to be recorded |
+| **hand over its rows and its locks** | built. The locks are a full record of its reads, which giving way relies on already |
+
+**Decision.** While a transaction has only read copies and inserted rows that go where they are made, each reply carries those rows, a digest of what is under each lock, and the proofs that its keys are new (`coordinator/src/route/made_rows.rs`).
+If the next statement's rows are elsewhere, a second transaction adopts all that there, and the first is rolled back. If it cannot, the first goes on. It costs no round trip, but for one if a key is a random UUID: a client may have passed that on, so the first must be seen to hold its lock still.
+
+The first transaction is now a writer, so the second could wait for it, directly or through others. The old shortcut gave such waits a timeout, which handlers caught. Now the second aborts the first before it comes to that partition, and after 25 ms in any case.
+
+**Wrong guess.** That the catalog's version is the same at all partitions. It was in every run on real nodes, by chance, and never in the simulator, where no header moved. Digests of the locked definitions are enough.
+
+**Left.** A header stays if a savepoint comes before it, if it is updated before another row is used, if it has a second unique key, or if its statement draws twice.

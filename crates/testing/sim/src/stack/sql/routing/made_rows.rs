@@ -124,8 +124,9 @@ async fn trained(it: &Story, key: &str) -> Client {
     client
 }
 
+/// No other column has the values of `turn`, so the partitioner takes it for no reference.
 async fn begin_posting(client: &Client, turn: i64) -> String {
-    let header = format!("BEGIN; INSERT INTO posting (turn) VALUES ({turn}) RETURNING id");
+    let header = format!("BEGIN; INSERT INTO posting (turn) VALUES (5000 + {turn}) RETURNING id");
     ask(client, &header).await.unwrap().remove(0)
 }
 
@@ -194,7 +195,7 @@ fn a_change_of_the_schema_waits_for_a_header_wherever_that_goes() {
                 ask(&client, "COMMIT").await.unwrap();
             };
             join(ask(&other, &add), go_on).await.0.unwrap();
-            let filled = format!("SELECT count(c{turn}) FROM posting WHERE turn = {turn}");
+            let filled = format!("SELECT count(c{turn}) FROM posting WHERE turn = 5000 + {turn}");
             assert_eq!(number(&client, &filled).await, 1);
         }
     });

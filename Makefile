@@ -174,6 +174,12 @@ larkspur: build
 	@scripts/install-prerequisites network
 	target/release/rookery-bench fleet larkspur $(LARKSPUR)
 
+# The autopilot through a day of ten minutes, with machines that stop and start, beside an oracle and PostgreSQL.
+# As root on 32 cores, for about 45 minutes. For the day alone: make day DAY="--side rookery --node-tps 6800"
+day: build
+	@scripts/install-prerequisites network
+	target/release/rookery-bench fleet larkspur --part day $(DAY)
+
 # Bulk loads of six shapes, beside PostgreSQL, for about a quarter of an hour. Shorter: BENCH="--runs 1"
 bench-load: build
 	target/release/rookery-bench load --dir /tmp/rookery-bench $(BENCH)

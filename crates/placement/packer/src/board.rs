@@ -1,214 +1,278 @@
-//! A placement that is being changed one partition at a time, and the rules for each change.
+//! A placement that is changed one partition at a time, and its score.
+//!
+//! The score is the sum of every node's *strain* in each resource, which is nearly nothing up to two fifths of the
+//! ceiling and grows with the cube from there. So light nodes are left alone, and full ones are evened out closely.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_runtime::NodeId;
 
-use crate::bin::{Bin, Role};
-use crate::{Amounts, Fleet, Partition, Reason};
+use crate::demand::{Activity, Slots};
+use crate::{Amounts, FORWARDING, Fleet, Resource};
 
 /// Indexes of nodes: the leader, its heir, and the other follower.
 pub type Seats = [usize; 3];
 
-/// The first keeps everyone's seat, and the second keeps the leader's.
-const ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-/// Of the nodes that could take a replica, so many are compared.
-const CHOICES_MAX: usize = 8;
+const EASY_FULLNESS: f64 = 0.4;
+/// A disk serves as well when it is nearly full, so its strain begins this much later.
+const SPACE_ALLOWANCE: f32 = 0.2;
+/// What spreads load among nodes that all have room. It is too little to pay for a move.
+const EVENNESS: f64 = 0.02;
+/// Beyond a ceiling, any move pays.
+const EXCESS: f64 = 2.0;
+/// Idle leaders are spread as if so many filled a node.
+const LEADERS_CEILING: f64 = 1e5;
+
+#[derive(Clone, Copy, Default)]
+pub struct Sums {
+    activity: Activity,
+    stored_bytes: f64,
+    replicas: f64,
+    leaders: f64,
+}
+
+impl Sums {
+    /// The most of each resource that is used in any of `slots`.
+    pub fn peak(&self, slots: Slots) -> Amounts {
+        self.activity.amounts(self.stored_bytes as f32, self.replicas as f32, |it| it.max(slots))
+    }
+
+    /// What has been used throughout the last minute.
+    pub fn lasting(&self) -> Amounts {
+        self.activity.amounts(self.stored_bytes as f32, self.replicas as f32, |it| it.lasting())
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Bin {
+    pub ceilings: Option<Amounts>,
+    pub sums: Sums,
+    pub partitions: BTreeSet<usize>,
+    /// Now and in the coming hours. A burst that is over is no reason to move anything.
+    pub fullness: Amounts,
+    strain: f64,
+    zone: Option<usize>,
+}
+
+impl Bin {
+    fn weigh(&self, sums: &Sums, slots: Slots) -> Amounts {
+        self.ceilings
+            .map(|it| sums.peak(slots).zip(it, |used, most| used / most))
+            .unwrap_or_default()
+    }
+}
+
+/// What it would do to give a partition other seats.
+pub struct Effect {
+    /// By how much the score falls.
+    pub gain: f64,
+    /// The greatest share of a ceiling that any node is relieved of.
+    pub shifted: f32,
+    /// Whether a node would be taken past a ceiling, or further past it.
+    pub overfills: bool,
+}
 
 #[derive(Clone)]
-pub struct WorkingPlacement<'a> {
+pub struct Board<'a> {
     pub fleet: &'a Fleet,
     pub bins: Vec<Bin>,
     /// `None` for a partition that has not exactly three known voters. Repair sees to those.
     pub seats: Vec<Option<Seats>>,
-    pub reasons: BTreeMap<usize, Reason>,
-    /// Whether a leader must stay with the connections that are pinned at its node.
-    pub keeps_pins: bool,
-    zones: Vec<Option<usize>>,
+    pub indexes: BTreeMap<NodeId, usize>,
+    /// Where each partition's connections stay.
+    pins: Vec<Option<usize>>,
     /// How many partitions have each set of nodes.
     copysets: BTreeMap<Seats, usize>,
+    /// The cores that each heir would inherit from each leader.
+    legacies: BTreeMap<(usize, usize), f32>,
 }
 
-impl<'a> WorkingPlacement<'a> {
-    pub fn new(fleet: &'a Fleet) -> WorkingPlacement<'a> {
+impl<'a> Board<'a> {
+    pub fn new(fleet: &'a Fleet) -> Board<'a> {
         let nodes = || fleet.nodes.iter();
-        let indexes: BTreeMap<_, _> = nodes().enumerate().map(|(at, it)| (it.id, at)).collect();
-        let zone_of =
-            |zone: &Option<String>| nodes().position(|it| it.zone.is_some() && it.zone == *zone);
-        let mut board = WorkingPlacement {
-            fleet,
-            bins: fleet.ceilings().into_iter().map(Bin::new).collect(),
-            seats: vec![None; fleet.partitions.len()],
-            reasons: BTreeMap::new(),
-            keeps_pins: true,
-            zones: nodes().map(|node| zone_of(&node.zone)).collect(),
-            copysets: BTreeMap::new(),
-        };
-        for (partition, Partition { voters, demand, .. }) in fleet.partitions.iter().enumerate() {
-            let nodes: Vec<usize> = voters.iter().flat_map(|it| indexes.get(it)).copied().collect();
-            match nodes[..].try_into() {
-                Ok(seats) if voters.len() == 3 => board.seat(partition, seats),
-                _ => {
-                    let roles = [Role::Leader].into_iter().chain(std::iter::repeat(Role::Follower));
-                    for (node, role) in nodes.into_iter().zip(roles) {
-                        board.bins[node].add(partition, demand, role);
-                    }
-                }
-            }
+        let indexes = BTreeMap::from_iter(nodes().enumerate().map(|(at, it)| (it.id, at)));
+        let bins = nodes().map(|node| Bin {
+            ceilings: node.ceilings,
+            zone: nodes().position(|it| it.zone.is_some() && it.zone == node.zone),
+            ..Bin::default()
+        });
+        let pins = fleet.partitions.iter().map(|it| indexes.get(&it.pinned_at?).copied()).collect();
+        let (seats, (copysets, legacies)) =
+            (vec![None; fleet.partitions.len()], Default::default());
+        let mut board =
+            Board { fleet, bins: bins.collect(), seats, indexes, pins, copysets, legacies };
+        for (at, partition) in fleet.partitions.iter().enumerate() {
+            let nodes = Vec::from_iter(
+                partition.voters.iter().flat_map(|it| board.indexes.get(it)).copied(),
+            );
+            board.seats[at] = nodes[..].try_into().ok().filter(|_| partition.voters.len() == 3);
+            board.enter(at, &nodes, 1.0);
         }
         board
     }
 
-    pub fn is_open(&self, node: usize) -> bool {
-        self.bins[node].ceilings.is_some()
+    /// What the whole fleet uses.
+    pub fn total(&self) -> Sums {
+        let mut total = Sums::default();
+        for Sums { activity, stored_bytes, replicas, .. } in self.bins.iter().map(|it| &it.sums) {
+            total.activity.add(activity, [1.0; 3]);
+            (total.stored_bytes, total.replicas) =
+                (total.stored_bytes + stored_bytes, total.replicas + replicas);
+        }
+        total
     }
 
-    pub fn is_in_use(&self, node: usize) -> bool {
-        !self.bins[node].partitions.is_empty()
+    /// How many replicas a node has.
+    pub fn held(&self, node: usize) -> usize {
+        self.bins[node].partitions.len()
     }
 
-    /// With a node away, the others' load is not what it will be.
-    pub fn is_whole(&self) -> bool {
-        (0..self.bins.len()).all(|node| self.is_open(node) || !self.is_in_use(node))
+    pub fn pin(&self, partition: usize) -> Option<usize> {
+        self.pins[partition]
     }
 
-    /// Its seats, unless it must stay as it is.
-    pub fn movable(&self, partition: usize) -> Option<Seats> {
-        let is_movable = self.fleet.partitions[partition].is_movable();
-        let is_whole = |seats: &Seats| seats.iter().all(|&node| self.is_open(node));
-        self.seats[partition].filter(|seats| is_movable && is_whole(seats))
-    }
-
-    /// What `amounts` are of an open node's ceilings.
-    pub fn share(&self, node: usize, amounts: Amounts) -> Amounts {
-        let ceilings = self.bins[node].ceilings.expect("the node is open");
-        amounts.zip(ceilings, |amount, ceiling| amount / ceiling)
+    /// The connections at `node` are going to be ended, and will then be wherever their leaders are.
+    pub fn unpin(&mut self, node: usize) {
+        for partition in 0..self.pins.len() {
+            if let Some(seats) =
+                self.seats[partition].filter(|_| self.pins[partition] == Some(node))
+            {
+                self.enter(partition, &seats, -1.0);
+                self.pins[partition] = None;
+                self.enter(partition, &seats, 1.0);
+            }
+        }
     }
 
     pub fn copysets(&self) -> Vec<[NodeId; 3]> {
         self.copysets.keys().map(|set| set.map(|node| self.fleet.nodes[node].id)).collect()
     }
 
-    /// Gives a partition the seats that `choose` finds for it, if any. `choose` sees the board
-    /// without it, and how full each of its nodes was with it.
-    pub fn reseat(
-        &mut self,
-        partition: usize,
-        choose: impl FnOnce(&WorkingPlacement<'a>, Lifted) -> Option<Seats>,
-    ) -> bool {
-        let seats = self.seats[partition].expect("only what is seated is moved");
-        let fullness = seats.map(|node| self.bins[node].fullness().greatest().1);
-        self.unseat(partition, seats);
-        let chosen = choose(self, Lifted { partition, seats, fullness });
-        self.seat(partition, chosen.unwrap_or(seats));
-        chosen.is_some()
-    }
-
-    /// The best way to do without `leaver`, among `takers`, that fills no node past `limit`.
-    ///
-    /// A set of nodes that other partitions already have comes first, since each new one is one more
-    /// way for three failures to lose data. Then comes the node that ends up least full.
-    pub fn replace(
-        &self,
-        lifted: &Lifted,
-        leaver: usize,
-        takers: &[usize],
-        limit: f32,
-    ) -> Option<Seats> {
-        let demand = &self.fleet.partitions[lifted.partition].demand;
-        let with = |taker| lifted.seats.map(|node| if node == leaver { taker } else { node });
-        let mut options: Vec<_> = (takers.iter().copied())
-            .filter(|&taker| self.may_replace(lifted.seats, leaver, taker))
-            .map(|taker| (taker, self.bins[taker].fullness().greatest().1))
-            .filter(|&(_, fullness)| fullness < limit)
-            .map(|(taker, fullness)| (self.is_new_copyset(with(taker)), fullness, taker))
-            .collect();
-        options.sort_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
-        options.chunk_by(|one, other| one.0 == other.0).find_map(|options| {
-            let fitting = options.iter().filter_map(|&(_, _, taker)| {
-                let fullness = self.bins[taker].fullness_with(demand, Role::Follower).greatest().1;
-                let seats =
-                    (fullness <= limit).then(|| self.arrange(lifted, with(taker), limit))?;
-                Some((fullness, seats?))
-            });
-            let best = fitting.take(CHOICES_MAX).min_by(|one, other| one.0.total_cmp(&other.0));
-            best.map(|(_, seats)| seats)
-        })
+    pub fn is_new_copyset(&self, seats: Seats) -> bool {
+        !self.copysets.contains_key(&copyset(seats))
     }
 
     /// Whether `taker` is new to the partition, and leaves it spread over as many zones.
     pub fn may_replace(&self, seats: Seats, leaver: usize, taker: usize) -> bool {
         let crowding = |node: usize| {
-            let shares_zone =
-                |other| self.zones[node].is_some() && self.zones[other] == self.zones[node];
-            seats.iter().filter(|&&other| other != leaver && shares_zone(other)).count()
+            let zone = self.bins[node].zone;
+            seats
+                .iter()
+                .filter(|&&it| it != leaver && zone.is_some() && self.bins[it].zone == zone)
+                .count()
         };
         !seats.contains(&taker) && crowding(taker) <= crowding(leaver)
     }
 
-    /// The order of `nodes` that fits, and changes least.
-    fn arrange(&self, lifted: &Lifted, nodes: Seats, limit: f32) -> Option<Seats> {
-        orders(nodes).find(|&seats| self.fits(lifted, seats, limit))
+    /// `nodes` with `leader` first, and then the follower that would inherit least from it.
+    pub fn led_by(
+        &self,
+        leader: usize,
+        mut nodes: Seats,
+        may_lead: impl Fn(usize) -> bool,
+    ) -> Seats {
+        let legacy = |heir| self.legacies.get(&(leader, heir)).map_or(0, |it| (it * 1e6) as i64);
+        nodes.sort_by_key(|&node| (node != leader, !may_lead(node), legacy(node)));
+        nodes
     }
 
-    /// Whether each node would be within `limit`, or at least no fuller than it was.
-    pub fn fits(&self, lifted: &Lifted, seats: Seats, limit: f32) -> bool {
-        let Partition { demand, pinned_at, .. } = &self.fleet.partitions[lifted.partition];
-        let is_pinned = *pinned_at == Some(self.fleet.nodes[lifted.seats[0]].id);
-        if self.keeps_pins && is_pinned && seats[0] != lifted.seats[0] {
-            return false;
+    /// Nodes must stay within their ceilings in all of `slots`.
+    pub fn effect(&self, partition: usize, to: Seats, slots: Slots) -> Effect {
+        let from = self.seats[partition].expect("only what is seated is moved");
+        let mut effect = Effect { gain: 0.0, shifted: 0.0, overfills: false };
+        for node in self.involved(partition, &[from, to].concat()) {
+            let (bin, mut sums) = (&self.bins[node], self.bins[node].sums);
+            let [old, new] = [from, to].map(|seats| self.part(partition, &seats, node));
+            self.add(&mut sums, partition, std::array::from_fn(|it| new[it] - old[it]));
+            let fullness = bin.weigh(&sums, Slots::Coming);
+            effect.gain += bin.strain - strain(fullness, sums.leaders);
+            effect.shifted =
+                effect.shifted.max(bin.fullness.zip(fullness, |a, b| a - b).greatest().1);
+            let [before, after] = [&bin.sums, &sums].map(|it| bin.weigh(it, slots));
+            effect.overfills |= after.zip(before, |new, old| new - old.max(1.0)).greatest().1 > 0.0;
         }
-        self.roles(seats).into_iter().all(|(node, role)| {
-            let before =
-                lifted.seats.iter().position(|&it| it == node).map(|it| lifted.fullness[it]);
-            let allowed = before.map_or(limit, |before| limit.max(before * ROUNDING));
-            self.bins[node].fullness_with(demand, role).greatest().1 <= allowed
-        })
+        effect
     }
 
-    pub fn is_new_copyset(&self, seats: Seats) -> bool {
-        !self.copysets.contains_key(&copyset(seats))
+    pub fn reseat(&mut self, partition: usize, to: Seats) {
+        let from = self.seats[partition].replace(to).expect("only what is seated is moved");
+        self.enter(partition, &from, -1.0);
+        self.enter(partition, &to, 1.0);
     }
 
-    pub fn roles(&self, [leader, heir, third]: Seats) -> [(usize, Role); 3] {
-        // With a voter away, a second failure stops the partition, and nobody inherits anything.
-        let inherits = [leader, heir, third].iter().all(|&node| self.is_open(node));
-        let role = if inherits { Role::HeirTo(leader) } else { Role::Follower };
-        [(leader, Role::Leader), (heir, role), (third, Role::Follower)]
+    fn involved(&self, partition: usize, voters: &[usize]) -> Vec<usize> {
+        let mut nodes = Vec::from_iter(voters.iter().copied().chain(self.pins[partition]));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
     }
 
-    fn seat(&mut self, partition: usize, seats: Seats) {
-        for (node, role) in self.roles(seats) {
-            self.bins[node].add(partition, &self.fleet.partitions[partition].demand, role);
+    /// How much `node` has of a replica, of the leader's work, and of its cache.
+    fn part(&self, partition: usize, voters: &[usize], node: usize) -> [f32; 3] {
+        let leads = voters.first() == Some(&node);
+        let work = match self.pins[partition].filter(|pin| voters.first() != Some(pin)) {
+            Some(pin) if pin == node => FORWARDING.0,
+            Some(_) if leads => FORWARDING.1,
+            _ => leads.into(),
+        };
+        [voters.contains(&node).into(), work, leads.into()]
+    }
+
+    fn add(&self, sums: &mut Sums, partition: usize, part: [f32; 3]) {
+        let demand = &self.fleet.partitions[partition].demand;
+        sums.stored_bytes += demand.stored_bytes as f64 * f64::from(part[0]);
+        sums.replicas += f64::from(part[0]);
+        sums.leaders += f64::from(part[2]);
+        demand.activity.iter().for_each(|it| sums.activity.add(it, part));
+    }
+
+    /// `sign` is one to put a partition on these nodes, and minus one to take it off.
+    fn enter(&mut self, partition: usize, voters: &[usize], sign: f32) {
+        for node in self.involved(partition, voters) {
+            let mut sums = self.bins[node].sums;
+            self.add(&mut sums, partition, self.part(partition, voters, node).map(|it| it * sign));
+            let bin = &mut self.bins[node];
+            (bin.sums, bin.fullness) = (sums, bin.weigh(&sums, Slots::Coming));
+            bin.strain = strain(bin.fullness, sums.leaders);
+            match sign > 0.0 && voters.contains(&node) {
+                true => bin.partitions.insert(partition),
+                false => bin.partitions.remove(&partition),
+            };
         }
-        *self.copysets.entry(copyset(seats)).or_default() += 1;
-        self.seats[partition] = Some(seats);
-    }
-
-    fn unseat(&mut self, partition: usize, seats: Seats) {
-        for (node, role) in self.roles(seats) {
-            self.bins[node].remove(partition, &self.fleet.partitions[partition].demand, role);
-        }
-        let count = self.copysets.get_mut(&copyset(seats)).expect("it was seated");
-        *count -= 1;
+        let Ok(seats) = Seats::try_from(voters) else { return };
+        let cores = self.fleet.partitions[partition].demand.leading().of(Resource::Processor);
+        *self.legacies.entry((seats[0], seats[1])).or_default() += sign * cores;
+        let count = self.copysets.entry(copyset(seats)).or_default();
+        *count = count.wrapping_add_signed(sign as isize);
         if *count == 0 {
             self.copysets.remove(&copyset(seats));
         }
     }
 }
 
-/// Taking a load off a sum and putting it back need not give quite the same sum.
-pub const ROUNDING: f32 = 1.000_01;
-
-/// A partition that is off the board while a place is found for it.
-pub struct Lifted {
-    pub partition: usize,
-    pub seats: Seats,
-    fullness: [f32; 3],
+fn strain(fullness: Amounts, leaders: f64) -> f64 {
+    let each = Resource::ALL.into_iter().map(|resource| {
+        let share = f64::from(fullness.of(resource));
+        let (bounded, felt) = (share.min(2.0), f64::from(felt(resource, share as f32).min(2.0)));
+        EVENNESS * bounded.powi(2)
+            + (felt - EASY_FULLNESS).max(0.0).powi(3)
+            + EXCESS * (share - 1.0).max(0.0)
+    });
+    each.sum::<f64>() + EVENNESS * (leaders / LEADERS_CEILING).powi(2)
 }
 
-pub fn orders(nodes: Seats) -> impl Iterator<Item = Seats> {
-    ORDERS.into_iter().map(move |order| order.map(|seat| nodes[seat]))
+fn felt(resource: Resource, share: f32) -> f32 {
+    if resource == Resource::Storage { share - SPACE_ALLOWANCE } else { share }
+}
+
+/// The resource of which a little less would lower a node's strain most, and by how much for each share.
+pub fn pressure(fullness: Amounts) -> (Resource, f32) {
+    let slope = |resource| {
+        let share = fullness.of(resource);
+        let cubic = 3.0 * (felt(resource, share) - EASY_FULLNESS as f32).max(0.0).powi(2);
+        cubic + if share > 1.0 { EXCESS as f32 } else { 0.0 }
+    };
+    Amounts(Resource::ALL.map(slope)).greatest()
 }
 
 fn copyset(mut seats: Seats) -> Seats {

@@ -1,26 +1,32 @@
 //! What a partition asks of the nodes that hold it, and what a node can give.
 
 use std::fmt;
-use std::ops::{AddAssign, SubAssign};
+use std::ops::{Index, IndexMut};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::profile::{Load, Profile, SLOTS, Second};
+use crate::profile::{HOURS, Load, Profile, RECENT_SLOTS, Second, WINDOW_SECONDS};
 use crate::{DiskModel, disk};
 
-/// A node's processors are full at this share, with what it would inherit from one that fails. Its
-/// tenants' latency mostly stops the packing before that.
-pub(crate) const CORES_CEILING: f32 = 0.95;
-/// One partition has no reserve for a failure beside it, and cannot be relieved by moving others.
+/// A demand has an amount for the present, for each of the two spans before, and for five parts of the coming hours.
+pub const SLOTS: usize = 8;
+pub const NOW: usize = 0;
+const FIRST_COMING: usize = 3;
+const SPAN_SECONDS: f64 = 20.0;
+const PRESENT_SECONDS: f64 = 10.0;
+
+/// The share of its cores at which a node is full, unless its tenants have suffered sooner.
+pub(crate) const PROCESSOR_KNEE: f32 = 0.85;
+pub(crate) const PROCESSOR_KNEE_MIN: f32 = 0.3;
+/// One partition cannot be relieved by moving others.
 const PARTITION_CORES_CEILING: f32 = 0.8;
-/// A node is full at these shares of what it has. The rest is for tenants that wake, for errors in
-/// the measurements, and for the time that relief takes.
+/// The rest is for tenants that wake, for errors in the measurements, and for the time that relief takes.
 const KNEE_CEILING: f32 = 0.8;
 /// The cache holds blocks, and so more than the rows that are wanted.
 const CACHE_CEILING: f32 = 0.6;
-/// Compaction and copies need room of their own.
-const STORAGE_CEILING: f32 = 0.65;
+/// So disks are filled to 80%. The rest is for compactions, and for the largest move.
+const STORAGE_CEILING: f32 = 0.89;
 /// Even one that is idle is listed in memory, and must be rebuilt if its node is lost.
 const REPLICAS_CEILING: f32 = 100_000.0;
 /// A node has one for so much of its cache, which is a fixed share of its memory.
@@ -39,6 +45,7 @@ const ORDINARY_TRANSACTION: Load = Load {
 };
 /// What a tenant sends beyond this multiple of its rate is lent to it, and not planned for.
 const RATE_PLANNED_FOR: f32 = 1.5;
+const LOG_BYTES_PER_CREDIT: f32 = 8192.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -58,6 +65,11 @@ impl Resource {
         Resource::Storage,
         Resource::Replicas,
     ];
+
+    /// Whether most of it moves with a leader.
+    pub(crate) fn is_leaders(self) -> bool {
+        matches!(self, Resource::Processor | Resource::Cache)
+    }
 }
 
 impl fmt::Display for Resource {
@@ -91,6 +103,20 @@ impl Amounts {
     }
 }
 
+impl Index<Resource> for Amounts {
+    type Output = f32;
+
+    fn index(&self, resource: Resource) -> &f32 {
+        &self.0[resource as usize]
+    }
+}
+
+impl IndexMut<Resource> for Amounts {
+    fn index_mut(&mut self, resource: Resource) -> &mut f32 {
+        &mut self.0[resource as usize]
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Capacity {
     pub cores: f32,
@@ -104,20 +130,34 @@ impl Capacity {
     /// How much makes the node full. `None` if it makes no sense, and the node is best left alone.
     pub fn ceilings(&self, stored_bytes: f32) -> Option<Amounts> {
         let ceilings = [
-            self.cores * CORES_CEILING,
+            self.cores * PROCESSOR_KNEE,
             self.disk.knee_bytes() as f32 * KNEE_CEILING,
             self.cache_bytes as f32 * CACHE_CEILING,
-            (self.free_bytes as f32 + stored_bytes) * STORAGE_CEILING,
+            1.0_f32.max((self.free_bytes as f32 + stored_bytes) * STORAGE_CEILING),
             self.replicas_max(),
         ];
         ceilings.iter().all(|it| (1e-3..1e18).contains(it)).then_some(Amounts(ceilings))
     }
 
-    /// How much of it one partition should have at most.
-    pub fn partition_ceilings(&self, stored_bytes: f32) -> Option<Amounts> {
-        let mut ceilings = self.ceilings(stored_bytes)?;
-        ceilings.0[Resource::Processor as usize] = self.cores * PARTITION_CORES_CEILING;
-        Some(ceilings)
+    /// How much one partition should have at most, of a node with these `ceilings`.
+    pub fn partition_ceilings(&self, mut ceilings: Amounts) -> Amounts {
+        ceilings[Resource::Processor] *= PARTITION_CORES_CEILING / PROCESSOR_KNEE;
+        ceilings[Resource::Cache] = self.cache_bytes as f32 * CACHE_CEILING;
+        ceilings
+    }
+
+    /// The rows that fill a node which holds `stored_bytes` of them in files of `used_bytes`, and refuses growth
+    /// after `spare_bytes` more. A byte of rows takes `ratio` bytes of the disk.
+    pub fn storage_ceiling(
+        &self,
+        stored_bytes: f32,
+        used_bytes: u64,
+        spare_bytes: i64,
+        ratio: f32,
+    ) -> f32 {
+        let (free, used) = (self.free_bytes as f32, used_bytes as f32);
+        let usable = (free - (1.0 - STORAGE_CEILING) * (free + used)).min(spare_bytes as f32);
+        (stored_bytes + usable / ratio).max(1.0)
     }
 
     /// All that it has, as a data sheet would put it.
@@ -149,35 +189,83 @@ pub struct Demand {
     pub stored_bytes: u64,
     /// `None` if it is idle in every slot, as most are.
     pub(crate) activity: Option<Box<Activity>>,
-    /// It is a guess, so the partition is not moved on the strength of it.
-    pub(crate) is_guess: bool,
+    /// So the partition is not moved on the strength of it.
+    pub is_guess: bool,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Activity {
-    pub cores: Series,
-    pub disk_bytes: Series,
-    pub leading: Leading,
-}
-
-/// What a leader needs beyond what a follower does.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Leading {
-    pub cores: Series,
-    pub cache_bytes: Series,
+pub(crate) struct Activity {
+    replica_cores: Series,
+    log_bytes: Series,
+    /// What a leader needs beyond what a follower does.
+    leader_cores: Series,
+    cache_bytes: Series,
+}
+
+impl Activity {
+    /// Adds so much of another's replica, of its leader's work, and of its cache.
+    pub fn add(&mut self, other: &Activity, [replica, work, cache]: [f32; 3]) {
+        self.replica_cores.add(&other.replica_cores, replica);
+        self.log_bytes.add(&other.log_bytes, replica);
+        self.leader_cores.add(&other.leader_cores, work);
+        self.cache_bytes.add(&other.cache_bytes, cache);
+    }
+
+    pub fn amounts(
+        &self,
+        stored_bytes: f32,
+        replicas: f32,
+        of: impl Fn(&Series) -> f32,
+    ) -> Amounts {
+        let mut cores = self.replica_cores;
+        cores.add(&self.leader_cores, 1.0);
+        Amounts([of(&cores), of(&self.log_bytes), of(&self.cache_bytes), stored_bytes, replicas])
+    }
 }
 
 impl Demand {
-    /// `None` if the profile is absurd.
+    /// By its last few seconds and its whole day. `None` if the profile is absurd.
     pub fn measured(profile: &Profile, now: Second, declared_tps: u32) -> Option<Demand> {
-        let planned_tps = declared_tps as f32 * RATE_PLANNED_FOR;
-        let within_rate = |load: Load| load * (planned_tps / load.transactions).min(1.0);
-        if !profile.slots(now).all(|(_, load)| load.is_plausible()) {
-            return None;
+        let present = profile.mean(now, PRESENT_SECONDS);
+        Demand::forecast(profile, now, declared_tps, present, HOURS as usize)
+    }
+
+    /// The coming `hours` are expected to be like yesterday's. Bulk loads count for nothing, since they end.
+    pub fn forecast(
+        profile: &Profile,
+        now: Second,
+        declared_tps: u32,
+        present: Load,
+        hours: usize,
+    ) -> Option<Demand> {
+        let (mut loads, hours) = ([Load::default(); SLOTS], hours.min(HOURS as usize - 1));
+        let windows_in_a_span = (SPAN_SECONDS / WINDOW_SECONDS) as usize;
+        loads[NOW] = Some(present).filter(Load::is_plausible)?;
+        for (slot, load) in profile.slots(now) {
+            let load = Some(load).filter(Load::is_plausible)?;
+            match slot.checked_sub(RECENT_SLOTS).map(|age| (HOURS as usize - age) % HOURS as usize)
+            {
+                _ if load.is_bulk() => {}
+                None if 1 + slot / windows_in_a_span < FIRST_COMING => {
+                    loads[1 + slot / windows_in_a_span] += load * (1.0 / windows_in_a_span as f32);
+                }
+                Some(ahead) if ahead <= hours => {
+                    let part =
+                        &mut loads[FIRST_COMING + ahead * (SLOTS - FIRST_COMING) / (hours + 1)];
+                    *part = part.max(load);
+                }
+                _ => {}
+            }
         }
-        let slots = profile.slots(now).map(|(slot, load)| (slot, within_rate(load)));
+        let planned_tps = declared_tps as f32 * RATE_PLANNED_FOR;
+        let within_rate = |load: Load| {
+            let credits = load.transactions.max(load.log_bytes / LOG_BYTES_PER_CREDIT);
+            load * (planned_tps / credits).min(1.0)
+        };
+        let loads = loads.into_iter().map(within_rate).enumerate();
+        let loads = loads.filter(|(_, load)| *load != Load::default() && !load.is_bulk());
         let working_set_bytes = profile.working_set_bytes.min(profile.stored_bytes);
-        Some(Demand::new(profile.stored_bytes, working_set_bytes, slots))
+        Some(Demand::new(profile.stored_bytes, working_set_bytes, loads))
     }
 
     /// For a partition that has no history.
@@ -199,79 +287,64 @@ impl Demand {
         let mut activity: Option<Box<Activity>> = None;
         for (slot, load) in slots {
             let activity = activity.get_or_insert_default();
-            activity.cores.0[slot] = load.replica_cores;
-            activity.disk_bytes.0[slot] = disk::log_bytes_on_disk(&load);
-            activity.leading.cores.0[slot] = load.leader_cores;
-            activity.leading.cache_bytes.0[slot] = working_set_bytes as f32;
+            activity.replica_cores.0[slot] = load.replica_cores;
+            activity.log_bytes.0[slot] = disk::log_bytes_on_disk(&load);
+            activity.leader_cores.0[slot] = load.leader_cores;
+            activity.cache_bytes.0[slot] = working_set_bytes as f32;
         }
         Demand { stored_bytes, activity, is_guess: false }
     }
 
-    pub(crate) fn is_idle(&self) -> bool {
-        self.activity.is_none()
+    /// Now or a moment ago.
+    pub(crate) fn is_in_use(&self) -> bool {
+        let has_work = |it: &Activity| it.leader_cores.0[..FIRST_COMING].iter().any(|&it| it > 0.0);
+        self.activity.as_deref().is_some_and(has_work)
     }
 
     /// The most that one of its replicas needs in any slot.
     pub fn peak(&self, leads: bool) -> Amounts {
-        let [cores, disk, cache] = self.activity.as_ref().map_or([0.0; 3], |it| {
-            let Leading { mut cores, cache_bytes } =
-                if leads { it.leading } else { Leading::default() };
-            cores += &it.cores;
-            [cores.max(), it.disk_bytes.max(), cache_bytes.max()]
-        });
-        Amounts([cores, disk, cache, self.stored_bytes as f32, 1.0])
+        self.part([1.0, leads.into(), leads.into()])
     }
+
+    /// What its leader needs beyond that of a follower.
+    pub(crate) fn leading(&self) -> Amounts {
+        self.part([0.0, 1.0, 1.0])
+    }
+
+    fn part(&self, part: [f32; 3]) -> Amounts {
+        let mut activity = Activity::default();
+        self.activity.iter().for_each(|it| activity.add(it, part));
+        activity.amounts(self.stored_bytes as f32 * part[0], part[0], |it| it.max(Slots::All))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Slots {
+    Now,
+    /// Now, and the coming hours.
+    Coming,
+    All,
 }
 
 /// An amount in each slot.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Series(pub [f32; SLOTS]);
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Series([f32; SLOTS]);
 
 impl Series {
-    pub fn max(&self) -> f32 {
-        self.0.iter().fold(0.0, |most, &it| if it > most { it } else { most })
+    pub fn max(&self, slots: Slots) -> f32 {
+        let first = match slots {
+            Slots::Now => SLOTS,
+            Slots::Coming => FIRST_COMING,
+            Slots::All => 0,
+        };
+        self.0[first..].iter().fold(self.0[NOW].max(0.0), |most, &it| most.max(it))
     }
 
-    pub fn raise_to(&mut self, other: &Series) {
-        self.0.iter_mut().zip(other.0).for_each(|(it, other)| *it = it.max(other));
+    pub fn lasting(&self) -> f32 {
+        self.0[..FIRST_COMING].iter().fold(f32::MAX, |least, &it| least.min(it)).max(0.0)
     }
-}
 
-impl Default for Series {
-    fn default() -> Series {
-        Series([0.0; SLOTS])
-    }
-}
-
-impl AddAssign<&Series> for Series {
-    fn add_assign(&mut self, other: &Series) {
-        self.0.iter_mut().zip(other.0).for_each(|(it, other)| *it += other);
-    }
-}
-
-impl SubAssign<&Series> for Series {
-    fn sub_assign(&mut self, other: &Series) {
-        self.0.iter_mut().zip(other.0).for_each(|(it, other)| *it -= other);
-    }
-}
-
-impl Leading {
-    pub fn raise_to(&mut self, other: &Leading) {
-        self.cores.raise_to(&other.cores);
-        self.cache_bytes.raise_to(&other.cache_bytes);
-    }
-}
-
-impl AddAssign<&Leading> for Leading {
-    fn add_assign(&mut self, other: &Leading) {
-        self.cores += &other.cores;
-        self.cache_bytes += &other.cache_bytes;
-    }
-}
-
-impl SubAssign<&Leading> for Leading {
-    fn sub_assign(&mut self, other: &Leading) {
-        self.cores -= &other.cores;
-        self.cache_bytes -= &other.cache_bytes;
+    fn add(&mut self, other: &Series, times: f32) {
+        self.0.iter_mut().zip(other.0).for_each(|(it, other)| *it += other * times);
     }
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rookery_runtime::{Moment, NodeId};
 
-use crate::processor::OVERHEAD_MAX;
+use crate::prices::OVERHEAD_MAX;
 use crate::{CpuUse, LIMIT_SECONDS};
 
 /// The bad rounds that make a node slow. One good round among them is overlooked.
@@ -285,7 +285,10 @@ fn diagnose<'a, Peers: Iterator<Item = &'a Vitals>>(
             (symptom.read(vitals)?, median(peers().filter_map(|it| symptom.read(it)))?);
         let own = if symptom == Symptom::Others { own - own_overhead } else { own };
         let matters = match symptom {
-            Symptom::Others => vitals.yields_to_others && has_several_peers && !serves_well,
+            // One that is held slow has too little to do to be kept waiting.
+            Symptom::Others => {
+                (vitals.yields_to_others || strictness < 1.0) && has_several_peers && !serves_well
+            }
             Symptom::ServiceTime => vitals.is_strained(),
             _ => true,
         };

@@ -1,91 +1,119 @@
-//! Which nodes should hold which partitions: the fewest on which every time slot fits, also after
-//! any one of them fails.
+//! Which nodes should run, and which of them should hold and lead each partition.
 //!
-//! A `profile` is what a partition has used over time, and its `demand` what that asks of a leader
-//! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
-//! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
-//! Whole machines' load (`processor`) and tenants' latency limit how few nodes it may aim for (`descent`,
-//! `peaks`). Between plans, busy `leaders` are moved for balance, and off nodes whose `health` is poor.
+//! A `profile` is the work that a partition has had done over time, at the fleet's `prices`, and its `demand` what
+//! that asks of a leader and of a follower. Each node has ceilings, at the `knees` beyond which its tenants wait too
+//! long. The `disk` has a model of its own for that, and a node whose `health` is poor leads nothing.
 //!
-//! Everything here is a pure function of measurements, and knows nothing of the cluster.
+//! The [`Planner`] is asked every round. By sums it chooses the nodes that serve (`sizing`). Then it moves leaders and
+//! replicas among those wherever that lowers one score (`board`) by more than the move costs (`search`).
 //!
-//! Left out: the loss of a node is planned for as its leaders' work passing to their heirs. Its
-//! replicas are rebuilt later, on whatever nodes then have room.
+//! Everything here is a pure function of measurements and of the time that it is told, and knows nothing of the cluster.
 
-mod bin;
 mod board;
-mod bounds;
 mod demand;
-mod descent;
 mod disk;
 mod health;
-mod leaders;
-mod level;
-mod peaks;
-mod processor;
+mod knees;
+mod planner;
+mod prices;
 mod profile;
 mod search;
+mod sizing;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::NodeId;
 
-use board::WorkingPlacement;
-pub use bounds::Bounds;
-pub use demand::{Amounts, Capacity, Demand, Resource};
-pub use descent::{Busy, Descent, Finding, LIMIT_SECONDS, Round, Tail};
+pub use demand::{Amounts, Capacity, Demand, NOW, Resource, SLOTS};
 pub use disk::{DiskLearner, DiskModel, SavedDiskModel, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
-pub use leaders::{
-    Condition, FORWARDING_SHARE, Handover, Host, Led, Mobility, Motive, PRESSED_UTILIZATION, Phase,
-    handovers,
-};
-pub use peaks::{Arrivals, Level, Peaks};
-pub use processor::{CpuUse, Line, Processor, Processors};
-pub use profile::{Load, PooledProfile, Profile, RECENT_SLOTS, SLOTS, Second};
-pub use search::FILL;
+pub use knees::{Experience, Knees};
+pub use planner::Planner;
+pub use prices::{CpuUse, FORWARDING, Prices, Work};
+pub use profile::{Load, PooledProfile, Profile, Second};
+pub use sizing::{Bounds, FILL};
 
+/// A tenant's 99th percentile, for its whole transactions.
+pub const LIMIT_SECONDS: f32 = 0.050;
+
+#[derive(Clone, Default)]
 pub struct Fleet {
+    /// In order of arrival. Later ones are the first to be switched off.
     pub nodes: Vec<Node>,
     pub partitions: Vec<Partition>,
-    /// Enough has been seen, and for long enough, to move things that need not be moved.
-    pub is_calm: bool,
-    /// No node is chosen for emptying that would leave fewer in use. See [`nodes_min`].
-    pub nodes_min: usize,
 }
 
+#[derive(Clone)]
 pub struct Node {
     pub id: NodeId,
     pub zone: Option<String>,
-    /// `None` for a node that must be neither given anything nor counted on.
-    pub capacity: Option<Capacity>,
-    /// An earlier plan set out to empty it.
+    /// How much makes it full. `None` for a node that must be neither given anything nor counted on.
+    pub ceilings: Option<Amounts>,
+    /// It holds nothing and does not run, and could be started.
+    pub is_off: bool,
+    /// An earlier plan found that it is not needed.
     pub is_spare: bool,
+    pub condition: Condition,
+    /// It has connections that may not be ended, so nothing is gained by emptying it.
+    pub keeps_sessions: bool,
+    /// To empty it would interrupt the autopilot.
+    pub leads_directory: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// A tenant of its is near the limit, so no node is emptied.
+    Tense,
+    /// It takes no leaders.
+    Suspect,
+    /// It gives its leaders up.
+    Slow,
+}
+
+#[derive(Clone, Default)]
 pub struct Partition {
-    pub id: PartitionId,
-    pub tenant: TenantId,
     /// The leader, then the one that is asked to lead if it fails.
     pub voters: Vec<NodeId>,
     pub demand: Demand,
-    pub is_fixed: bool,
-    /// Where its clients' connections are, if they would not follow its leader. That node stays in use,
-    /// and the leader is taken off it only for relief that nothing else gives.
+    pub mobility: Mobility,
+    /// Where its clients' connections are, if they would not follow its leader.
     pub pinned_at: Option<NodeId>,
-    /// Many of its transactions also use another partition of the tenant.
-    pub shares_transactions: bool,
+    /// The node that is meant to lead it, if something has driven it from there.
+    pub displaced_from: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mobility {
+    /// An operator has placed it.
+    Held,
+    /// The same, but its leader may leave a slow node, and go back there.
+    Yielding,
+    /// For now, it has work that a move would harm.
+    Busy,
+    /// It counts as being where it is going.
+    Moving,
+    /// It has lately been moved, and is moved for balance only off a node that is past a ceiling.
+    Resting,
+    #[default]
+    Free,
 }
 
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// They may be cut short anywhere. As far as that allows, those that copy nothing come first.
+    /// The most urgent first. They may be cut short anywhere.
     pub moves: Vec<Move>,
     /// In the order of the fleet's.
     pub nodes: Vec<Outlook>,
     /// The different sets of nodes that hold a partition, after the moves.
     pub copysets: Vec<[NodeId; 3]>,
+    /// The nodes that are to hold nothing.
+    pub spare: BTreeSet<NodeId>,
+    /// How many should run, so that the rest keep the limit when any one is lost.
+    pub nodes_wanted: usize,
+    /// The most that all partitions use together, now, lately or in the coming hours.
+    total: Amounts,
 }
 
 #[derive(Clone, Debug)]
@@ -101,20 +129,23 @@ pub struct Move {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
+    /// That node is slow.
+    Evacuate(NodeId),
     /// The node is at `share` of its ceiling.
     Relieve {
         node: NodeId,
         resource: Resource,
         share: f32,
     },
+    /// That node has its clients, or is meant to lead it.
+    Return(NodeId),
     Empty(NodeId),
-    /// The node leads partitions that it shares transactions with.
-    Gather(NodeId),
 }
 
 /// One node before and after the moves. Fullness is one at the node's ceilings.
 #[derive(Clone, Debug)]
 pub struct Outlook {
+    pub ceilings: Option<Amounts>,
     pub in_use: Amounts,
     /// Without the bursts.
     pub lasting_use: Amounts,
@@ -124,55 +155,27 @@ pub struct Outlook {
     pub planned_replicas: usize,
     /// What it will still be past its ceiling of, for want of anywhere to move it.
     pub shortage: Option<Resource>,
+    /// `None` for a node that takes no part, or that will hold nothing.
+    pub stays: Option<Stay>,
 }
 
-impl Partition {
-    pub fn is_movable(&self) -> bool {
-        !self.is_fixed && !self.demand.is_guess
-    }
-}
-
-impl Fleet {
-    fn ceilings(&self) -> Vec<Option<Amounts>> {
-        let mut stored = BTreeMap::<NodeId, f64>::new();
-        for Partition { voters, demand, .. } in
-            self.partitions.iter().filter(|it| !it.demand.is_guess)
-        {
-            voters
-                .iter()
-                .for_each(|&it| *stored.entry(it).or_default() += demand.stored_bytes as f64);
-        }
-        let ceilings = |node: &Node| {
-            node.capacity.as_ref()?.ceilings(stored.get(&node.id).map_or(0.0, |&it| it as f32))
-        };
-        self.nodes.iter().map(ceilings).collect()
-    }
-}
-
-pub fn plan(fleet: &Fleet) -> Plan {
-    let start = WorkingPlacement::new(fleet);
-    let mut goal = start.clone();
-    goal.relieve();
-    if fleet.partitions.iter().any(|partition| partition.pinned_at.is_some()) {
-        goal.keeps_pins = false;
-        goal.relieve();
-        goal.keeps_pins = true;
-    }
-    if fleet.is_calm && start.is_whole() && goal.reasons.is_empty() {
-        goal.consolidate(bounds::at_least(fleet));
-        goal.gather();
-    }
-    let mut end = start.clone();
-    end.keeps_pins = false;
-    let moves = end.approach(&goal);
-    let nodes = start.bins.iter().zip(&end.bins).map(|(before, after)| Outlook {
-        in_use: before.in_use(1),
-        lasting_use: before.in_use(RECENT_SLOTS),
-        fullness: before.fullness(),
-        planned_fullness: after.fullness(),
-        replicas: before.partitions.len(),
-        planned_replicas: after.partitions.len(),
-        shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
-    });
-    Plan { moves, nodes: nodes.collect(), copysets: end.copysets() }
+/// Why a node is not emptied.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stay {
+    /// The others are too few, or in too few zones, for three copies.
+    Copies,
+    /// The others would be short of this, now, lately or in the coming hours, if one of them were lost.
+    Needed(Resource),
+    /// That partition cannot be moved now.
+    Immovable(usize),
+    /// That partition fits on no other node.
+    NoRoom(usize),
+    /// See [`Node::keeps_sessions`].
+    Sessions,
+    /// It would run as the spare anyway, and has connections that would stay.
+    Spare,
+    /// That node is away, slow, past a ceiling, or has a tenant near the limit.
+    Trouble(NodeId),
+    /// The fleet has lately changed, or other nodes are being emptied first.
+    Later,
 }

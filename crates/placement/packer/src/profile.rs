@@ -10,12 +10,11 @@ use std::ops::{AddAssign, Mul};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-const WINDOW_SECONDS: f64 = 5.0;
+pub(crate) const WINDOW_SECONDS: f64 = 5.0;
 const HOUR_SECONDS: f64 = 3600.0;
-const HOURS: u32 = 24;
+pub(crate) const HOURS: u32 = 24;
 /// The first slots are the windows, newest first. The hours follow.
-pub const RECENT_SLOTS: usize = 18;
-pub const SLOTS: usize = RECENT_SLOTS + HOURS as usize;
+pub(crate) const RECENT_SLOTS: usize = 18;
 /// An hour below both of these is not worth its memory. Nodes keep room for tenants that wake.
 const NEGLIGIBLE_CORES: f32 = 2e-5;
 const NEGLIGIBLE_LOG_BYTES: f32 = 50.0;

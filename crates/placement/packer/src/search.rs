@@ -1,317 +1,316 @@
-//! The three things that the packer does to a placement: relieve, consolidate and gather. And the
-//! order in which to get there.
+//! Which moves to make. Each must lower the score by more than its *fee*, unless a node is slow or being emptied.
 //!
-//! Nodes are filled to [`FILL`] and relieved only past their ceilings, so a load that wavers by less
-//! than the gap moves nothing.
+//! A fee is in proportion to the load that is disturbed, so it sets how far apart two nodes must be, and that is the
+//! hysteresis. A handover's is the least: it pays from about 70% of a ceiling, and across five points at the ceiling.
+//! A copy's is higher, and the more so the longer it takes. So leaders follow the load of the moment, and large replicas
+//! move only for a peak. To leave connections behind costs most, and relieves least.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use crate::bin::Role;
-use crate::board::{Lifted, ROUNDING, Seats, WorkingPlacement, orders};
-use crate::{Move, Reason, Resource};
+use crate::board::{Board, Seats, pressure};
+use crate::demand::Slots;
+use crate::{Condition, Mobility, Move, Reason, Resource, Stay};
 
-/// The share of its ceilings to which a node is filled.
-pub const FILL: f32 = 0.85;
-/// A node may be filled this far on the way to a plan's end, or to spare one that is desperate.
-const BRIM: f32 = 0.95;
-/// A node that is already being emptied is not left half done because the load has wavered.
-const FILL_TO_FINISH: f32 = 0.92;
-/// On paper, and until smaller replicas have made way.
-const CRAMMED: f32 = 1.0;
-const DESPERATE: f32 = 1.2;
-/// A move must take this share of a ceiling off a node to be worth its disturbance.
-const RELIEF_MIN: f32 = 0.002;
-/// What moving a replica costs besides its bytes, in bytes.
-const MOVE_OVERHEAD_BYTES: f64 = 1e6;
-/// Consolidation ends once so many nodes in a row could not be emptied.
-const FAILURES_MAX: usize = 4;
+const HANDOVER_FEE: f32 = 0.25;
+const COPY_FEE: f32 = 0.35;
+/// For each time that a copy's seconds grow by a factor of e.
+const COPY_TIME_FEE: f32 = 0.05;
+pub const COPY_BYTES_PER_SECOND: f32 = 50e6;
+/// Each statement then takes another round trip.
+const FORWARDING_FEE: f32 = 0.6;
+/// For any move, so that a crowd of tiny tenants is stirred only in need.
+const FIXED_FEE: f64 = 4e-4;
+/// Each further set of nodes is one more way for three failures to lose data.
+const COPYSET_FEE: f64 = 1e-4;
+/// A larger partition gets one new replica at a time, since its leader waits for all of them.
+const SMALL_BYTES_MAX: u64 = 4 << 20;
+/// Of the nodes that could take a replica, so many are compared that make no new set, and so many that do.
+const TAKERS_MAX: usize = 4;
+const RELIEFS_MAX: usize = 256;
+/// A leader goes back where it belongs if it leaves that node no fuller than this, or than the one it is on.
+const RETURN_FULLNESS_MAX: f32 = 0.7;
+/// One in so many goes back in one plan.
+const RETURN_DIVISOR: usize = 4;
 
-impl WorkingPlacement<'_> {
-    /// Takes load off every node that is past a ceiling.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Means {
+    Handovers,
+    Copies,
+    Forwarding,
+}
+
+#[derive(Clone)]
+pub struct Search<'a> {
+    pub board: Board<'a>,
+    /// The nodes that are given replicas and leaders.
+    pub takers: Vec<bool>,
+    /// For each partition that has been moved: its turn, where it was, and why.
+    moved: BTreeMap<usize, (usize, Seats, Reason)>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(board: Board<'a>, takers: Vec<bool>) -> Search<'a> {
+        Search { board, takers, moved: BTreeMap::new() }
+    }
+
+    pub fn moves(&self) -> Vec<Move> {
+        let mut moved = Vec::from_iter(&self.moved);
+        moved.sort_by_key(|(_, it)| it.0);
+        let moves = moved.into_iter().filter_map(|(&partition, &(_, from, reason))| {
+            let to = self.board.seats[partition].filter(|&to| to != from)?;
+            let voters = to.map(|node| self.board.fleet.nodes[node].id).to_vec();
+            Some(Move { partition, voters, copies: copies(from, to), reason })
+        });
+        moves.collect()
+    }
+
+    /// Takes the leaders that are in use off slow nodes. Those hand idle ones over by themselves (R8).
+    pub fn evacuate(&mut self) {
+        let fleet = self.board.fleet;
+        for node in
+            (0..fleet.nodes.len()).filter(|&it| fleet.nodes[it].condition == Condition::Slow)
+        {
+            for (partition, seats) in self.heaviest_on(node, Resource::Processor) {
+                let it = &fleet.partitions[partition];
+                let may_go =
+                    matches!(it.mobility, Mobility::Yielding | Mobility::Resting | Mobility::Free);
+                if seats[0] == node && may_go && it.demand.is_in_use() {
+                    let best = self.best(partition, self.handovers(seats), Slots::Coming, |_| 0.0);
+                    best.inspect(|it| {
+                        self.make(partition, it.0, Reason::Evacuate(fleet.nodes[node].id))
+                    });
+                }
+            }
+        }
+    }
+
+    /// The node under the most pressure gives next, its heaviest partitions first, by the cheapest means first.
     pub fn relieve(&mut self) {
-        let pressed =
-            (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
-        let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
-        pressed.retain(|&(node, (resource, _))| {
-            self.bins[node].own_pressure().greatest().1 > 1.0
-                || self.is_reserve_worth_moves(resource)
+        let (nodes, most) = (0..self.takers.len(), self.moved.len() + RELIEFS_MAX);
+        let before = Vec::from_iter(self.board.bins.iter().map(|it| it.fullness));
+        for means in [Means::Handovers, Means::Copies, Means::Forwarding] {
+            let pressed = nodes.clone().filter(|&it| self.pressure(it).1 > HANDOVER_FEE);
+            let queue = |it| (it, self.heaviest_on(it, self.pressure(it).0).into_iter());
+            let mut queues = Vec::from_iter(pressed.map(queue));
+            while self.moved.len() < most {
+                queues.retain(|(node, queue)| queue.len() > 0 && self.may_give(*node));
+                let order = |it: &usize| self.pressure(*it).1;
+                let next = queues.iter_mut().max_by(|a, b| order(&a.0).total_cmp(&order(&b.0)));
+                let Some((node, Some((partition, _)))) = next.map(|it| (it.0, it.1.next())) else {
+                    break;
+                };
+                let (id, resource) = (self.board.fleet.nodes[node].id, self.pressure(node).0);
+                if let Some(to) = self.relief(partition, node, means) {
+                    let share = before[node].of(resource);
+                    self.make(partition, to, Reason::Relieve { node: id, resource, share });
+                }
+            }
+        }
+    }
+
+    /// Whether any node has so much less pressure that the least fee could be paid.
+    fn may_give(&self, node: usize) -> bool {
+        let (resource, own) = self.pressure(node);
+        let mut takers = (0..self.takers.len()).filter(|&it| self.takers[it]);
+        takers.any(|taker| {
+            let mut only = crate::Amounts::default();
+            only[resource] = self.board.bins[taker].fullness.of(resource);
+            only[resource] < 1.0 && own - pressure(only).1 > HANDOVER_FEE
+        })
+    }
+
+    fn relief(&self, partition: usize, giver: usize, means: Means) -> Option<Seats> {
+        let (it, seats) = (&self.board.fleet.partitions[partition], self.board.seats[partition]?);
+        let (resource, _) = self.pressure(giver);
+        let is_urgent = self.board.bins[giver].fullness.of(resource) > 1.0;
+        let is_whole = seats.iter().all(|&node| self.board.bins[node].ceilings.is_some());
+        let may_move = match it.mobility {
+            _ if self.moved.contains_key(&partition) => it.demand.stored_bytes <= SMALL_BYTES_MAX,
+            Mobility::Free => is_whole || is_urgent,
+            Mobility::Resting => is_urgent,
+            _ => false,
+        };
+        let is_pinned = self.board.pin(partition) == Some(seats[0]);
+        if !may_move || !seats.contains(&giver) || means == Means::Forwarding && !is_pinned {
+            return None;
+        }
+        let mut options = if seats[0] == giver { self.handovers(seats) } else { Vec::new() };
+        // While a voter is away, repair has the say over the members.
+        if means >= Means::Copies && is_whole {
+            options.extend(self.replacements(seats, giver, resource));
+        }
+        options.retain(|to| !is_pinned || (to[0] != seats[0]) == (means == Means::Forwarding));
+        let seconds = it.demand.stored_bytes as f32 / COPY_BYTES_PER_SECOND;
+        let fee = |to: Seats| {
+            let fee = match copies(seats, to) {
+                0 => HANDOVER_FEE,
+                _ => COPY_FEE + COPY_TIME_FEE * seconds.ln_1p(),
+            };
+            fee + if means == Means::Forwarding { FORWARDING_FEE } else { 0.0 }
+        };
+        let (to, profit) = self.best(partition, options, Slots::Coming, fee)?;
+        let is_crowd = is_urgent && matches!(resource, Resource::Storage | Resource::Replicas);
+        (profit > FIXED_FEE || is_crowd && copies(seats, to) > 0).then_some(to)
+    }
+
+    /// Sends some leaders back to their connections, or to the nodes that are meant to lead them.
+    pub fn return_some(&mut self) {
+        let fleet = self.board.fleet;
+        let astray = fleet.partitions.iter().enumerate().filter_map(|(partition, it)| {
+            let meant = it.displaced_from.and_then(|node| self.board.indexes.get(&node)).copied();
+            let (home, seats) =
+                (self.board.pin(partition).or(meant)?, self.board.seats[partition]?);
+            let may_go = match it.mobility {
+                Mobility::Yielding | Mobility::Resting => meant.is_some(),
+                mobility => mobility == Mobility::Free,
+            };
+            let is_due = may_go && seats[0] != home && self.may_lead(home) && it.demand.is_in_use();
+            (is_due && !self.moved.contains_key(&partition)).then_some((partition, seats, home))
         });
-        pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
-        for limit in [FILL, BRIM] {
-            for &(node, (resource, share)) in &pressed {
-                if limit == BRIM && self.bins[node].pressure().greatest().1 < DESPERATE {
-                    continue;
-                }
-                // To try each partition in vain would take time from a fleet that has none to spare.
-                if self.open_nodes().all(|it| self.bins[it].fullness().of(resource) >= limit) {
-                    continue;
-                }
-                let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };
-                self.shed_leaders(node, limit, reason);
-                self.shed_replicas(node, resource, limit, reason, false);
-                // A node that is empty is called on only when those in use have taken all they can.
-                self.shed_replicas(node, resource, limit, reason, true);
+        let astray = Vec::from_iter(astray);
+        let most = self.moved.len() + astray.len().div_ceil(RETURN_DIVISOR);
+        for (partition, seats, home) in astray {
+            let demand = &fleet.partitions[partition].demand;
+            let with_home = |leaver| seats.map(|it| if it == leaver { home } else { it });
+            let is_small = demand.stored_bytes <= SMALL_BYTES_MAX;
+            let leaver =
+                seats.into_iter().find(|&it| is_small && self.board.may_replace(seats, it, home));
+            let Some(nodes) = leaver.map(with_home).or(seats.contains(&home).then_some(seats))
+            else {
+                continue;
+            };
+            let to = self.board.led_by(home, nodes, |it| self.may_lead(it));
+            let processor =
+                |board: &Board, node: usize| board.bins[node].fullness.of(Resource::Processor);
+            let is_whole = seats.iter().all(|&node| self.board.bins[node].ceilings.is_some());
+            if self.moved.len() == most
+                || !is_whole
+                || self.board.effect(partition, to, Slots::Coming).overfills
+            {
+                continue;
+            }
+            self.board.reseat(partition, to);
+            let fits = processor(&self.board, home)
+                <= RETURN_FULLNESS_MAX.max(processor(&self.board, seats[0]));
+            self.board.reseat(partition, seats);
+            if fits {
+                self.make(partition, to, Reason::Return(fleet.nodes[home].id));
             }
         }
     }
 
-    /// A node that only a failure would overload is worth no forwarding. Nor is it worth any move if the
-    /// fleet as a whole lacks that reserve, or is using it: moves would only pass the shortage on, and add to the load.
-    fn is_reserve_worth_moves(&self, resource: Resource) -> bool {
-        let each = self.open_nodes().map(|node| self.bins[node].pressure().of(resource));
-        self.keeps_pins
-            && self.is_whole()
-            && each.sum::<f32>() < FILL * self.open_nodes().count() as f32
-    }
-
-    fn shed_leaders(&mut self, node: usize, limit: f32, reason: Reason) {
-        let weight = |board: &WorkingPlacement, partition: usize| {
-            let demand = &board.fleet.partitions[partition].demand;
-            let leading = demand.peak(true).zip(demand.peak(false), |leader, other| leader - other);
-            board.share(node, leading).greatest().1.into()
+    /// Moves all that can be moved off `node`, the busiest first. It says why, if anything is left.
+    pub fn empty(&mut self, node: usize) -> Option<Stay> {
+        let fleet = self.board.fleet;
+        self.board.unpin(node);
+        let ceilings = self.board.bins[node].ceilings?;
+        let size = |it: usize| {
+            fleet.partitions[it].demand.peak(true).zip(ceilings, |a, b| a / b).greatest()
         };
-        for partition in self.heaviest_first(node, weight) {
-            if self.bins[node].excess(limit) == 0.0 {
-                return;
+        let mut partitions =
+            Vec::from_iter(self.board.bins[node].partitions.iter().map(|&it| (it, size(it))));
+        partitions.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
+        let mut stays = None;
+        for (partition, (resource, _)) in partitions {
+            let is_whole =
+                |seats: &Seats| seats.iter().all(|&it| self.board.bins[it].ceilings.is_some());
+            let may_go =
+                matches!(fleet.partitions[partition].mobility, Mobility::Resting | Mobility::Free);
+            let Some(seats) = self.board.seats[partition].filter(|it| may_go && is_whole(it))
+            else {
+                stays = stays.or(Some(Stay::Immovable(partition)));
+                continue;
+            };
+            match self
+                .best(partition, self.replacements(seats, node, resource), Slots::All, |_| 0.0)
+            {
+                Some((to, _)) => self.make(partition, to, Reason::Empty(fleet.nodes[node].id)),
+                None => stays = Some(Stay::NoRoom(partition)),
             }
-            let Some(seats) = self.movable(partition) else { continue };
-            let seat = |seats: &Seats| seats.iter().position(|&it| it == node);
-            let mut humbler: Vec<_> = orders(seats).filter(|it| seat(it) > seat(&seats)).collect();
-            humbler.sort_by_key(|it| std::cmp::Reverse(seat(it)));
-            self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
-                humbler.into_iter().find(|&seats| board.fits(&lifted, seats, limit))
-            });
         }
+        stays
     }
 
-    fn shed_replicas(
-        &mut self,
-        node: usize,
-        resource: Resource,
-        limit: f32,
-        reason: Reason,
-        takes_spares: bool,
-    ) {
-        let relief_per_byte = |board: &WorkingPlacement, partition: usize| {
-            let demand = &board.fleet.partitions[partition].demand;
-            let leads = board.seats[partition].is_some_and(|seats| seats[2] != node);
-            let relief = f64::from(demand.peak(leads).of(resource));
-            relief / (demand.stored_bytes as f64 + MOVE_OVERHEAD_BYTES)
+    fn handovers(&self, seats: Seats) -> Vec<Seats> {
+        let heirs = seats[1..].iter().filter(|&&node| self.may_lead(node));
+        heirs.map(|&heir| self.board.led_by(heir, seats, |it| self.may_lead(it))).collect()
+    }
+
+    /// Ways to do without `leaver`, with the nodes that have the most room in `resource`.
+    fn replacements(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<Seats> {
+        let with = |taker| seats.map(|node| if node == leaver { taker } else { node });
+        let takers = (0..self.takers.len())
+            .filter(|&it| self.takers[it] && self.board.may_replace(seats, leaver, it));
+        let fullness = |it: usize| self.board.bins[it].fullness;
+        let rank = |it| {
+            (
+                self.board.is_new_copyset(with(it)),
+                fullness(it).of(resource) + fullness(it).greatest().1,
+                it,
+            )
         };
-        let (mut takers, spares): (Vec<_>, Vec<_>) =
-            self.open_nodes().partition(|&it| self.is_in_use(it));
-        for partition in self.heaviest_first(node, relief_per_byte) {
-            if self.bins[node].excess(limit) == 0.0 {
-                return;
-            }
-            if self.movable(partition).is_some_and(|seats| seats.contains(&node)) {
-                self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
-                    let spare = || board.replace(&lifted, node, &spares, limit);
-                    let in_use = board.replace(&lifted, node, &takers, limit);
-                    in_use.or_else(|| takes_spares.then(spare)?)
-                });
-                takers = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
-            }
-        }
-    }
-
-    fn reseat_if_it_helps(
-        &mut self,
-        partition: usize,
-        node: usize,
-        limit: f32,
-        reason: Reason,
-        choose: impl FnOnce(&WorkingPlacement, Lifted) -> Option<Seats>,
-    ) {
-        let (seats, excess) = (self.seats[partition], self.bins[node].excess(limit));
-        if !self.reseat(partition, choose) {
-            return;
-        }
-        let left = self.bins[node].excess(limit);
-        let is_crowd = self.bins[node].fullness().of(Resource::Replicas) > limit;
-        if left == 0.0 || excess - left >= RELIEF_MIN || is_crowd {
-            self.reasons.entry(partition).or_insert(reason);
-        } else {
-            self.reseat(partition, |_, _| seats);
-        }
-    }
-
-    /// Empties as many nodes as the others can stand in for, those with the least to copy first.
-    /// While an earlier choice of nodes is being emptied, no other is added to it.
-    pub fn consolidate(&mut self, mut nodes_min: usize) {
-        let mut victims: Vec<_> = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
-        let cost = |node: usize| {
-            let bin = &self.bins[node];
-            let bytes = bin.stored_bytes + bin.partitions.len() as f64 * MOVE_OVERHEAD_BYTES;
-            (!self.fleet.nodes[node].is_spare, bytes as u64, std::cmp::Reverse(node))
-        };
-        victims.sort_by_key(|&node| cost(node));
-        let (mut in_use, mut failures) = (victims.len(), 0);
-        let pinned = BTreeSet::from_iter(self.fleet.partitions.iter().flat_map(|it| it.pinned_at));
-        victims.retain(|&node| !pinned.contains(&self.fleet.nodes[node].id));
-        if victims.iter().any(|&node| self.fleet.nodes[node].is_spare) {
-            victims.retain(|&node| self.fleet.nodes[node].is_spare);
-        } else {
-            nodes_min = nodes_min.max(self.fleet.nodes_min);
-        }
-        for victim in victims {
-            if in_use <= nodes_min || failures == FAILURES_MAX {
-                return;
-            }
-            if self.bins[victim].partitions.iter().all(|&it| self.movable(it).is_some()) {
-                let is_empty = self.empty(victim, &[FILL])
-                    || self.attempt(|trial| trial.cram(victim))
-                    || self.attempt(|trial| trial.level_and_cram(victim))
-                    || self.fleet.nodes[victim].is_spare
-                        && self.empty(victim, &[FILL, FILL_TO_FINISH]);
-                (in_use, failures) =
-                    if is_empty { (in_use - 1, 0) } else { (in_use, failures + 1) };
-            }
-        }
-    }
-
-    /// What `change` does is kept only if it succeeds.
-    fn attempt(&mut self, change: impl FnOnce(&mut Self) -> bool) -> bool {
-        let mut trial = self.clone();
-        let succeeded = change(&mut trial);
-        if succeeded {
-            *self = trial;
-        }
-        succeeded
-    }
-
-    fn level_and_cram(&mut self, victim: usize) -> bool {
-        self.level(&self.others_in_use(victim), Reason::Empty(self.fleet.nodes[victim].id));
-        self.cram(victim)
-    }
-
-    /// Empties a node whose large replicas fit in no gap. They overfill other nodes, which then pass
-    /// small ones on to the gaps that there are.
-    fn cram(&mut self, victim: usize) -> bool {
-        let reason = Reason::Empty(self.fleet.nodes[victim].id);
-        let fullest =
-            |board: &WorkingPlacement, node: usize| board.bins[node].fullness().greatest();
-        let others = self.others_in_use(victim).into_iter();
-        let limits: Vec<_> = others.map(|it| (it, FILL.max(fullest(self, it).1))).collect();
-        self.empty(victim, &[FILL, CRAMMED])
-            && limits.into_iter().all(|(node, limit)| {
-                let (resource, share) = fullest(self, node);
-                if share > limit * ROUNDING {
-                    self.shed_leaders(node, FILL, reason);
-                    self.shed_replicas(node, resource, FILL, reason, false);
-                }
-                fullest(self, node).1 <= limit * ROUNDING
-            })
-    }
-
-    fn others_in_use(&self, node: usize) -> Vec<usize> {
-        self.open_nodes().filter(|&it| it != node && self.is_in_use(it)).collect()
-    }
-
-    /// Moves everything off `victim`, or nothing. Each replica keeps to the first limit that it can.
-    fn empty(&mut self, victim: usize, limits: &[f32]) -> bool {
-        let takers = self.others_in_use(victim);
-        let size = |board: &WorkingPlacement, partition: usize| {
-            board
-                .share(victim, board.fleet.partitions[partition].demand.peak(true))
-                .greatest()
-                .1
-                .into()
-        };
-        let mut moved = Vec::new();
-        for partition in self.heaviest_first(victim, size) {
-            let seats = self.seats[partition];
-            if !self.reseat(partition, |board, it| {
-                limits.iter().find_map(|&limit| board.replace(&it, victim, &takers, limit))
-            }) {
-                for (partition, seats) in moved {
-                    self.reseat(partition, |_, _| seats);
-                }
-                return false;
-            }
-            moved.push((partition, seats));
-        }
-        for (partition, _) in moved {
-            self.reasons.entry(partition).or_insert(Reason::Empty(self.fleet.nodes[victim].id));
-        }
-        true
-    }
-
-    /// Has partitions that share transactions led from one node, as far as that node has room.
-    pub fn gather(&mut self) {
-        let mut kin = BTreeMap::<_, Vec<usize>>::new();
-        for (index, partition) in self.fleet.partitions.iter().enumerate() {
-            if partition.shares_transactions {
-                kin.entry(partition.tenant).or_default().push(index);
-            }
-        }
-        for partitions in kin.into_values() {
-            let leaders: Vec<_> =
-                partitions.iter().flat_map(|&it| Some(self.seats[it]?[0])).collect();
-            let following = |node: &usize| leaders.iter().filter(|&it| it == node).count();
-            let Some(hub) = leaders.iter().copied().rev().max_by_key(following) else { continue };
-            for partition in partitions {
-                if self.is_open(hub) && self.movable(partition).is_some_and(|it| it[0] != hub) {
-                    self.lead_from(partition, hub);
-                }
-            }
-        }
-    }
-
-    fn lead_from(&mut self, partition: usize, hub: usize) {
-        let moved = self.reseat(partition, |board, lifted| {
-            let (seats, demand) = (lifted.seats, &board.fleet.partitions[partition].demand);
-            if board.bins[hub].fullness_with(demand, Role::Leader).greatest().1 > FILL {
-                return None;
-            }
-            let leavers = seats.into_iter().filter(|&it| board.may_replace(seats, it, hub));
-            let sets = leavers.map(|leaver| seats.map(|it| if it == leaver { hub } else { it }));
-            let mut options = sets.chain([seats]).flat_map(orders);
-            options.find(|&seats| seats[0] == hub && board.fits(&lifted, seats, FILL))
+        let mut takers = Vec::from_iter(takers.map(rank));
+        takers.sort_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
+        let takers = takers
+            .chunk_by(|one, other| one.0 == other.0)
+            .flat_map(|it| it.iter().take(TAKERS_MAX));
+        let options = takers.flat_map(|&(.., taker)| {
+            let may_lead = move |&it: &usize| {
+                if seats[0] == leaver { self.may_lead(it) } else { it == seats[0] }
+            };
+            let leaders = with(taker).into_iter().filter(may_lead);
+            leaders
+                .map(move |leader| self.board.led_by(leader, with(taker), |it| self.may_lead(it)))
         });
-        if moved {
-            self.reasons.entry(partition).or_insert(Reason::Gather(self.fleet.nodes[hub].id));
-        }
+        options.collect()
     }
 
-    /// Makes the moves that lead to `goal`, each only once its nodes have room for it.
-    pub fn approach(&mut self, goal: &WorkingPlacement) -> Vec<Move> {
-        let wanted = goal.reasons.iter().filter_map(|(&partition, &reason)| {
-            let (from, to) = self.seats[partition].zip(goal.seats[partition])?;
-            let copies = to.iter().filter(|node| !from.contains(node)).count();
-            let voters = to.map(|node| self.fleet.nodes[node].id).to_vec();
-            (from != to).then_some((to, Move { partition, voters, copies, reason }))
-        });
-        let (mut wanted, mut moves): (Vec<_>, Vec<_>) = (wanted.collect(), Vec::new());
-        let is_idle = |partition: usize| self.fleet.partitions[partition].demand.is_idle();
-        wanted.sort_by_key(|(_, it)| (it.copies > 0, is_idle(it.partition)));
-        loop {
-            let made = moves.len();
-            let possible = wanted.extract_if(.., |(to, planned)| {
-                self.reseat(planned.partition, |board, it| {
-                    board.fits(&it, *to, BRIM).then_some(*to)
-                })
-            });
-            moves.extend(possible.map(|(_, planned)| planned));
-            if moves.len() == made {
-                return moves;
-            }
-        }
-    }
-
-    fn open_nodes(&self) -> impl Iterator<Item = usize> {
-        (0..self.bins.len()).filter(|&node| self.is_open(node))
-    }
-
-    /// The partitions on `node` that have any weight.
-    fn heaviest_first(
+    /// The option that overfills no node and gains most beyond its fees, and by how much.
+    fn best(
         &self,
-        node: usize,
-        weight: impl Fn(&WorkingPlacement, usize) -> f64,
-    ) -> Vec<usize> {
-        let weighed = self.bins[node].partitions.iter().map(|&it| (weight(self, it), it));
-        let mut weighed: Vec<_> = weighed.filter(|&(weight, _)| weight > 0.0).collect();
-        weighed.sort_by(|one, other| other.0.total_cmp(&one.0));
-        weighed.into_iter().map(|(_, partition)| partition).collect()
+        partition: usize,
+        options: Vec<Seats>,
+        slots: Slots,
+        fee: impl Fn(Seats) -> f32,
+    ) -> Option<(Seats, f64)> {
+        let profits = options.into_iter().filter_map(|to| {
+            let effect = self.board.effect(partition, to, slots);
+            let fixed = if self.board.is_new_copyset(to) { COPYSET_FEE } else { 0.0 };
+            (!effect.overfills)
+                .then(|| (to, effect.gain - f64::from(fee(to) * effect.shifted) - fixed))
+        });
+        profits.max_by(|one, other| one.1.total_cmp(&other.1))
     }
+
+    fn make(&mut self, partition: usize, to: Seats, reason: Reason) {
+        let (turn, from) = (self.moved.len(), self.board.seats[partition].expect("it is seated"));
+        self.moved.entry(partition).or_insert((turn, from, reason));
+        self.board.reseat(partition, to);
+    }
+
+    fn may_lead(&self, node: usize) -> bool {
+        let condition = self.board.fleet.nodes[node].condition;
+        self.takers[node] && matches!(condition, Condition::Sound | Condition::Tense)
+    }
+
+    fn pressure(&self, node: usize) -> (Resource, f32) {
+        pressure(self.board.bins[node].fullness)
+    }
+
+    /// The partitions that take any of `resource` there.
+    fn heaviest_on(&self, node: usize, resource: Resource) -> Vec<(usize, Seats)> {
+        let weighed = self.board.bins[node].partitions.iter().filter_map(|&partition| {
+            let seats = self.board.seats[partition]?;
+            let demand = &self.board.fleet.partitions[partition].demand;
+            let weight = demand.peak(seats[0] == node).of(resource);
+            (weight > 0.0).then_some((weight, (partition, seats)))
+        });
+        let mut weighed = Vec::from_iter(weighed);
+        weighed.sort_by(|one, other| other.0.total_cmp(&one.0));
+        weighed.into_iter().map(|it| it.1).collect()
+    }
+}
+
+fn copies(from: Seats, to: Seats) -> usize {
+    to.iter().filter(|node| !from.contains(node)).count()
 }

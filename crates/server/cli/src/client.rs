@@ -100,6 +100,11 @@ impl Client {
         Client { api: api.trim_end_matches('/').to_owned(), token: token.to_owned(), tls }
     }
 
+    /// Whether its URL names this host.
+    pub fn is_at(&self, host: &str) -> bool {
+        self.api.parse::<ureq::http::Uri>().is_ok_and(|url| url.host() == Some(host))
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
         self.call(Method::GET, path, &())
     }

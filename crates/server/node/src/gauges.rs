@@ -8,6 +8,7 @@ use crate::machine::{NodeGauges, RealMachine};
 use crate::{Node, process};
 
 pub fn add(node: &Node, machine: Arc<RealMachine>) {
+    _ = machine.shares.set(Arc::downgrade(&node.shares));
     node.shares.connect(Box::new(NodeGauges(machine, Arc::downgrade(&node.cluster))));
     let add = |name, help, read| node.control.add_gauge(Gauge { name, help, read });
     let (gateway, shares) = (node.gateway.clone(), node.shares.clone());

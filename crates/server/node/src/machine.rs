@@ -1,11 +1,11 @@
 //! The [`Machine`] of a server.
 
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rookery_admission::{Gauges, LogUse};
+use rookery_admission::{Gauges, LogUse, Shares};
 use rookery_cluster::Cluster;
 use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_control::{FormerFiles, Machine};
@@ -39,6 +39,7 @@ pub struct RealMachine {
     audit: Audit,
     learner: Mutex<(DiskLearner, Instant)>,
     unlearned: Mutex<Unlearned>,
+    pub shares: OnceLock<Weak<Shares>>,
 }
 
 /// What the shares have taken from the gauge since the learner's last lesson, and that lesson's knee.
@@ -82,6 +83,7 @@ impl RealMachine {
             audit,
             learner,
             unlearned: Mutex::default(),
+            shares: OnceLock::new(),
         });
         let student = machine.clone();
         std::thread::spawn(move || {
@@ -205,6 +207,14 @@ impl Machine for RealMachine {
             free_bytes: self.room_bytes(),
             disk,
         })
+    }
+
+    fn is_short(&self) -> bool {
+        self.shares.get().and_then(Weak::upgrade).is_some_and(|it| it.is_short())
+    }
+
+    fn used_bytes(&self) -> Option<u64> {
+        Some(stored_bytes(self.data_dir.path()))
     }
 
     fn room_bytes(&self) -> u64 {

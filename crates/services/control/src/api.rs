@@ -461,6 +461,12 @@ pub struct FleetStatus {
     pub cells_not_heard: Vec<u16>,
     /// The listed nodes that may hold a replica or have a client. The others can be switched off.
     pub nodes_in_use: usize,
+    /// How many should run, the spare included. Start nodes that are `off` until so many do.
+    #[serde(default)]
+    pub nodes_wanted: usize,
+    /// Each cell, and its part of those.
+    #[serde(default)]
+    pub nodes_wanted_by_cell: Vec<(u16, usize)>,
     /// The sum over the nodes.
     pub tenants_over_limit: usize,
 }
@@ -509,11 +515,27 @@ pub struct NodeStatus {
     /// Those that it forwarded.
     pub entered_elsewhere: u64,
     pub draining: bool,
+    #[serde(default)]
+    pub power: Power,
     pub holds_directory: bool,
     /// Why it is not up.
     pub waiting_for: Option<String>,
     /// `None` if the directory has not measured it, or does not answer.
     pub load: Option<NodeLoad>,
+}
+
+/// Whether a node's machine should run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Power {
+    #[default]
+    Needed,
+    /// It is not needed, and still has replicas or sessions.
+    Emptying,
+    /// It holds nothing, has no session, and can be killed at once.
+    MayStop,
+    /// It holds nothing, and does not answer.
+    Off,
 }
 
 /// What the autopilot has measured of a node. It is of the last few seconds, unless it says otherwise.
@@ -534,7 +556,7 @@ pub struct NodeLoad {
     pub waiting_threads: f32,
     /// The share of its cores that its replicas' profiles add up to.
     pub demand: f32,
-    /// How much its utilization is expected to grow with that.
+    /// Always one, since `demand` is priced at what it would add to a full node.
     pub slope: f32,
     /// The mean of its peers' probes, with the wait for one of its threads.
     pub round_trip_ms: Option<f32>,
@@ -598,12 +620,13 @@ pub struct FleetPlan {
     pub calm_in_seconds: u64,
     pub nodes_in_use: usize,
     pub nodes_planned: usize,
-    /// The fewest that its tenants' latency, their latest peaks and its newest tenants allow.
+    /// How many would then have to run, the spare included.
     pub nodes_min: usize,
     /// Counts of nodes to hold that against.
     pub bounds: Bounds,
     /// How many different sets of nodes would hold a partition.
     pub copysets: usize,
+    /// What the moves are for, and why each node that runs is kept.
     pub reasons: Vec<String>,
     pub nodes: Vec<NodePlan>,
     pub moves_planned: usize,
@@ -625,7 +648,7 @@ pub struct NodePlan {
     pub capacity: Option<Capacity>,
 }
 
-/// In the worst time slot and after the worst failure. At one, the node is relieved.
+/// Now or in the coming hours. At one, its tenants would begin to wait too long.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Fullness {
     pub cpu: f32,

@@ -1,11 +1,12 @@
 //! What a node's gateway tells the control plane of its clients (R15).
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 
 /// More are left out until the autopilot has taken these.
@@ -21,6 +22,17 @@ pub struct Connections {
     by_name: Mutex<BTreeMap<PartitionId, Entered>>,
     /// By home, for the tenants that have any.
     sessions_by_name: Mutex<BTreeMap<PartitionId, u32>>,
+    lasting_pools: Mutex<Vec<LastingPool>>,
+    /// The homes of the tenants whose connections may be ended so that this node can stop, and until when.
+    evicted: Mutex<(BTreeSet<PartitionId>, Moment)>,
+}
+
+/// A pool that has stayed behind its leader, or would in any case. From format 12 on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastingPool {
+    pub home: PartitionId,
+    /// Some of its sessions are not ended even to switch a node off.
+    pub refuses: bool,
 }
 
 /// The transactions of a tenant's sessions that came by its name.
@@ -61,6 +73,23 @@ impl Connections {
 
     pub(crate) fn sessions_by_name(&self, home: PartitionId) -> u32 {
         self.sessions_by_name.lock().get(&home).copied().unwrap_or(0)
+    }
+
+    pub fn set_lasting_pools(&self, pools: Vec<LastingPool>) {
+        *self.lasting_pools.lock() = pools;
+    }
+
+    pub(crate) fn lasting_pools(&self) -> Vec<LastingPool> {
+        self.lasting_pools.lock().clone()
+    }
+
+    pub(crate) fn evict(&self, homes: BTreeSet<PartitionId>, until: Moment) {
+        *self.evicted.lock() = (homes, until);
+    }
+
+    pub fn is_evicted(&self, home: PartitionId, now: Moment) -> bool {
+        let (homes, until) = &*self.evicted.lock();
+        now < *until && homes.contains(&home)
     }
 
     pub fn count_retirement(&self) {

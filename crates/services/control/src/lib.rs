@@ -46,7 +46,7 @@ use rookery_storage::Store;
 
 pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
-pub use connections::{Connections, Entered};
+pub use connections::{Connections, Entered, LastingPool};
 pub use credentials::password_id;
 pub use error::{Error, Result};
 pub use names::{ANSWERS_KEPT_MAX, NAME_LIFETIME, NameAnswer, NameSettings, Names, Reception};

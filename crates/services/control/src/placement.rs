@@ -338,6 +338,7 @@ impl Fleet {
                     !node.is_alive(),
                     node.is_full,
                     node.strain,
+                    node.is_spare,
                     node.load,
                 )
             })

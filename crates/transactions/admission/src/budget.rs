@@ -19,7 +19,7 @@ const KEPT: f64 = 0.8;
 /// The same while commits are quick, and the log is only beyond its budget.
 const TRIMMED: f64 = 0.96;
 /// The floors have fallen to this share of themselves when declared rates begin to.
-const FLOORS_LEVEL: f64 = 1.0 / 16.0;
+pub const FLOORS_LEVEL: f64 = 1.0 / 16.0;
 const LEVEL_MIN: f64 = FLOORS_LEVEL / 48.0;
 /// A tenant's recent use counts with this much room to waver.
 const RECENT_USE_SLACK: f64 = 1.25;

@@ -168,6 +168,14 @@ impl Shares {
         self.is_rationed.load(Relaxed)
     }
 
+    /// Whether this node has cut a budget so far that tenants may be held back within their rates.
+    pub fn is_short(&self) -> bool {
+        let (limits, me, now) = (self.limits.read(), self.network.me(), self.env.now());
+        let mut levels =
+            limits.budgets.iter().filter(|it| it.0.0 == me).filter_map(|it| it.1.level(now));
+        levels.any(|level| level < budget::FLOORS_LEVEL)
+    }
+
     pub fn memory(&self) -> &Arc<NodeMemory> {
         &self.memory
     }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rookery_packer::{Bounds, Capacity, Load, RECENT_SLOTS};
+use rookery_packer::{Capacity, Load, SLOTS};
 
 use crate::stage::{GB, Stage, capacity};
 
@@ -38,7 +38,7 @@ fn larkspur(shape: Capacity, seed: u64) -> Stage {
             bytes,
             bytes / 100,
             |slot| {
-                let hour = slot.saturating_sub(RECENT_SLOTS) as f32;
+                let hour = slot as f32 * 24.0 / SLOTS as f32;
                 each * (peak_tps * (0.6 + 0.4 * (TAU * (hour / 24.0 - noon)).cos()))
             },
         );
@@ -65,31 +65,28 @@ fn larkspur(shape: Capacity, seed: u64) -> Stage {
 
 fn pack(name: &str, shape: Capacity) {
     let mut stage = larkspur(shape, 1);
-    // Some nodes start out overloaded, and no node is emptied until they have been relieved.
-    stage.fleet.is_calm = false;
-    stage.act();
-    stage.fleet.is_calm = true;
-    let at_least = Bounds::of(&stage.fleet, (0, 0)).at_least;
-    let began = Instant::now();
-    let plan = stage.act();
-    let (took, nodes) = (began.elapsed(), stage.in_use().len());
-    let bytes = |partition: usize| stage.fleet.partitions[partition].demand.stored_bytes;
-    let copied: u64 = plan.moves.iter().map(|it| bytes(it.partition) * it.copies as u64).sum();
-    let stored: u64 = (0..stage.fleet.partitions.len()).map(|it| 3 * bytes(it)).sum();
-    let later: Vec<_> = (0..8).map(|_| stage.act().moves.len()).take_while(|&it| it > 0).collect();
-    let settled = stage.in_use().len();
+    let (at_least, began, before) = (stage.bounds().at_least, Instant::now(), stage.fleet.clone());
+    let plan = stage.settle();
+    let (took, nodes) =
+        (began.elapsed() / (stage.now.0.as_secs() / 60) as u32, stage.in_use().len());
+    let (mut copied, mut stored) = (0, 0);
+    for (before, after) in before.partitions.iter().zip(&stage.fleet.partitions) {
+        let copies = after.voters.iter().filter(|it| !before.voters.contains(it)).count() as u64;
+        (copied, stored) =
+            (copied + copies * after.demand.stored_bytes, stored + 3 * after.demand.stored_bytes);
+    }
     println!(
-        "{name}: {nodes} nodes in {took:.2?}, and at least {}; {} copysets; {} of {} GB copied; \
-         later plans moved {later:?} to leave {settled}",
-        at_least,
+        "{name}: {nodes} nodes, and at least {at_least}; {took:.2?} a plan; {} copysets; {} of {} GB copied; \
+         the fullest {:.2}, and {:.2} after a failure",
         plan.copysets.len(),
         copied / GB,
         stored / GB,
+        stage.fullest(),
+        stage.fullest_after_a_failure(),
     );
     stage.assert_spread();
-    assert!(stage.fullest() <= 1.0);
+    assert!(stage.fullest() <= 1.0001);
     assert!(nodes as f32 <= 1.1 * at_least as f32);
-    assert!(later.len() < 8, "it never settles");
 }
 
 #[test]

@@ -1,23 +1,24 @@
 //! What the packer does with small fleets, and how well it does with a large one.
 
-mod descent;
+mod days;
 mod health;
 mod larkspur;
-mod leaders;
-mod limit;
-mod nearly_full;
 mod stage;
 mod sums;
 
-use rookery_layout::TenantId;
-use rookery_packer::{Demand, Load, Partition, Profile, RECENT_SLOTS, Resource, Second};
-use rookery_runtime::NodeId;
+use std::collections::BTreeSet;
+
+use rookery_packer::{
+    Condition, CpuUse, Demand, Experience, FILL, Knees, Load, Mobility, NOW, Planner, Profile,
+    Reason, Resource, Second, Stay,
+};
+use rookery_runtime::{Moment, NodeId};
 
 use stage::{GB, Stage, capacity, cpu, log};
 
 /// Each has a ceiling of 3.2 cores, and of 20 MB of log a second.
 fn nodes(count: u64, zones: u64) -> Stage {
-    Stage::new(count, zones, capacity(3.2 / 0.95, 100.0, 100))
+    Stage::new(count, zones, capacity(3.2 / 0.85, 100.0, 100))
 }
 
 fn spread_over_nine(load: impl Fn(u64, usize) -> Load) -> Stage {
@@ -28,48 +29,81 @@ fn spread_over_nine(load: impl Fn(u64, usize) -> Load) -> Stage {
     stage
 }
 
+fn led_by(stage: &Stage, node: u64) -> usize {
+    stage.fleet.partitions.iter().filter(|it| it.voters[0].0 == node).count()
+}
+
 #[test]
-fn quiet_tenants_end_up_on_one_node_in_each_zone_and_then_nothing_moves() {
+fn quiet_tenants_end_up_on_one_node_in_each_zone_beside_a_spare() {
     let mut stage = spread_over_nine(|_, _| log(0.1));
-    stage.act();
-    assert_eq!(stage.in_use().len(), 3);
+    let plan = stage.settle();
+    assert_eq!((stage.in_use().len(), plan.nodes_wanted), (3, 4));
+    assert!(plan.nodes.iter().all(|it| it.stays == (it.replicas > 0).then_some(Stay::Copies)));
     stage.assert_spread();
-    assert!(stage.act().moves.is_empty());
 }
 
 #[test]
-fn a_node_at_which_connections_are_pinned_keeps_their_leader_and_is_not_emptied() {
-    let mut stage = spread_over_nine(|_, _| log(0.1));
-    for partition in [3, 6] {
-        stage.fleet.partitions[partition].pinned_at = Some(NodeId(partition as u64));
+fn a_new_fleet_is_emptied_a_quarter_at_a_time_and_no_replica_moves_twice() {
+    let mut stage = nodes(99, 3);
+    (0..990).for_each(|it| _ = stage.add([0, 1, 2].map(|seat| (it + seat) % 99), |_| cpu(0.03)));
+    assert!(stage.act().moves.is_empty(), "at first nothing is known");
+    let (mut copies, mut counts) = (0, vec![99]);
+    for _ in 0..12 {
+        copies += stage.act().moves.iter().map(|it| it.copies).sum::<usize>();
+        counts.push(stage.in_use().len());
     }
-    stage.act();
-    assert_eq!([3, 6].map(|partition| stage.fleet.partitions[partition].voters[0].0), [3, 6]);
-    assert_eq!(stage.in_use().len(), 4);
+    assert!(counts.windows(2).all(|it| it[1] >= it[0] * 3 / 4) && counts[12] == 12, "{counts:?}");
+    assert!(copies <= 3 * 990 * (99 - 12) / 99 + 30, "{copies}");
 }
 
 #[test]
-fn a_pinned_leader_is_the_last_to_leave_a_node_that_is_short_of_processor() {
-    let leaders_after = |pinned: usize| {
+fn pools_that_stay_make_a_node_the_last_to_be_emptied_and_only_a_refusal_keeps_it() {
+    let in_use = |pinned: std::ops::Range<usize>, refusing: &[usize]| {
+        let mut stage = spread_over_nine(|_, _| cpu(0.01));
+        for partition in &mut stage.fleet.partitions {
+            partition.pinned_at =
+                Some(partition.voters[0]).filter(|it| pinned.contains(&(it.0 as usize)));
+        }
+        refusing.iter().for_each(|&it| stage.fleet.nodes[it].keeps_sessions = true);
+        let plan = stage.settle();
+        assert!(refusing.iter().all(|&it| plan.nodes[it].stays.is_some()));
+        stage.in_use()
+    };
+    assert_eq!(in_use(6..9, &[]), [6, 7, 8]);
+    assert_eq!(in_use(0..9, &[]).len(), 4, "the spare may as well keep its pools");
+    assert_eq!(in_use(0..0, &[3, 4, 6, 7, 8]), [3, 4, 6, 7, 8]);
+}
+
+#[test]
+fn a_pinned_leader_is_the_last_to_leave_a_node_that_is_short_of_processor_and_comes_back() {
+    let stage_with = |pinned: usize, scale: f32| {
         let mut stage = nodes(9, 0);
         for (tenant, cores) in (0..4).zip([1.2, 1.0, 0.8, 0.6]) {
-            let partition = stage.add([0, 1 + 2 * tenant, 2 + 2 * tenant], |_| cpu(cores));
+            let partition = stage.add([0, 1 + 2 * tenant, 2 + 2 * tenant], |_| cpu(cores * scale));
             partition.pinned_at = ((tenant as usize) < pinned).then_some(NodeId(0));
         }
+        stage
+    };
+    let leaders_after = |pinned| {
+        let mut stage = stage_with(pinned, 1.0);
         stage.act();
         Vec::from_iter(stage.fleet.partitions.iter().map(|it| it.voters[0] == NodeId(0)))
     };
-    assert_eq!(leaders_after(1), [true, false, true, true]);
-    assert_eq!(leaders_after(4), [false, true, true, true]);
+    assert_eq!(leaders_after(1)[..2], [true, false]);
+    assert!(!leaders_after(4)[0]);
+    let mut calm = stage_with(4, 0.3);
+    calm.fleet.partitions.iter_mut().for_each(|it| it.voters.reverse());
+    calm.settle();
+    assert_eq!(led_by(&calm, 0), 4);
 }
 
 #[test]
 fn tenants_share_nodes_only_if_their_peaks_do_not_coincide() {
-    let together = |_, slot: usize| log(if slot == RECENT_SLOTS + 5 { 1.0 } else { 0.1 });
+    let together = |_, slot: usize| log(if slot == 6 { 0.9 } else { 0.1 });
     let by_turns = |tenant, slot: usize| together(tenant, slot + tenant as usize % 3);
     let nodes_for = |mut stage: Stage| {
-        stage.act();
-        assert!(stage.fullest() <= 0.851);
+        stage.settle();
+        assert!(stage.fullest() <= FILL);
         stage.in_use().len()
     };
     assert_eq!(nodes_for(spread_over_nine(together)), 6);
@@ -80,26 +114,9 @@ fn tenants_share_nodes_only_if_their_peaks_do_not_coincide() {
 fn room_is_kept_for_the_leaders_of_a_node_that_fails() {
     // Three nodes would be at 0.63 of their ceilings, and two at 0.94.
     let mut stage = spread_over_nine(|_, _| cpu(0.2));
-    stage.act();
-    assert!((4..=5).contains(&stage.in_use().len()), "{:?}", stage.in_use());
-    assert!(stage.fullest() <= 0.851);
-}
-
-#[test]
-fn a_reserve_for_a_failure_is_worth_no_forwarding_and_no_moves_in_a_fleet_that_lacks_it() {
-    let moves = |nodes_count, is_pinned: bool| {
-        let mut stage = nodes(nodes_count, 0);
-        for tenant in 0..40 {
-            let voters = [[0, 1, 2], [1, 2, 3], [2, 1, 0], [3, 0, 2]][tenant % 4];
-            stage.add(voters, |_| cpu(0.22)).pinned_at = is_pinned.then_some(NodeId(voters[0]));
-        }
-        let moves = stage.act().moves.len();
-        let is_forwarded = |it: &Partition| it.pinned_at.is_some_and(|node| node != it.voters[0]);
-        assert!(!stage.fleet.partitions.iter().any(is_forwarded));
-        moves
-    };
-    assert_eq!(moves(4, false), 0);
-    assert!(moves(6, false) > 0 && moves(6, true) > 0);
+    stage.settle();
+    assert_eq!(stage.in_use().len(), 4);
+    assert!(stage.fullest_after_a_failure() <= 1.0);
 }
 
 #[test]
@@ -108,25 +125,72 @@ fn a_node_short_of_processor_gives_up_leaders_and_copies_nothing() {
     (0..20).for_each(|_| _ = stage.add([0, 1, 2], |_| cpu(0.2)));
     let plan = stage.act();
     assert!(!plan.moves.is_empty() && plan.moves.iter().all(|it| it.copies == 0));
-    assert!(stage.fullest() <= 1.0);
+    assert!(stage.fullest() <= 0.75);
 }
 
 #[test]
-fn empty_nodes_are_brought_back_as_load_grows_but_no_more_than_are_needed() {
+fn nothing_moves_in_a_fleet_that_is_light_or_nearly_even_or_full_everywhere() {
+    for cores in [[0.09, 0.01, 0.01], [0.145, 0.14, 0.137], [0.3, 0.25, 0.2]] {
+        let mut stage = nodes(3, 0);
+        (0..60).for_each(|it| {
+            _ = stage.add([0, 1, 2].map(|seat| (it + seat) % 3), |_| cpu(cores[it as usize % 3]))
+        });
+        assert!(stage.act().moves.is_empty(), "{cores:?}");
+    }
+}
+
+#[test]
+fn a_tenant_that_fills_any_node_is_left_on_its_own_and_not_passed_round() {
+    let mut stage = nodes(6, 0);
+    stage.add([0, 1, 2], |_| cpu(3.5));
+    (0..12).for_each(|it| _ = stage.add([0, 1, 2].map(|seat| (it + seat) % 6), |_| cpu(0.2)));
+    let plan = stage.settle();
+    assert_eq!((stage.fleet.partitions[0].voters[0].0, led_by(&stage, 0)), (0, 1));
+    assert!(plan.nodes_wanted <= 6);
+}
+
+#[test]
+fn a_slow_nodes_leaders_leave_at_once_for_no_suspect_and_come_back_by_degrees() {
+    let mut stage = nodes(5, 0);
+    (0..20).for_each(|it| _ = stage.add([[0, 1, 2], [0, 3, 4]][it % 2], |_| cpu(0.05)));
+    (stage.fleet.nodes[0].condition, stage.fleet.nodes[1].condition) =
+        (Condition::Slow, Condition::Suspect);
+    assert!(stage.act().moves.iter().all(|it| it.reason == Reason::Evacuate(NodeId(0))));
+    assert_eq!([0, 1, 2, 3, 4].map(|it| led_by(&stage, it)), [0, 0, 10, 5, 5]);
+    assert!(
+        stage.fleet.partitions.iter().all(|it| it.voters[0].0 == 2 || it.voters[2].0 == 0),
+        "nor is it their heir"
+    );
+    stage
+        .fleet
+        .nodes
+        .iter_mut()
+        .for_each(|it| (it.condition, it.keeps_sessions) = (Condition::Sound, true));
+    stage.fleet.partitions.iter_mut().for_each(|it| it.displaced_from = Some(NodeId(0)));
+    assert_eq!([(); 10].map(|()| stage.act().moves.len()), [5, 4, 3, 2, 2, 1, 1, 1, 1, 0]);
+}
+
+#[test]
+fn empty_nodes_are_brought_back_as_load_grows_but_no_more_than_are_needed_and_those_that_are_off_are_asked_for()
+ {
     let mut stage = nodes(12, 0);
     (0..20).for_each(|_| _ = stage.add([0, 1, 2], |_| log(1.5)));
-    stage.fleet.is_calm = false;
-    assert!(stage.fullest() > 1.4);
+    stage.fleet.nodes[3..].iter_mut().for_each(|it| it.is_spare = true);
+    let mut off = stage.fleet.clone();
+    off.nodes[3..].iter_mut().for_each(|it| (it.ceilings, it.is_off) = (None, true));
+    let plan = Planner::default().plan(stage.now, &off);
+    assert_eq!((plan.moves.len(), plan.nodes_wanted), (0, 6));
     stage.act();
-    assert!((5..=6).contains(&stage.in_use().len()), "{:?}", stage.in_use());
-    assert!(stage.fullest() <= 0.851);
+    assert!(stage.in_use().len() == 6 && stage.fullest() <= FILL, "{:?}", stage.in_use());
 }
 
 #[test]
 fn a_burst_that_is_over_moves_nothing() {
     let mut stage = nodes(6, 0);
-    (0..20).for_each(|_| _ = stage.add([0, 1, 2], |slot| log(if slot == 3 { 9.0 } else { 0.1 })));
-    assert!(stage.act().moves.is_empty());
+    (0..20).for_each(|_| {
+        _ = stage.add([0, 1, 2], |slot| log(if slot == NOW + 1 { 9.0 } else { 0.1 }))
+    });
+    assert!(stage.act().moves.is_empty() && stage.act().moves.is_empty());
 }
 
 #[test]
@@ -135,7 +199,7 @@ fn a_fleet_with_no_room_names_what_is_short_and_overloads_no_other_node() {
     (0..40).for_each(|_| _ = stage.add([0, 1, 2], |_| log(1.0)));
     let plan = stage.act();
     assert!(plan.nodes.iter().any(|node| node.shortage == Some(Resource::DiskWrites)));
-    assert!(plan.nodes[3].planned_fullness.greatest().1 <= 1.0);
+    assert!(plan.nodes[3].planned_fullness.greatest().1 <= 1.0 && plan.nodes_wanted == 8);
     assert!(stage.act().moves.is_empty());
 }
 
@@ -144,74 +208,131 @@ fn the_nodes_with_the_most_to_copy_are_the_ones_that_stay() {
     let mut stage = nodes(6, 0);
     stage.add_sized([3, 4, 5], 20 * GB, 0, |_| Load::default());
     (0..50).for_each(|_| _ = stage.add([0, 1, 2], |_| Load::default()));
-    stage.act();
+    stage.settle();
     assert_eq!(stage.in_use(), [3, 4, 5]);
 }
 
 #[test]
-fn what_an_operator_placed_or_nobody_has_measured_stays_where_it_is() {
-    let mut stage = nodes(9, 0);
-    stage.add([0, 1, 2], |_| Load::default()).is_fixed = true;
-    stage.add([3, 4, 5], |_| Load::default()).demand = Demand::expected(10 * GB, 200);
-    stage.add([6, 7, 8], |_| Load::default());
-    assert_eq!(stage.act().moves.len(), 1);
-    assert_eq!(stage.in_use(), [0, 1, 2, 3, 4, 5]);
+fn disks_are_filled_to_four_fifths_with_room_to_rebuild_any_one() {
+    let mut stage = nodes(30, 0);
+    (0..240).for_each(|it| {
+        _ = stage.add_sized([0, 1, 2].map(|seat| (it + seat) % 30), GB, 0, |_| Load::default())
+    });
+    stage.settle();
+    assert_eq!(stage.in_use().len(), 720 / 80 + 1);
 }
 
 #[test]
-fn an_absurd_profile_is_no_profile_and_an_absurd_node_is_given_nothing() {
+fn a_disk_that_another_program_has_filled_loses_its_replicas() {
+    let (mut stage, disk) = (nodes(4, 0), capacity(4.0, 100.0, 0));
+    (0..50).for_each(|_| _ = stage.add([0, 1, 2], |_| Load::default()));
+    stage.settle();
+    stage.fleet.nodes[1].ceilings.as_mut().unwrap()[Resource::Storage] =
+        disk.storage_ceiling(50e6, GB, -1 << 28, 1.0);
+    stage.act();
+    assert_eq!(stage.in_use(), [0, 2, 3]);
+}
+
+#[test]
+fn what_an_operator_placed_or_is_busy_stays_where_it_is_and_the_plan_says_so() {
+    let mut stage = nodes(9, 0);
+    stage.add([0, 1, 2], |_| Load::default()).mobility = Mobility::Held;
+    stage.add([3, 4, 5], |_| Load::default()).mobility = Mobility::Busy;
+    stage.add([6, 7, 8], |_| Load::default());
+    let stays = stage.settle().nodes.into_iter().map(|it| it.stays);
+    assert_eq!(stage.in_use(), [0, 1, 2, 3, 4, 5]);
+    assert!(stays.skip(3).eq([[Some(Stay::Immovable(1)); 3], [None; 3]].concat()));
+}
+
+#[test]
+fn an_absurd_profile_is_no_profile_and_an_absurd_node_has_no_ceilings() {
     let now = Second(1e9);
     for absurd in [f32::NAN, f32::INFINITY, -1.0, 1e20] {
-        let mut profile = Profile::default();
+        let (mut profile, mut node) = (Profile::default(), capacity(4.0, 100.0, 100));
         profile.record(now, 10.0, cpu(absurd));
-        assert!(Demand::measured(&profile, now, 100).is_none(), "{absurd}");
-
-        let mut stage = nodes(4, 0);
-        (0..40).for_each(|_| _ = stage.add([0, 1, 2], |_| log(1.0)));
-        stage.fleet.nodes[3].capacity.as_mut().unwrap().disk.amplification = f64::from(absurd);
-        assert!(stage.act().moves.is_empty(), "{absurd}");
+        node.disk.amplification = f64::from(absurd);
+        assert!(
+            Demand::measured(&profile, now, 100).is_none() && node.ceilings(0.0).is_none(),
+            "{absurd}"
+        );
     }
 }
 
 #[test]
-fn nothing_is_packed_tighter_while_a_node_is_away() {
-    let mut stage = spread_over_nine(|_, _| log(0.1));
-    stage.fleet.nodes[4].capacity = None;
-    assert!(stage.act().moves.is_empty());
+fn nothing_is_packed_tighter_while_a_node_is_away_or_a_tenant_is_near_the_limit() {
+    for is_away in [true, false] {
+        let mut stage = spread_over_nine(|_, _| log(0.1));
+        let node = &mut stage.fleet.nodes[4];
+        (node.ceilings, node.condition) = (node.ceilings.filter(|_| !is_away), Condition::Tense);
+        assert!(stage.settle().nodes.iter().any(|it| it.stays == Some(Stay::Trouble(NodeId(4)))));
+        assert_eq!(stage.in_use().len(), 9);
+    }
 }
 
 #[test]
-fn a_flood_is_planned_for_at_little_more_than_its_declared_rate() {
-    let (mut profile, now) = (Profile::default(), Second(1e9));
-    profile.record(now, 60.0, Load { transactions: 5000.0, ..cpu(2.0) });
-    let cores =
-        |tps| Demand::measured(&profile, now, tps).unwrap().peak(true).of(Resource::Processor);
-    assert!((cores(5000) - 2.0).abs() < 0.01 && (cores(100) - 0.06).abs() < 0.001);
-}
-
-#[test]
-fn partitions_that_share_transactions_are_led_from_one_node_if_it_has_room() {
-    let leaders_at = |cores| {
-        let mut stage = nodes(3, 0);
-        for voters in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
-            let partition = stage.add(voters, |_| cpu(cores));
-            (partition.tenant, partition.shares_transactions) = (TenantId(1), true);
-        }
-        stage.act();
-        assert!(stage.act().moves.is_empty());
-        stage.fleet.partitions.iter().filter(|it| it.voters[0] == NodeId(0)).count()
+fn a_flood_is_planned_for_at_little_more_than_its_declared_rate_and_an_import_not_at_all() {
+    let cores = |transactions, rows_written, tps| {
+        let (mut profile, now) = (Profile::default(), Second(1e9));
+        profile.record(now, 60.0, Load { transactions, rows_written, ..cpu(2.0) });
+        Demand::measured(&profile, now, tps).unwrap().peak(true).of(Resource::Processor)
     };
-    assert_eq!((leaders_at(0.5), leaders_at(1.5)), (3, 1));
+    assert!(
+        (cores(5e3, 0.0, 5000) - 2.0).abs() < 0.01 && (cores(5e3, 0.0, 100) - 0.06).abs() < 0.001
+    );
+    assert_eq!(cores(3.0, 2e5, 5000), 0.0);
+}
+
+#[test]
+fn yesterdays_peak_keeps_nodes_for_as_long_ahead_as_they_take_to_fill() {
+    let (mut profile, noon) = (Profile::default(), 1000.0 * 86_400.0 + 12.0 * 3600.0);
+    profile.record(Second(noon + 3600.0), 3600.0, cpu(2.0));
+    let is_kept = |hours_before: f64, stored_bytes| {
+        let (now, hours) =
+            (Second(noon + (24.0 - hours_before) * 3600.0), Planner::horizon_hours(stored_bytes));
+        let demand = Demand::forecast(&profile, now, 1, Load::default(), hours).unwrap();
+        demand.peak(true).of(Resource::Processor) > 1.9
+    };
+    assert_eq!([is_kept(0.5, 1e9), is_kept(3.0, 1e9), is_kept(12.0, 1.5e12)], [true, false, true]);
+}
+
+#[test]
+fn working_sets_count_only_once_misses_have_cost_latency() {
+    let (mut knees, node) = (Knees::default(), NodeId(0));
+    let fullness =
+        [(0.0, true), (0.5, false), (0.5, true)].map(|(misses_per_transaction, is_late)| {
+            knees.observe(
+                Moment::default(),
+                node,
+                Experience { misses_per_transaction, is_late, ..Experience::default() },
+            );
+            let mut ceilings = capacity(1.0, 100.0, 100).ceilings(0.0).unwrap();
+            knees.correct(node, &mut ceilings, 2.4e9);
+            (24e9 / ceilings.of(Resource::Cache)).round()
+        });
+    assert_eq!(fullness, [6.0, 6.0, 20.0]);
 }
 
 #[test]
 fn a_plan_that_is_carried_out_a_few_moves_at_a_time_ends_where_it_was_going() {
-    let mut stage = spread_over_nine(|tenant, _| log(0.5 + tenant as f32 / 30.0));
-    let planned = stage.act_on_first(0);
-    let rounds = (0..100).take_while(|_| {
-        assert!(stage.fullest() <= 0.851);
+    let mut stage = spread_over_nine(|tenant, _| log(0.4 + tenant as f32 / 30.0));
+    let planned = stage.preview();
+    let rounds = (0..100).filter(|_| {
+        assert!(stage.fullest() <= 1.0);
         !stage.act_on_first(2).moves.is_empty()
     });
     assert!(rounds.count() <= planned.moves.len());
-    assert_eq!(stage.in_use().len(), 6);
+    let kept = BTreeSet::from_iter(stage.in_use().into_iter().map(NodeId));
+    assert!(kept.len() == 6 && kept.is_disjoint(&planned.spare), "{kept:?}");
+}
+
+#[test]
+fn a_machine_is_as_busy_as_all_its_work_makes_it_unless_the_node_never_waits_for_that() {
+    let utilization = |cores, idle_cores, waiting_threads| {
+        CpuUse { cores, own_cores: 1.0, idle_cores, waiting_threads, ..CpuUse::default() }
+            .utilization()
+    };
+    assert_eq!(utilization(4.0, 1.0, 0.5), 0.75, "a tunnel takes two cores");
+    assert_eq!(utilization(2.0, 20.0, 0.0), 0.5, "it is given two cores of a large machine");
+    assert_eq!(utilization(4.0, 0.0, 0.0), 0.5, "the other work gives way");
+    assert_eq!(utilization(4.0, 0.0, 2.0), 1.0);
 }

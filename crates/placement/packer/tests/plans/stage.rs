@@ -1,17 +1,18 @@
 //! Fleets to plan for, and a judge of placements that shares no arithmetic with the packer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{
-    Capacity, Demand, DiskModel, Fleet, Load, Node, Partition, Plan, Resource, SLOTS, plan,
+    Bounds, Capacity, Condition, Demand, DiskModel, Fleet, Load, Node, Partition, Plan, Planner,
+    Resource, SLOTS,
 };
-use rookery_runtime::NodeId;
+use rookery_runtime::{Moment, NodeId};
 
 pub const MB: f32 = 1e6;
 pub const GB: u64 = 1_000_000_000;
 
-/// Its ceilings are 0.95 of the cores, and 0.8 of a knee that is a quarter of the bandwidth.
+/// Its ceilings are 0.85 of the cores, and 0.8 of a knee that is a quarter of the bandwidth.
 pub fn capacity(cores: f32, disk_mb: f32, disk_gb: u64) -> Capacity {
     let disk = DiskModel {
         bytes_per_second: f64::from(disk_mb * MB),
@@ -32,6 +33,8 @@ pub fn log(megabytes: f32) -> Load {
 
 pub struct Stage {
     pub fleet: Fleet,
+    pub planner: Planner,
+    pub now: Moment,
     shape: Capacity,
     /// Each partition's working set, and its load in each slot.
     truth: Vec<(u64, Vec<Load>)>,
@@ -43,12 +46,22 @@ impl Stage {
         let nodes = (0..nodes).map(|id| Node {
             id: NodeId(id),
             zone: id.checked_rem(zones).map(|zone| zone.to_string()),
-            capacity: Some(shape.clone()),
+            ceilings: shape.ceilings(0.0),
+            is_off: false,
             is_spare: false,
+            condition: Condition::Sound,
+            keeps_sessions: false,
+            leads_directory: false,
         });
         let (nodes, partitions) = (nodes.collect(), Vec::new());
-        let fleet = Fleet { nodes, partitions, is_calm: true, nodes_min: 0 };
-        Stage { fleet, shape, truth: Vec::new() }
+        let fleet = Fleet { nodes, partitions };
+        Stage {
+            fleet,
+            planner: Planner::default(),
+            now: Moment::default(),
+            shape,
+            truth: Vec::new(),
+        }
     }
 
     pub fn add(&mut self, voters: [u64; 3], load: impl Fn(usize) -> Load) -> &mut Partition {
@@ -64,39 +77,46 @@ impl Stage {
     ) -> &mut Partition {
         let loads: Vec<Load> = (0..SLOTS).map(load).collect();
         let slots = loads.iter().copied().enumerate().filter(|it| it.1 != Load::default());
-        let id = self.truth.len() as u64 + 1;
         self.fleet.partitions.push(Partition {
-            id: PartitionId(id),
-            tenant: TenantId(id),
             voters: voters.map(NodeId).to_vec(),
             demand: Demand::new(stored_bytes, working_set_bytes, slots),
-            is_fixed: false,
-            pinned_at: None,
-            shares_transactions: false,
+            ..Partition::default()
         });
         self.truth.push((working_set_bytes, loads));
         self.fleet.partitions.last_mut().unwrap()
     }
 
-    /// Plans, and makes every move.
+    /// Plans, makes every move, and lets a minute pass.
     pub fn act(&mut self) -> Plan {
         self.act_on_first(usize::MAX)
     }
 
     pub fn act_on_first(&mut self, moves: usize) -> Plan {
-        let mut stored = BTreeMap::<NodeId, u64>::new();
-        for Partition { voters, demand, .. } in &self.fleet.partitions {
-            voters.iter().for_each(|&node| *stored.entry(node).or_default() += demand.stored_bytes);
-        }
-        for Node { id, capacity, .. } in &mut self.fleet.nodes {
-            let free_bytes = self.shape.free_bytes.saturating_sub(*stored.entry(*id).or_default());
-            capacity.iter_mut().for_each(|capacity| capacity.free_bytes = free_bytes);
-        }
-        let plan = plan(&self.fleet);
+        let plan = self.planner.plan(self.now, &self.fleet);
         for planned in plan.moves.iter().take(moves) {
             self.fleet.partitions[planned.partition].voters = planned.voters.clone();
         }
+        self.fleet.nodes.iter_mut().for_each(|it| it.is_spare = plan.spare.contains(&it.id));
+        self.now = self.now + Duration::from_secs(60);
         plan
+    }
+
+    /// Acts until three plans in a row move nothing, and returns the last.
+    pub fn settle(&mut self) -> Plan {
+        let mut quiet = 0;
+        let last = (0..60).map(|_| self.act()).find(|plan| {
+            quiet = if plan.moves.is_empty() { quiet + 1 } else { 0 };
+            quiet == 3
+        });
+        last.expect("it never settles")
+    }
+
+    pub fn preview(&self) -> Plan {
+        self.planner.preview(self.now, &self.fleet)
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.preview().bounds(&self.fleet, [&self.shape].into_iter(), (0, 0))
     }
 
     pub fn in_use(&self) -> Vec<u64> {
@@ -104,10 +124,18 @@ impl Stage {
         voters.map(|node| node.0).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The greatest share of any ceiling, in any slot, with any one node down or none.
+    /// The greatest share of any ceiling, in any slot, with no node down.
     pub fn fullest(&self) -> f32 {
+        self.fullest_without([None])
+    }
+
+    /// The same at the moment when any one has failed, and its heirs have taken over.
+    pub fn fullest_after_a_failure(&self) -> f32 {
+        self.fullest_without(self.in_use().into_iter().map(|id| Some(NodeId(id))))
+    }
+
+    fn fullest_without(&self, failures: impl IntoIterator<Item = Option<NodeId>>) -> f32 {
         let ceilings = self.shape.ceilings(0.0).unwrap();
-        let failures = self.in_use().into_iter().map(|id| Some(NodeId(id))).chain([None]);
         let mut fullest = 0.0_f32;
         for failed in failures {
             let mut sums = vec![[[0.0; 4]; SLOTS]; self.fleet.nodes.len()];
@@ -130,11 +158,11 @@ impl Stage {
     }
 
     pub fn assert_spread(&self) {
-        for Partition { id, voters, .. } in &self.fleet.partitions {
+        for Partition { voters, .. } in &self.fleet.partitions {
             let place = |node: &NodeId| {
                 self.fleet.nodes[node.0 as usize].zone.clone().unwrap_or(node.to_string())
             };
-            assert_eq!(voters.iter().map(place).collect::<BTreeSet<_>>().len(), 3, "{id}");
+            assert_eq!(voters.iter().map(place).collect::<BTreeSet<_>>().len(), 3, "{voters:?}");
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rookery_packer::{Bounds, Capacity, DiskModel, LIMIT_SECONDS, Load};
+use rookery_packer::{Capacity, DiskModel, LIMIT_SECONDS, Load};
 use rookery_runtime::NodeId;
 
 use crate::stage::{GB, Stage};
@@ -110,9 +110,9 @@ impl Tenant {
     /// Returns the nodes by plain sums, the fewest that keep the limit while none fails, and the packer's.
     fn compare(self) -> [usize; 3] {
         let mut stage = self.fleet(NODES);
-        let by_sums = Bounds::of(&stage.fleet, (0, 0)).by_plain_sums;
+        let by_sums = stage.bounds().by_plain_sums;
         assert!(self.worst_seconds(&self.fleet(by_sums as u64), None) > LIMIT_SECONDS);
-        while !stage.act().moves.is_empty() {}
+        stage.settle();
         for failed in stage.in_use().into_iter().map(Some).chain([None]) {
             assert!(self.worst_seconds(&stage, failed) <= LIMIT_SECONDS, "without {failed:?}");
         }

@@ -1,6 +1,7 @@
 //! `rookery fleet`: the commands of operators.
 
 mod audit;
+mod autoscale;
 mod packing;
 mod restore;
 mod set_aside;
@@ -10,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     Autopilot, Decision, FleetFormat, FleetStatus, Forgotten, NodeFormat, NodeName, NodeStatus,
-    Propagated, SwitchAutopilot,
+    Power, Propagated, SwitchAutopilot,
 };
 use serde_json::json;
 use ureq::http::{Method, StatusCode};
@@ -53,6 +54,8 @@ pub enum Command {
     SetAside(set_aside::Command),
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
+    /// Start and stop machines with your own commands, as the autopilot needs them. It runs until it is stopped
+    Autoscale(autoscale::Options),
     /// Show or change where and how often databases are backed up
     Backups(crate::backup::Schedule),
     /// Bring back the databases of a cluster that was lost, with their URLs, customers, tokens and quotas
@@ -112,6 +115,7 @@ impl Command {
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
             Command::SetAside(command) => command.run(client),
+            Command::Autoscale(options) => options.run(client),
             Command::Audit(options) => options.run(client),
             Command::Format => Ok(describe_format(&client.get(&["fleet", "format"])?)),
             Command::Upgrade => {
@@ -195,8 +199,11 @@ fn await_drained(client: &Client, node: &str) -> Result<()> {
 fn describe(fleet: &FleetStatus) -> Output {
     let row = |node: &NodeStatus| {
         let state = match &node.waiting_for {
+            Some(_) if node.power == Power::Off => "off".to_owned(),
             Some(what) => format!("waiting for {what}"),
             None if node.draining => "up, draining".to_owned(),
+            None if node.power == Power::MayStop => "up, may stop".to_owned(),
+            None if node.power == Power::Emptying => "up, emptying".to_owned(),
             None => match node.load.as_ref().and_then(|load| load.slow.as_ref()) {
                 Some(why) => format!("up, and slow: {why}"),
                 None => "up".to_owned(),

@@ -1,9 +1,12 @@
 //! What operators and customers see of packing. The simulator has what takes minutes.
 
+use std::fs;
+
 use serde_json::Value;
 
 use crate::faults::shop;
-use crate::harness::{Cluster, eventually, sql};
+use crate::harness::{Cluster, eventually, sql, try_sql};
+use crate::machines::Node;
 
 /// The plan, once every node has probed its disk.
 fn plan(cluster: &Cluster) -> Value {
@@ -28,7 +31,7 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
     });
 
     // On a busy machine, starting and those writes may have been slow enough to hold packing back.
-    eventually("slack", || (plan(&cluster)["nodes_min"].as_u64()? <= 2).then_some(()));
+    eventually("slack", || (plan(&cluster)["nodes_min"].as_u64()? == 4).then_some(()));
     let (loads, first) = (cluster.loads(), plan(&cluster));
     assert_eq!([&first["nodes_in_use"], &first["nodes_planned"]], [6, 3]);
     assert_eq!(first["nodes"][0]["capacity"]["cores"], 2.0);
@@ -44,6 +47,36 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
         cluster.run(&format!("db move {name} --partition {id} --to {to} --wait"));
     }
     assert_eq!(plan(&cluster)["moves_planned"], 0);
+}
+
+#[test]
+fn the_autoscaler_stops_a_node_that_is_not_needed_and_starts_it_when_another_is_lost() {
+    let cluster = Cluster::start_with("--nodes 5 --node-memory 1GB");
+    let (url, orders) = (shop(&cluster, "shop"), cluster.dir.path().join("orders"));
+    cluster.refuses("fleet autoscale --start true --stop true --keep db9", "no node");
+    let mut command = cluster.command("fleet autoscale");
+    for verb in ["start", "stop"] {
+        command.arg(format!("--{verb}")).arg(format!("echo >>{} {verb}", orders.display()));
+    }
+    let _autoscaler = Node(command.spawn().unwrap());
+    let order = |at: usize, verb: &str| {
+        let orders = fs::read_to_string(&orders).ok()?;
+        orders.lines().nth(at)?.strip_prefix(verb).expect(&orders).trim().parse::<usize>().ok()
+    };
+    let calm = || cluster.json("fleet plan")["calm_in_seconds"].as_u64();
+    plan(&cluster);
+    eventually("calm", || (calm()? < 10).then_some(()));
+    let spare = eventually("a node to stop", || order(0, "stop"));
+    cluster.kill(spare);
+    let status = eventually("it to be off", || {
+        Some(cluster.json("fleet status")).filter(|it| it["nodes"][spare]["power"] == "off")
+    });
+    assert_eq!((&status["nodes_wanted"], &status["advice"]), (&4.into(), &Value::Null));
+    cluster.run("fleet upgrade");
+
+    cluster.kill(cluster.replicas("shop").into_iter().find(|&it| it != 0).unwrap());
+    assert_eq!(eventually("a node to start", || order(1, "start")), spare);
+    eventually("a write", || try_sql(&url, "INSERT INTO t SELECT max(id) + 1 FROM t").ok());
 }
 
 #[test]

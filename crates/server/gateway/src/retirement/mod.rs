@@ -14,6 +14,8 @@
 //!
 //! RETIRE-7. A node that stops must end them all, so no session may opt out, and each goes in the way that is least
 //!           likely to meet a request. Those that have state, or that find no such moment, are ended last of all.
+//! RETIRE-8. A node that is to be switched off *evicts* the pools that stay, by the autopilot's leave. Then any session
+//!           is ended that has not opted out, and has nothing which a new one could not get again.
 //!
 //! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
@@ -246,6 +248,7 @@ impl Session {
         else {
             return Ok(());
         };
+        pool.set_refusal(self.refuses_eviction());
         if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off {
             let message = "terminating connection because this node is cut off from its database";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
@@ -266,6 +269,7 @@ impl Session {
             RetirePolicy::Auto => retirement.would_follow(),
             policy => policy == RetirePolicy::Always,
         };
+        retirement.pool.set_refusal(self.refuses_eviction());
         let is_retirable = would_follow && !self.has_state(retirement);
         retirement.pool.count_transaction(!is_retirable && retirement.pool.has_outlived_pool(now));
     }
@@ -295,8 +299,10 @@ impl Session {
                     || way == Way::AfterTransaction && !retirement.would_follow()
             }
         };
-        let takes = is_allowed
-            && !self.has_state(retirement)
+        let is_evicted = retirement.pool.is_evicted()
+            && matches!(way, Way::AfterTransaction | Way::WhenIdle)
+            && !self.refuses_eviction();
+        let takes = (is_evicted || is_allowed && !self.has_state(retirement))
             && retirement.pool.take_turn(retirement.better_at, retirement.is_at_its_rows());
         if takes {
             self.gateway.connections.count_retirement();
@@ -304,11 +310,17 @@ impl Session {
         takes
     }
 
+    fn refuses_eviction(&self) -> bool {
+        self.has_work_under_way() || self.retire_policy() == RetirePolicy::Off
+    }
+
+    fn has_work_under_way(&self) -> bool {
+        self.temporary_schema.is_some() || self.remote.holds_locks() || self.portals.holds_rows()
+    }
+
     fn has_state(&self, retirement: &Retirement) -> bool {
-        self.temporary_schema.is_some()
-            || self.remote.holds_locks()
+        self.has_work_under_way()
             || self.listening.is_some()
-            || self.portals.holds_rows()
             || retirement.has_prepared_by_sql
             || retirement
                 .setup
@@ -320,9 +332,10 @@ impl Session {
         if self.retirement.as_ref().is_some_and(|it| it.pool.must_leave()) {
             return crate::shutting_down().with_detail("No transaction was open.");
         }
-        let cause = match self.retirement.as_ref().is_some_and(|it| it.pool.is_crowded()) {
-            true => "its database's other nodes have fewer",
-            false => "its database is now led by another node",
+        let cause = match self.retirement.as_ref().map(|it| &it.pool) {
+            Some(pool) if pool.is_crowded() => "its database's other nodes have fewer",
+            Some(pool) if pool.is_evicted() => "this node is being switched off",
+            _ => "its database is now led by another node",
         };
         Error::new(SqlState::ADMIN_SHUTDOWN, format!("terminating connection because {cause}"))
             .with_detail("No transaction was open.")

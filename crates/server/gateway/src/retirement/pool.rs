@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_budget::prefetch::Lines;
-use rookery_control::{ANSWERS_KEPT_MAX, Connections, Entered, NAME_LIFETIME, Names, Tenant};
+use rookery_control::{ANSWERS_KEPT_MAX, Connections, Entered, LastingPool, NAME_LIFETIME, Names, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
 
@@ -27,6 +27,8 @@ const TURNOVER: Duration = Duration::from_secs(3);
 const STRAGGLING: Duration = Duration::from_secs(2);
 /// While clients still arrive there, some cache outlasts what is expected, and the port stays open.
 const ARRIVALS_OVER_AFTER: Duration = Duration::from_secs(1);
+/// A client that has connected so lately may have kept the address, as Java does, and would come straight back.
+const EVICTION_AGE_MIN: Duration = Duration::from_secs(32);
 /// A session that is younger may belong to a client that connects for each request.
 const LIFETIME_MIN: Duration = Duration::from_secs(5);
 /// The same while none of its pool has ended. The autopilot balances a new load after two seconds, and must know by then.
@@ -69,6 +71,10 @@ struct Pool {
     is_cut_off: AtomicBool,
     /// The node is slow, and the ways that pools absorb have had their time.
     is_urgent: AtomicBool,
+    /// RETIRE-8.
+    is_evicted: AtomicBool,
+    /// Its sessions that are not ended even then.
+    refusals: AtomicU32,
     sessions_peak: AtomicU32,
     /// Of the longest-lived session that has ended, and at least one if any has.
     lifetime_seconds: AtomicU32,
@@ -83,6 +89,7 @@ struct State {
     /// By process id.
     sessions: BTreeMap<i32, Arc<Signal>>,
     misplaced_at: Moment,
+    arrived_at: Moment,
     next_turn: Moment,
     /// When a session was last retired as surplus, if none has arrived since.
     shed_at: Option<Moment>,
@@ -104,6 +111,7 @@ impl State {
     fn note_arrival(&mut self, now: Moment) {
         // If the pool is misplaced, this shows that its client still has the old answer.
         self.next_turn = self.next_turn.max(now + STALE_ANSWERS_MAX);
+        self.arrived_at = now;
         if self.shed_at.take().is_some_and(|at| now - at < LIFETIME_MIN) {
             let (at, pause) = self.returned;
             let pause = if now - at < 2 * RETURN_PAUSE_MAX { 2 * pause } else { Duration::ZERO };
@@ -123,6 +131,7 @@ pub struct Membership {
     key: (PartitionId, IpAddr),
     pid: i32,
     joined_at: Moment,
+    refuses: AtomicBool,
 }
 
 impl Pools {
@@ -157,7 +166,14 @@ impl Pools {
         state.note_arrival(joined_at);
         *self.last_arrival.lock() = Some(joined_at);
         self.connections.count_arrival(tenant.home);
-        Some(Membership { pools: self.clone(), pool: pool.clone(), key, pid, joined_at })
+        Some(Membership {
+            pools: self.clone(),
+            pool: pool.clone(),
+            key,
+            pid,
+            joined_at,
+            refuses: false.into(),
+        })
     }
 
     /// Until no resolver has this node's address, and its pools have had their time to leave.
@@ -181,14 +197,20 @@ impl Pools {
             let now = self.env.now();
             self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
-            pools.iter().for_each(|(home, pool)| self.review(*home, pool));
+            let lasting = pools.iter().filter_map(|&(home, ref pool)| {
+                let (is_overdue, refuses) =
+                    (self.review(home, pool), pool.refusals.load(Relaxed) > 0);
+                (is_overdue || refuses).then_some(LastingPool { home, refuses })
+            });
+            self.connections.set_lasting_pools(lasting.collect());
             let routes =
                 Vec::from_iter(pools.iter().map(|it| self.names.review_routes(&it.1.database)));
             _ = self.env.timeout(REVIEW_INTERVAL, join_all(routes)).await;
         }
     }
 
-    fn review(self: &Arc<Self>, home: PartitionId, pool: &Pool) {
+    /// Returns whether it has stayed behind, though the ways that pools absorb have had their time.
+    fn review(self: &Arc<Self>, home: PartitionId, pool: &Pool) -> bool {
         let [transactions, pinned] =
             [&pool.transactions, &pool.transactions_pinned].map(|it| it.swap(0, Relaxed));
         self.connections.add(home, Entered { transactions, pinned });
@@ -197,7 +219,9 @@ impl Pools {
         if !is_cut_off && self.names.leads_here(&pool.database) {
             pool.is_misplaced.store(false, Relaxed);
             pool.is_urgent.store(false, Relaxed);
-            return self.review_share(home, pool, transactions > 0);
+            pool.is_evicted.store(false, Relaxed);
+            self.review_share(home, pool, transactions > 0);
+            return false;
         }
         pool.is_crowded.store(false, Relaxed);
         let (mut state, now) = (pool.state.lock(), self.env.now());
@@ -212,9 +236,12 @@ impl Pools {
         }
         let is_overdue = now - state.misplaced_at >= STALE_ANSWERS_MAX + TURNOVER;
         pool.is_urgent.store(is_overdue && self.names.is_slow(), Relaxed);
+        let is_lasting = is_overdue && now - state.arrived_at >= EVICTION_AGE_MIN;
+        pool.is_evicted.store(is_lasting && self.connections.is_evicted(home, now), Relaxed);
         if is_cut_off || now >= state.next_turn {
             state.sessions.values().for_each(|signal| signal.wake());
         }
+        is_lasting
     }
 
     /// An idle tenant is not compared, and so sends no message (R8).
@@ -273,6 +300,18 @@ impl Membership {
     /// Whether its client has had other connections at the same time.
     pub fn has_siblings(&self) -> bool {
         self.pool.sessions_peak.load(Relaxed) > 1
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.pool.is_evicted.load(Relaxed)
+    }
+
+    /// Notes whether this session would stay even if its pool were evicted.
+    pub fn set_refusal(&self, refuses: bool) {
+        if self.refuses.load(Relaxed) != refuses {
+            self.refuses.store(refuses, Relaxed);
+            self.pool.refusals.fetch_add(if refuses { 1 } else { u32::MAX }, Relaxed);
+        }
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -340,6 +379,7 @@ impl Membership {
 
 impl Drop for Membership {
     fn drop(&mut self) {
+        self.set_refusal(false);
         let (mut all, mut state) = (self.pools.all.lock(), self.pool.state.lock());
         state.sessions.remove(&self.pid);
         self.pools.connections.count_departure(self.key.0);

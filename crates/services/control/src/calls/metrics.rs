@@ -166,7 +166,7 @@ fn measure_packing(nodes: &[NodePacking], page: &mut Page) {
             },
         )
     });
-    let help = "At a node's busiest and after the worst failure. At one it is relieved";
+    let help = "Now or in the coming hours. At one its tenants begin to wait too long";
     page.0.register("fleet_fullness_ratio", help, Gauges(fullness.collect()));
     let short = nodes.iter().filter(|packing| packing.shortage.is_some()).count();
     page.count("fleet_nodes_short", "Nodes that are too full, with no room elsewhere", short);

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_cluster::Members;
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
     Autopilot, Consent, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName,
-    NodeStatus,
+    NodeStatus, Power,
 };
 use crate::cells::CellRequest;
+use crate::directory::PowerPlan;
 use crate::node::agent::{Report, Request};
 use crate::recovery::lost_disks::GivenUp;
 use crate::{Control, Error, Result, directory};
@@ -96,7 +98,8 @@ impl Control {
     }
 
     async fn status_of_nodes(&self) -> FleetStatus {
-        let CellReport { nodes: mut reports, is_current } = self.status_here().await;
+        let (CellReport { nodes: mut reports, is_current }, plans) =
+            tokio::join!(biased; self.status_here(), self.power_plans());
         let mut cells_not_heard = Vec::new();
         if !is_current {
             cells_not_heard.push(self.cell().unwrap_or(CellId::FIRST).0);
@@ -124,10 +127,24 @@ impl Control {
             )
         });
         // One line for each machine: the disk that answers, or else its newest.
-        let by_name: BTreeMap<_, _> =
-            reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
+        let with_power = |report: NodeReport| {
+            let is_dismissed = plans.values().any(|it| it.dismissed.contains(&report.node.id));
+            let is_heard = report.node.cell.is_some_and(|it| !cells_not_heard.contains(&it.0));
+            NodeStatus { power: report.power(is_dismissed, is_heard), ..report.into() }
+        };
+        let by_name =
+            BTreeMap::from_iter(reports.into_iter().map(with_power).map(|it| (it.id.clone(), it)));
         let nodes: Vec<NodeStatus> = by_name.into_values().collect();
+        let wanted = |cell: CellId| {
+            let on = nodes
+                .iter()
+                .filter(|it| it.cell == Some(cell.0) && it.power != Power::Off && !it.draining);
+            (cell.0, plans.get(&cell).map_or(on.count(), |it| it.nodes_wanted))
+        };
+        let nodes_wanted_by_cell = Vec::from_iter(self.agent.cells().into_iter().map(wanted));
         FleetStatus {
+            nodes_wanted: nodes_wanted_by_cell.iter().map(|it| it.1).sum(),
+            nodes_wanted_by_cell,
             nodes_in_use: nodes.iter().filter(|node| !node.is_empty || node.sessions > 0).count(),
             tenants_over_limit: (nodes.iter().flat_map(|node| &node.load))
                 .map(|load| load.tenants_over_limit)
@@ -137,6 +154,20 @@ impl Control {
             advice,
             alerts: Vec::new(),
         }
+    }
+
+    /// Of the cells whose directories answer.
+    async fn power_plans(&self) -> BTreeMap<CellId, PowerPlan> {
+        let ask = async |cell| {
+            let patience = if Some(cell) == self.cell() { STATUS_PATIENCE } else { CELL_PATIENCE };
+            Some((
+                cell,
+                self.agent.ask_directory(cell, &directory::Request::Power, patience).await.ok()?,
+            ))
+        };
+        let cells =
+            self.agent.cells().into_iter().filter(|_| self.cluster.format() >= Format::TWELVE);
+        join_all(cells.map(&ask)).await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn status_here(&self) -> CellReport {
@@ -380,6 +411,20 @@ impl Control {
     }
 }
 
+impl NodeReport {
+    /// `is_heard` says whether its cell's directory has answered.
+    fn power(&self, is_dismissed: bool, is_heard: bool) -> Power {
+        let has_nothing =
+            self.is_empty && !self.report.holds_directory && self.report.connections.sessions == 0;
+        match () {
+            () if !self.answers && self.is_empty => Power::Off,
+            () if !is_dismissed && !self.draining => Power::Needed,
+            () if has_nothing && is_heard => Power::MayStop,
+            () => Power::Emptying,
+        }
+    }
+}
+
 impl From<NodeReport> for NodeStatus {
     fn from(
         NodeReport { node, answers, draining, is_empty, report, load }: NodeReport,
@@ -398,6 +443,7 @@ impl From<NodeReport> for NodeStatus {
             entered_at_leader: report.connections.entered_at_leader,
             entered_elsewhere: report.connections.entered_elsewhere,
             draining,
+            power: Power::Needed,
             holds_directory: report.holds_directory,
             waiting_for: report.waiting_for,
             load,

@@ -55,6 +55,10 @@ impl Control {
         let (names, cells): (BTreeSet<_>, BTreeSet<Option<CellId>>) =
             nodes.map(|node| (&node.name, node.cell)).unzip();
         self.agent.other_cells().into_iter().all(|cell| cells.contains(&Some(cell)))
-            && self.mirror.read().members.values().all(|member| names.contains(&member.info.name))
+            && self
+                .agent
+                .roster()
+                .iter()
+                .all(|it| names.contains(&it.name) || self.agent.is_off(it.id))
     }
 }

@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_cluster::Members;
 use rookery_runtime::format::{Format, Formats};
 
 use super::CHANGE_PATIENCE;
 use crate::api::{FleetFormat, NodeFormat, Propagated};
 use crate::cells::CellRequest;
-use crate::directory::Request;
+use crate::directory::{self, Request};
 use crate::node::agent::{self, Agent};
 use crate::record::{FleetSettings, SettingsChange};
 use crate::{Control, Error, Result};
@@ -80,11 +81,18 @@ fn check_all_read(stances: Stances, format: Format) -> Result<()> {
 }
 
 impl Agent {
-    /// Asks every node on this cell's roster.
+    /// Asks every node on this cell's roster, but for those that are off. One of those with an older build links to no other.
     pub async fn require_here(&self, format: Format) -> Result<Stances> {
         self.mirror.catch_up(NODE_PATIENCE).await?;
-        let request = agent::Request::Require(format);
-        let asks = self.roster().into_iter().map(|node| async {
+        let (request, mut nodes) = (agent::Request::Require(format), self.roster());
+        let (linked, load) = (self.linked(), self.mirror.read().load.clone());
+        let is_needed = |node| linked.contains(&node) || load.contains_key(&node);
+        if !nodes.iter().all(|it| is_needed(it.id)) {
+            let directory: Members =
+                directory::ask(&self.cluster, &Request::Members, NODE_PATIENCE).await?;
+            nodes.retain(|it| is_needed(it.id) || directory.all().any(|member| member == it.id));
+        }
+        let asks = nodes.into_iter().map(|node| async {
             let answer = agent::ask(&self.cluster, &node, &request, NODE_PATIENCE).await;
             (node.name, answer)
         });

@@ -58,6 +58,7 @@ use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use autopilot::{Eviction, PowerPlan};
 pub use backup_scheduler::{Archive, ArchiveRequest, unpruned};
 pub use dropped::{DropRequest, DroppedTenant};
 pub use fates::{Fate, Stranger, Verdicts};
@@ -274,6 +275,8 @@ pub enum Request {
     Drops(DropRequest),
     /// [`Verdicts`]. From format 5 on.
     Fates(Vec<Stranger>),
+    /// [`PowerPlan`]. From format 12 on.
+    Power,
 }
 
 impl Request {
@@ -332,6 +335,7 @@ impl Request {
             | Request::IsOffered { .. }
             | Request::Root(_)
             | Request::Loads
+            | Request::Power
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }
@@ -564,6 +568,7 @@ impl Service {
             Vouch { name, id } => reply(controller.vouch(&name, id).await),
             Plan => reply(controller.autopilot().fleet_plan().await),
             Loads => reply(Ok(controller.autopilot().loads())),
+            Power => reply(Ok(controller.autopilot().power())),
             Watch(question) => controller.monitoring().answer_watcher(question).await,
             AddPassword { name, id, verifier } => {
                 reply(controller.add_password(&name, id, verifier).await)

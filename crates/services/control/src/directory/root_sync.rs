@@ -215,7 +215,7 @@ impl DirectoryLeader {
         for node in nodes {
             let seat = seats.entry(&node.member.info.zone).or_insert(0);
             *seat += 1;
-            ranked.push((node.health == Health::Lost, *seat, &node.member.info));
+            ranked.push((node.health == Health::Lost || node.is_spare, *seat, &node.member.info));
         }
         ranked.sort_by_key(|&(is_lost, seat, _)| (is_lost, seat));
         let mut contacts = Vec::from_iter(ranked.into_iter().map(|(.., node)| node.clone()));

@@ -52,8 +52,8 @@ pub enum Single {
     Decisions,
     /// `BTreeSet<NodeId>`: the nodes that the autopilot keeps empty.
     Spare,
-    /// `Peaks`: what the cell's latest busy minutes needed.
-    Peaks = 8,
+    /// `Vec<Eviction>`: those of the last day. From format 12 on.
+    Evictions = 9,
     /// `Version`: of the latest change to a fleet-wide record, or more, so that it grows after old disks too.
     FleetWide = 16,
     /// `Version`: the root's `FleetWide`, when its records were last copied.
@@ -72,7 +72,7 @@ pub enum Single {
     Bystanders = 64,
     /// `u64`: the last that was drawn for a list (BEHIND-1).
     Serial = 72,
-    // A directory of format 4 may have a row at 56, which nothing reads.
+    // A directory of format 4 may have a row at 56, and one of format 11 at 8, which nothing reads.
 }
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);

@@ -25,7 +25,7 @@ use crate::connections::{ConnectionCounts, Connections};
 use crate::directory::reply;
 use crate::node::isolation::Isolation;
 use crate::node::local_state::{Keyspace, LocalState};
-use crate::node::machine::{Briefing, LastReading, Machine};
+use crate::node::machine::{Briefing, Bulletin, LastReading, Machine};
 use crate::node::mirror::Mirror;
 use crate::node::node_sync::PATIENCE;
 use crate::node::probes::Probes;
@@ -101,6 +101,8 @@ pub enum Request {
     ForgetIfSafe(GivenUp),
     /// `f32`: the cores that its leaders keep busy, after it has watched them for a moment. From format 12 on.
     Busyness,
+    /// `(Readings, Supplement)`. From format 12 on.
+    Census(Bulletin),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,6 +146,8 @@ pub struct Agent {
     pub probes: Arc<Probes>,
     /// The nodes that the autopilot holds slow, and when it last said so.
     pub slow_nodes: Mutex<(Vec<NodeId>, Moment)>,
+    /// The nodes that the autopilot last said are to be switched off.
+    pub dismissed: Mutex<BTreeSet<NodeId>>,
     /// It has been told to stop, and is handing its leaderships over.
     pub is_stopping: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
@@ -204,6 +208,7 @@ impl Service for Agent {
                 Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
                 Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
                 Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
+                Ok(Request::Census(bulletin)) => reply(Ok(self.census(bulletin).await)),
                 Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
                 Ok(Request::SetAside) => {
                     reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
@@ -270,6 +275,7 @@ impl Agent {
             last_reading,
             probes: Arc::default(),
             slow_nodes: Mutex::default(),
+            dismissed: Mutex::default(),
             is_stopping: false.into(),
             may_hold_alone: true.into(),
             unproved_starts: unproved_starts.into(),

@@ -142,7 +142,8 @@ impl Agent {
         if self.reaches_all() {
             return false;
         }
-        let members = Vec::from_iter(self.mirror.read().members.keys().copied());
+        let mut members = Vec::from_iter(self.mirror.read().members.keys().copied());
+        members.retain(|&node| !self.is_off(node));
         let (reached, missed) = self.count_reached(&members);
         missed > 0 && reached <= missed
     }
@@ -157,6 +158,7 @@ impl Agent {
         let mut members = Vec::from_iter(self.mirror.read().members.keys().copied());
         let (health, network) = (self.health(Default::default()), self.cluster.network());
         members.retain(|&node| !network.is_foreign(node) && health(node) != Health::Forgotten);
+        members.retain(|&node| !self.is_off(node));
         members
     }
 

@@ -1,6 +1,6 @@
 //! What a node tells the autopilot: the partitions that it leads and that did anything, and itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,7 +15,8 @@ use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{AuditEntry, AuditQuery};
-use crate::connections::Entered;
+use crate::connections::{Entered, LastingPool};
+use crate::directory::Eviction;
 use crate::node::agent::Agent;
 use crate::record::TenantRecord;
 use crate::recovery::former_files::FormerFiles;
@@ -36,6 +37,16 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How much more its disk can hold. It may block.
     fn room_bytes(&self) -> u64;
+
+    /// What its files take. It may block.
+    fn used_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    /// Whether it has lately held tenants back within their rates, since it has less than they are due.
+    fn is_short(&self) -> bool {
+        false
+    }
 
     /// As it is known by now, if it is. It may block briefly.
     fn capacity(&self) -> Option<Capacity>;
@@ -111,6 +122,25 @@ pub struct Briefing {
     pub slow_nodes: Vec<NodeId>,
 }
 
+/// The same, from format 12 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub briefing: Briefing,
+    /// The nodes that are to be switched off, or have been.
+    pub dismissed: BTreeSet<NodeId>,
+    pub evictions: Vec<Eviction>,
+}
+
+/// What a node tells besides its readings, from format 12 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Supplement {
+    /// The bytes that its files take, and those that it has left before it refuses growth.
+    pub disk: Option<(u64, i64)>,
+    /// See [`Machine::is_short`].
+    pub is_short: bool,
+    pub pools: Vec<LastingPool>,
+}
+
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Readings {
@@ -177,6 +207,31 @@ impl Agent {
         };
         let sizes: Vec<_> = hosted.map(size).buffered(SIZES_AT_ONCE_MAX).collect().await;
         sizes.into_iter().flatten().collect()
+    }
+
+    /// Whether it was to be switched off, holds nothing, and is silent.
+    pub fn is_off(&self, node: NodeId) -> bool {
+        self.dismissed.lock().contains(&node)
+            && !self.mirror.read().load.contains_key(&node)
+            && !self.cluster.network().linked_ids().contains(&node)
+    }
+
+    pub async fn census(&self, bulletin: Bulletin) -> (Readings, Supplement) {
+        let (Bulletin { briefing, dismissed, evictions }, me) =
+            (bulletin, self.cluster.network().me());
+        let own =
+            evictions.into_iter().filter(|it| dismissed.contains(&me) && it.nodes.contains(&me));
+        self.connections.evict(
+            own.flat_map(|it| it.homes).collect(),
+            self.cluster.env().now() + BRIEFING_LASTS,
+        );
+        *self.dismissed.lock() = dismissed;
+        let (readings, machine) = (self.readings(briefing).await, self.machine.clone());
+        let used_bytes = self.cluster.env().offload(move || machine.used_bytes()).await;
+        let spare_bytes = self.cluster.room().map_or(i64::MAX, |it| it.spare_bytes);
+        let (disk, pools) =
+            (used_bytes.map(|it| (it, spare_bytes)), self.connections.lasting_pools());
+        (readings, Supplement { disk, is_short: self.machine.is_short(), pools })
     }
 
     pub async fn readings(&self, briefing: Briefing) -> Readings {

@@ -278,6 +278,7 @@ impl Run {
         let begun = Instant::now();
         let start = begun + Duration::from_secs(self.warmup_seconds);
         Ok(Clock {
+            script: None,
             surge: None,
             begun,
             start,

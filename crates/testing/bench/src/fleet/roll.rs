@@ -56,6 +56,8 @@ pub enum Class {
     Storming,
     /// A large shop, at a level rate.
     Large,
+    /// The same, but in the measure's day it outgrows a node.
+    Growing,
 }
 
 impl Class {
@@ -109,7 +111,7 @@ pub struct Roll {
     /// Classes to have besides, or in other numbers, such as steady=20,log-heavy=20@40,flooding=0.
     /// With @TPS all of the class peak at exactly that rate, and with ~TPS unevenly around it. The
     /// classes: orders, steady, daily, peaking, log-heavy, waking, idle, claiming, flooding,
-    /// scanning, sorting, loading, storming, large.
+    /// scanning, sorting, loading, storming, large, growing.
     #[arg(long, value_delimiter = ',', value_name = "CLASS=COUNT[@TPS],...")]
     mix: Vec<Group>,
     /// Multiplies the rates that --mix does not state.
@@ -167,11 +169,15 @@ pub struct Habits {
     /// A tenant has connections enough for every transaction to take this long at its peak.
     pool_seconds: f64,
     pool_max: u32,
+    /// A shop names its statements as no known driver does.
+    pub hides_driver: bool,
 }
 
 impl Habits {
-    const LARKSPUR: Habits = Habits { payments_percent: 50, pool_seconds: 0.05, pool_max: 256 };
-    const SHOPS: Habits = Habits { payments_percent: 40, pool_seconds: 0.03, pool_max: 128 };
+    const LARKSPUR: Habits =
+        Habits { payments_percent: 50, pool_seconds: 0.05, pool_max: 256, hides_driver: false };
+    const SHOPS: Habits =
+        Habits { payments_percent: 40, pool_seconds: 0.03, pool_max: 128, hides_driver: false };
 }
 
 #[derive(Clone, Serialize)]
@@ -275,7 +281,7 @@ impl Roll {
         let document_bytes = if class == Class::LogHeavy { self.document_kib << 10 } else { 0 };
         let is_bulky = matches!(class, Class::Scanning | Class::Sorting | Class::Loading);
         let bulk_rows = if is_bulky { self.bulk_rows } else { 0 };
-        let accounts = if class == Class::Large { shop::LARGE_ACCOUNTS } else { shop::ACCOUNTS };
+        let accounts = if class >= Class::Large { shop::LARGE_ACCOUNTS } else { shop::ACCOUNTS };
         let share =
             self.shops.filter(|_| class == Class::Large).map(|all| honest_tps / all / SHOPS.2);
         let product_bytes = share.unwrap_or(0.0) * f64::from(self.products_mib) * report::MIB;

@@ -24,6 +24,8 @@ pub struct Session {
     stream: Box<dyn Stream>,
     incoming: BytesMut,
     outgoing: BytesMut,
+    /// Its statements' names lose their `s`.
+    pub hides_driver: bool,
 }
 
 pub struct Statement {
@@ -55,12 +57,13 @@ pub fn setback(error: &anyhow::Error) -> Setback {
 impl Session {
     pub async fn open(database: &Database) -> Result<Session> {
         let (incoming, outgoing) = Default::default();
-        Ok(Session { stream: database.log_in().await?, incoming, outgoing })
+        Ok(Session { stream: database.log_in().await?, incoming, outgoing, hides_driver: false })
     }
 
     /// All in one round trip.
     pub async fn prepare(&mut self, statements: &[Statement]) -> Result<()> {
         for Statement { name, sql } in statements {
+            let name = &name[usize::from(self.hides_driver)..];
             frontend::parse(name, sql, [], &mut self.outgoing)?;
             frontend::describe(b'S', name, &mut self.outgoing)?;
             frontend::sync(&mut self.outgoing);
@@ -82,8 +85,8 @@ impl Session {
             out.extend_from_slice(value);
             Ok(IsNull::No)
         };
-        let out = &mut self.outgoing;
-        let bound = frontend::bind("", statement.name, BINARY, parameters, put, BINARY, out);
+        let (out, name) = (&mut self.outgoing, &statement.name[usize::from(self.hides_driver)..]);
+        let bound = frontend::bind("", name, BINARY, parameters, put, BINARY, out);
         ensure!(bound.is_ok(), "the parameters are too large");
         frontend::execute("", 0, out)?;
         frontend::sync(out);

@@ -109,6 +109,7 @@ pub struct Books {
     accounts: usize,
     products: usize,
     payments_percent: u32,
+    hides_driver: bool,
     document_bytes: usize,
     pages: Mutex<Pages>,
 }
@@ -150,6 +151,7 @@ impl Books {
             accounts: tenant.accounts,
             products: tenant.products,
             payments_percent: tenant.habits.payments_percent,
+            hides_driver: tenant.habits.hides_driver,
             document_bytes: tenant.document_bytes,
             pages: Mutex::new(pages),
         })
@@ -254,6 +256,7 @@ const BROWSE: Statement =
 
 async fn connect(database: &Database, books: &Books) -> Result<Session> {
     let mut session = Session::open(database).await?;
+    session.hides_driver = books.hides_driver;
     session.prepare(&[LOOK_UP, CREDIT, RECORD]).await?;
     if books.document_bytes > 0 {
         session.prepare(&[REWRITE]).await?;

@@ -33,6 +33,9 @@ const TROUGH: f64 = 0.1;
 const SURGE_FACTOR: f64 = 6.0;
 const VISIT_INTERVAL_SECONDS: f64 = 120.0;
 
+/// The share of its peak that a tenant of a class sends, at a share of the time from the start to the end.
+pub type Script = fn(Class, f64) -> f64;
+
 #[derive(Clone, Copy)]
 pub struct Clock {
     pub begun: Instant,
@@ -43,6 +46,8 @@ pub struct Clock {
     pub day: Duration,
     /// Until then, tenants with a level rate send a sixth of it.
     pub surge: Option<Instant>,
+    /// Those tenants follow this instead.
+    pub script: Option<Script>,
     /// After this a transaction is given up.
     pub patience: Duration,
 }
@@ -157,7 +162,10 @@ impl Traffic {
             }
             Class::Claiming => f64::from(moment >= self.clock.start),
             _ if self.clock.surge > Some(moment) => 1.0 / SURGE_FACTOR,
-            _ => 1.0,
+            class => self.clock.script.map_or(1.0, |script| {
+                let Clock { start, end, .. } = self.clock;
+                script(class, (moment - start).div_duration_f64(end - start))
+            }),
         }
     }
 }

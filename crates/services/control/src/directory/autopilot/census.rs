@@ -3,46 +3,50 @@
 //! A profile belongs to the partition and not to a node, so it survives moves. Those that have
 //! changed are written to the directory now and then, so it survives restarts but for a short gap.
 //!
-//! A meter times only statements. The gateway, the network, consensus and the store work for all
-//! tenants at once, so the whole fleet's processor time is shared out in proportion to what was
-//! timed. It counts at the packer's price, which is what the same work would take on a full node. One
-//! factor for all nodes keeps a partition's cost the same wherever it is moved.
+//! It records work, at the packer's prices, and only the tenant's own: what a move writes is left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{
-    Capacity, FORWARDING_SHARE, Load, PooledProfile, Processors, Profile, Second,
+    Amounts, Capacity, Experience, FORWARDING, Knees, Load, PooledProfile, Prices, Profile,
+    Resource, Second, Work,
 };
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::Usage;
 
-use super::Division;
 use super::pins::Pins;
+use super::{Division, Eviction};
 use crate::api::{DatabaseProfile, PartitionProfile};
+use crate::connections::LastingPool;
 use crate::directory::roles::Autopilot;
-use crate::directory::rows::Rows;
+use crate::directory::rows::{Rows, Single};
 use crate::node::agent;
-use crate::node::machine::{Briefing, Reading, Readings};
+use crate::node::machine::{Briefing, Bulletin, Reading, Readings, Supplement};
+use crate::record::PartitionRecord;
 use crate::{Error, Result};
 
 const READING_PATIENCE: Duration = Duration::from_secs(1);
 const SAVE_PAUSE: Duration = Duration::from_secs(20);
 const PRESENT_SECONDS: f64 = 10.0;
-const LATEST_HALF_LIFE_SECONDS: f64 = 2.0;
+const LATEST_HALF_LIFE_SECONDS: f64 = 5.0;
 const PROFILES_PER_COMMIT_MAX: usize = 256;
 
-/// What a replica spends on an entry, before the fleet's factor is applied.
-const ENTRY_SECONDS: f64 = 10e-6;
-const ROW_SECONDS: f64 = 2e-6;
-const BYTE_SECONDS: f64 = 3e-9;
-const REPLICAS: f64 = 3.0;
-/// Past the upper bound the fleet is nearly idle, and what it spends is not its tenants' doing.
-const OVERHEAD: std::ops::RangeInclusive<f64> = 0.25..=6.0;
-/// The leaders on a node cost at most this multiple of what that node spent, gateways elsewhere
-/// included. On a node that is overloaded the meters also count the time that threads were put aside.
-const SPENT_ELSEWHERE_MAX: f64 = 1.5;
+/// On a node that is overloaded, meters also count the time for which threads were put aside.
+const TIMED_SHARE_MAX: f32 = 0.9;
+/// A node's load has jumped, and earlier rounds say nothing of it, if it changes by this factor and so many cores.
+const JUMP_FACTOR: f32 = 1.3;
+const JUMP_CORES: f32 = 0.03;
+/// A node that has less than it is asked for does less too, by an unknown amount. It is taken to be this.
+const SWAMPED_FACTOR: f32 = 1.5;
+const SWAMPED_UTILIZATION: f32 = 0.9;
+/// A partition with fewer transactions a second often has none in a round.
+const SPORADIC_TPS_MAX: f32 = 5.0;
+/// What a copy or a bulk load has written is compacted for so long.
+const AFTERMATH_SECONDS: f64 = 10.0;
+/// The bytes that a byte of rows is taken to need on a disk. The log and small files make a nearly empty one seem worse.
+const DISK_RATIO: std::ops::RangeInclusive<f32> = 0.3..=1.0;
 /// A reading of fewer says less of the share that crosses partitions.
 const TRANSACTIONS_AS_SAMPLE: f32 = 30.0;
 /// What each round keeps of the earlier ones' sums.
@@ -53,9 +57,11 @@ pub struct Census {
     partitions: BTreeMap<PartitionId, Counted>,
     /// Every node has been asked for what happened up to here.
     now: Second,
-    /// What each node last said of itself.
-    capacities: BTreeMap<NodeId, Capacity>,
-    pub(super) processors: Processors,
+    machines: BTreeMap<NodeId, Machine>,
+    prices: Prices,
+    knees: Knees,
+    /// Of the last day.
+    pub(super) evictions: Vec<Eviction>,
     /// When any tenant last did anything.
     stirred_at: Second,
     /// Of the tenants whose rows are being moved.
@@ -64,12 +70,21 @@ pub struct Census {
     is_loaded: bool,
     unsaved: BTreeSet<PartitionId>,
     saved_at: Moment,
-    spent_seconds: f64,
-    timed_seconds: f64,
-    priced_seconds: f64,
-    overhead: Option<f64>,
-    /// Nodes are being emptied. That takes time which is not the tenants' own, and will end.
-    pub(super) is_emptying: bool,
+}
+
+/// What a node last said of itself, and what has been made of that.
+#[derive(Default)]
+struct Machine {
+    capacity: Option<Capacity>,
+    supplement: Option<Supplement>,
+    heard_at: Second,
+    /// When it last took part in a copy or a bulk load.
+    disturbed_at: Second,
+    /// The cores of its work, over its latest rounds.
+    cores: f32,
+    has_jumped: bool,
+    is_swamped: bool,
+    misses_per_transaction: f32,
 }
 
 #[derive(Default)]
@@ -104,9 +119,25 @@ impl Census {
         profile.mean(self.now, PRESENT_SECONDS)
     }
 
-    /// Like [`Census::present`], but it follows a change within two or three rounds.
-    pub fn latest(&self, partition: PartitionId) -> Load {
-        self.partitions.get(&partition).map(|it| it.latest_at(self.now)).unwrap_or_default()
+    /// What its clients are taken to ask of it now. A burst of one round counts only by its mean.
+    pub fn offered(&self, partition: PartitionId) -> Load {
+        let Some(counted) = self.partitions.get(&partition) else { return Load::default() };
+        let (machine, (latest, at)) =
+            (counted.leader.and_then(|it| self.machines.get(&it)), counted.latest);
+        let load = match () {
+            () if self.has_traffic(partition)
+                || machine.is_some_and(|it| it.heard_at == at && at < self.now) =>
+            {
+                latest
+            }
+            () if latest.transactions > SPORADIC_TPS_MAX && at < self.now => Load::default(),
+            () => counted
+                .latest_at(self.now)
+                .min(counted.profile.mean(self.now, 3.0 * PRESENT_SECONDS)),
+        };
+        // A partition that is yet to be filled has only what it inherits.
+        let load = if at == Second::default() { self.present(&counted.profile) } else { load };
+        load * if machine.is_some_and(|it| it.is_swamped) { SWAMPED_FACTOR } else { 1.0 }
     }
 
     /// Whether it did anything in both of the last rounds, other than a bulk load. That ends, and so do the compactions
@@ -150,7 +181,122 @@ impl Census {
     }
 
     pub fn capacity(&self, node: NodeId) -> Option<Capacity> {
-        self.capacities.get(&node).cloned()
+        self.machines.get(&node)?.capacity.clone()
+    }
+
+    pub fn measured_nodes(&self) -> Vec<NodeId> {
+        self.machines.iter().filter(|it| it.1.capacity.is_some()).map(|it| *it.0).collect()
+    }
+
+    /// Whether the load of some node has just changed, or is too much for it.
+    pub fn is_unsteady(&self) -> bool {
+        self.machines.values().any(|it| it.heard_at == self.now && (it.has_jumped || it.is_swamped))
+    }
+
+    /// How much makes each node full, given all `partitions`.
+    pub(super) fn ceilings<'a>(
+        &self,
+        partitions: impl Iterator<Item = &'a PartitionRecord>,
+    ) -> BTreeMap<NodeId, Amounts> {
+        let (mut stored, mut cached) =
+            (BTreeMap::<NodeId, f32>::new(), BTreeMap::<NodeId, f32>::new());
+        for (record, Counted { profile, leader, .. }) in
+            partitions.filter_map(|it| Some((it, self.partitions.get(&it.id)?)))
+        {
+            record
+                .replicas
+                .iter()
+                .for_each(|&it| *stored.entry(it).or_default() += profile.stored_bytes as f32);
+            if let Some(leader) = leader.filter(|_| profile.was_used_lately(self.now)) {
+                *cached.entry(leader).or_default() +=
+                    profile.working_set_bytes.min(profile.stored_bytes) as f32;
+            }
+        }
+        let of = |all: &BTreeMap<NodeId, f32>, node| all.get(node).copied().unwrap_or(0.0);
+        let disks = self
+            .machines
+            .iter()
+            .filter_map(|(node, it)| Some((of(&stored, node), it.supplement.as_ref()?.disk?.0)));
+        let (rows, files) = disks.fold((1.0, 1.0), |sum, it| (sum.0 + it.0, sum.1 + it.1 as f32));
+        let ratio = (files / rows).clamp(*DISK_RATIO.start(), *DISK_RATIO.end());
+        let each =
+            self.machines.iter().filter_map(|(node, Machine { capacity, supplement, .. })| {
+                let (capacity, stored) = (capacity.as_ref()?, of(&stored, node));
+                let mut ceilings = capacity.ceilings(stored)?;
+                if let Some((used, spare)) = supplement.as_ref().and_then(|it| it.disk) {
+                    ceilings[Resource::Storage] =
+                        capacity.storage_ceiling(stored, used, spare, ratio);
+                }
+                self.knees.correct(*node, &mut ceilings, of(&cached, node));
+                Some((*node, ceilings))
+            });
+        each.collect()
+    }
+
+    /// `seen` has what its tenants have felt, and `is_strained` says so of the last round alone.
+    pub(super) fn note_experience(
+        &mut self,
+        now: Moment,
+        node: NodeId,
+        seen: Experience,
+        is_strained: bool,
+    ) {
+        let Some(machine) = self.machines.get_mut(&node).filter(|it| it.heard_at == self.now)
+        else {
+            return;
+        };
+        let Some(work) = machine.capacity.as_ref().map(|it| machine.cores / it.cores) else {
+            return;
+        };
+        let is_short = machine.supplement.as_ref().is_some_and(|it| it.is_short);
+        machine.is_swamped =
+            is_short || is_strained && seen.utilization >= SWAMPED_UTILIZATION && work >= 0.5;
+        let is_strained =
+            seen.is_strained && self.now.0 - machine.disturbed_at.0 > AFTERMATH_SECONDS;
+        let misses_per_transaction = machine.misses_per_transaction;
+        self.knees.observe(
+            now,
+            node,
+            Experience { work, misses_per_transaction, is_strained, ..seen },
+        );
+    }
+
+    /// The pools there that have not followed their leaders, or that may not be ended.
+    pub(super) fn pools_left_at(&self, node: NodeId) -> &[LastingPool] {
+        let supplement = self
+            .machines
+            .get(&node)
+            .filter(|it| it.heard_at == self.now)
+            .and_then(|it| it.supplement.as_ref());
+        supplement.map_or(&[], |it| &it.pools)
+    }
+
+    /// For each node that has connections which may not be ended, the home of one such database, and whether it refuses.
+    pub(super) fn nodes_with_lasting_sessions(&self) -> BTreeMap<NodeId, (PartitionId, bool)> {
+        let (mut nodes, now) =
+            (BTreeMap::new(), rookery_runtime::UnixMicros((self.now.0 * 1e6) as i64));
+        for eviction in &self.evictions {
+            let left = self
+                .machines
+                .keys()
+                .flat_map(|&node| self.pools_left_at(node).iter().map(move |it| (node, it.home)));
+            let pinned =
+                eviction.homes.iter().filter_map(|&home| Some((self.pins.node_of(home)?, home)));
+            for (node, home) in left.filter(|it| eviction.homes.contains(&it.1)).chain(pinned) {
+                if !(eviction.is_in_force(now) && eviction.nodes.contains(&node)) {
+                    nodes.insert(node, (home, false));
+                }
+            }
+        }
+        for &node in self.machines.keys() {
+            nodes.extend(
+                self.pools_left_at(node)
+                    .iter()
+                    .find(|it| it.refuses)
+                    .map(|it| (node, (it.home, true))),
+            );
+        }
+        nodes
     }
 
     /// Whether the latest slots of every profile are empty.
@@ -160,59 +306,55 @@ impl Census {
 
     /// Returns the cores that each node's replicas asked of it.
     fn count(&mut self, now: Second, nodes: &[(NodeId, Readings)]) -> BTreeMap<NodeId, f32> {
-        (self.spent_seconds, self.timed_seconds) =
-            (self.spent_seconds * MEMORY, self.timed_seconds * MEMORY);
-        self.priced_seconds *= MEMORY;
-        for (_, readings) in nodes {
-            let price = readings.cpu_use.map_or(1.0, |cpu| self.processors.price(&cpu));
-            self.priced_seconds += readings.cpu_time.as_secs_f64() * f64::from(price);
-            self.spent_seconds += readings.cpu_time.as_secs_f64();
-            for Reading { usage, .. } in &readings.partitions {
-                self.timed_seconds += usage.busy.as_secs_f64() + REPLICAS * replica_seconds(usage);
-            }
-        }
-        // Statements share nothing on a fuller node, so what was timed is never cheaper there.
-        let seconds = self.priced_seconds.max(self.timed_seconds.min(self.spent_seconds));
-        let most = self.overhead.filter(|_| self.is_emptying).unwrap_or(*OVERHEAD.end());
-        let overhead =
-            (seconds / self.timed_seconds.max(f64::EPSILON)).clamp(*OVERHEAD.start(), most);
-        self.overhead = Some(overhead);
-        let (mut asked, mut loads) = (BTreeMap::<NodeId, f32>::new(), Vec::new());
-        for &(node, Readings { elapsed, cpu_time, ref capacity, ref partitions, .. }) in nodes {
+        let (mut work, mut loads) = (BTreeMap::<NodeId, Work>::new(), Vec::new());
+        for (node, Readings { elapsed, cpu_time, capacity, partitions, .. }) in nodes {
             let busy: Duration = partitions.iter().map(|it| it.usage.busy).sum();
-            let most = cpu_time.div_duration_f64(busy) * SPENT_ELSEWHERE_MAX;
-            let overhead = overhead.min(most).max(*OVERHEAD.start());
-            match capacity {
-                Some(capacity) => self.capacities.insert(node, capacity.clone()),
-                None => self.capacities.remove(&node),
-            };
+            let believed = (cpu_time.div_duration_f32(busy) * TIMED_SHARE_MAX).min(1.0);
+            let (seconds, mut misses, mut transactions) =
+                (elapsed.as_secs_f64().max(1e-3), 0.0, 1.0);
             for reading in partitions.iter().filter(|it| !it.partition.is_directory()) {
-                self.stirred_at = now;
-                self.unsaved.insert(reading.partition);
-                let counted = self.partitions.entry(reading.partition).or_default();
-                (counted.leader, counted.has_lasted) = (Some(node), counted.latest.1 == self.now);
-                let load = counted.take(now, elapsed.as_secs_f64().max(1e-3), reading, overhead);
-                *asked.entry(node).or_default() += load.leader_cores;
-                loads.push((reading.partition, load));
-                let entries = self.pins.latest_shares(reading.partition);
-                for (gateway, share) in entries.filter(|it| it.0 != node) {
-                    *asked.entry(gateway).or_default() +=
-                        FORWARDING_SHARE * share * load.leader_cores;
+                let load = self
+                    .partitions
+                    .entry(reading.partition)
+                    .or_default()
+                    .take(now, seconds, reading, believed);
+                (misses, transactions) = (
+                    misses + reading.usage.cache_misses as f32,
+                    transactions + load.transactions * seconds as f32,
+                );
+                if load.is_bulk()
+                    || reading.is_staging
+                    || reading.usage.log_bytes > 4 * reading.usage.billed_bytes + (1 << 16)
+                {
+                    self.disturb(now, reading.voters.iter().copied());
+                } else {
+                    self.share_out(&mut work, *node, reading, &load);
                 }
-                for &voter in &reading.voters {
-                    *asked.entry(voter).or_default() += load.replica_cores;
-                }
+                loads.push((*node, reading.partition, seconds, load));
             }
+            let machine = self.machines.entry(*node).or_default();
+            (machine.capacity, machine.heard_at) = (capacity.clone(), now);
+            machine.misses_per_transaction = misses / transactions;
         }
-        let machines = nodes.iter().filter_map(|(node, readings)| {
-            Some((*node, asked.get(node).copied().unwrap_or_default(), readings.cpu_use?))
-        });
-        self.processors.observe(&Vec::from_iter(machines));
-        if self.processors.has_just_surged() {
-            // A mean with earlier rounds would make nodes seem to have room, and leaders seem small.
-            for (partition, load) in loads {
-                self.partitions.entry(partition).and_modify(|it| it.latest = (load, now));
-            }
+        let is_calm = |node| now.0 - self.machines[node].disturbed_at.0 > AFTERMATH_SECONDS;
+        // What a node that is silent leads would be missing from its followers' work.
+        if self.machines.values().all(|it| it.heard_at == now || it.heard_at < self.now) {
+            let calm = nodes.iter().filter(|it| is_calm(&it.0));
+            self.prices
+                .observe(calm.filter_map(|(node, it)| Some((*work.get(node)?, it.cpu_use?))));
+        }
+        let asked =
+            BTreeMap::from_iter(work.into_iter().map(|(node, it)| (node, self.prices.cores(it))));
+        for (node, Readings { elapsed, .. }) in nodes {
+            let (machine, cores) =
+                (self.machines.entry(*node).or_default(), asked.get(node).copied().unwrap_or(0.0));
+            machine.has_jumped =
+                cores.max(machine.cores) > JUMP_FACTOR * cores.min(machine.cores) + JUMP_CORES;
+            let kept = if machine.has_jumped { 0.0 } else { halvings(elapsed.as_secs_f64()) };
+            machine.cores = cores + (machine.cores - cores) * kept;
+        }
+        for (node, partition, seconds, load) in loads {
+            self.record(now, node, partition, seconds, load);
         }
         self.now = now;
         let divisions = std::mem::take(&mut self.divisions);
@@ -220,12 +362,59 @@ impl Census {
         self.divisions = divisions;
         asked
     }
-}
 
-fn replica_seconds(usage: &Usage) -> f64 {
-    usage.entries as f64 * ENTRY_SECONDS
-        + usage.rows_written as f64 * ROW_SECONDS
-        + usage.log_bytes as f64 * BYTE_SECONDS
+    fn record(&mut self, now: Second, node: NodeId, partition: PartitionId, seconds: f64, load: Load) {
+            let (counted, load) =
+                (self.partitions.entry(partition).or_default(), self.prices.price(load));
+            counted.profile.record(now, seconds, load);
+            let (earlier, former_leader) = (counted.latest, counted.leader.replace(node));
+            let mut latest = counted.latest_at(now);
+            latest += load * (1.0 - halvings(seconds));
+            let latest = match () {
+                // Its former leader's last moments are in no reading.
+                () if former_leader.is_some_and(|it| it != node)
+                    && now.0 - earlier.1.0 < PRESENT_SECONDS =>
+                {
+                    earlier.0.max(latest)
+                }
+                () if self.machines[&node].has_jumped || earlier.0.is_bulk() => load,
+                () => latest,
+            };
+            (counted.latest, counted.has_lasted) = (
+                (latest, now),
+                earlier.1 >= self.now || former_leader.is_some_and(|it| it != node),
+            );
+            self.unsaved.insert(partition);
+            self.stirred_at = now;
+    }
+
+    /// Adds a load to the nodes that had its work: its leader, its replicas, and those that forwarded for it.
+    fn share_out(
+        &self,
+        work: &mut BTreeMap<NodeId, Work>,
+        leader: NodeId,
+        reading: &Reading,
+        load: &Load,
+    ) {
+        let (leading, following) = Prices::counted(load);
+        let mut lead = |node, share: f32| {
+            let work = work.entry(node).or_default();
+            (work.timed, work.counted) =
+                (work.timed + share * load.leader_cores, work.counted + share * leading);
+        };
+        lead(leader, 1.0);
+        for (gateway, share) in
+            self.pins.latest_shares(reading.partition).filter(|it| it.0 != leader)
+        {
+            lead(gateway, share * FORWARDING.0);
+            lead(leader, share * (FORWARDING.1 - 1.0));
+        }
+        reading.voters.iter().for_each(|&it| work.entry(it).or_default().counted += following);
+    }
+
+    fn disturb(&mut self, now: Second, nodes: impl Iterator<Item = NodeId>) {
+        nodes.for_each(|node| self.machines.entry(node).or_default().disturbed_at = now);
+    }
 }
 
 /// What is left of a load after so long.
@@ -238,7 +427,8 @@ impl Counted {
         self.latest.0 * halvings(now.0 - self.latest.1.0)
     }
 
-    fn take(&mut self, now: Second, seconds: f64, reading: &Reading, overhead: f64) -> Load {
+    /// Returns the tenant's own load, of which only the statements have a price yet. `believed` is the share of their time that counts.
+    fn take(&mut self, now: Second, seconds: f64, reading: &Reading, believed: f32) -> Load {
         let Reading { usage, tally, stored_bytes, working_set_bytes, .. } = *reading;
         let tally = (tally.committed, tally.cross_partition);
         let before = self.tally.replace(tally).unwrap_or(tally);
@@ -258,18 +448,15 @@ impl Counted {
             profile.crossing += (crossing - profile.crossing) * (1.0 - MEMORY as f32) * weight;
         }
         let rate = |amount: f64| (amount / seconds) as f32;
-        let load = Load {
-            leader_cores: rate(usage.busy.as_secs_f64() * overhead),
-            replica_cores: rate(replica_seconds(&usage) * overhead),
+        let own = (usage.billed_bytes as f64 / usage.log_bytes.max(1) as f64).min(1.0);
+        Load {
+            leader_cores: rate(usage.busy.as_secs_f64()) * believed,
+            replica_cores: 0.0,
             transactions: rate(transactions as f64),
-            commits: rate(usage.entries as f64),
-            log_bytes: rate(usage.log_bytes as f64),
-            rows_written: rate(usage.rows_written as f64),
-        };
-        profile.record(now, seconds, load);
-        self.latest = (self.latest_at(now), now);
-        self.latest.0 += load * (1.0 - halvings(seconds));
-        load
+            commits: rate(usage.entries as f64 * own),
+            log_bytes: rate(usage.log_bytes as f64 * own),
+            rows_written: rate(usage.rows_written as f64 * own),
+        }
     }
 }
 
@@ -277,18 +464,22 @@ impl Autopilot {
     pub(super) async fn take_census(&self) -> Result<()> {
         let (env, census) = (self.cluster().env(), &self.directory.census);
         if !census.lock().is_loaded {
-            let profiles = Rows::snapshot(&self.leader)?.profiles().await?.into_iter();
+            let mut rows = Rows::snapshot(&self.leader)?;
+            let evictions = rows.single(Single::Evictions).await?.unwrap_or_default();
+            let profiles = rows.profiles().await?.into_iter();
             let counted = |(id, profile)| (id, Counted { profile, ..Counted::default() });
             let partitions = profiles.map(counted).collect();
-            *census.lock() = Census { partitions, is_loaded: true, ..Census::default() };
+            *census.lock() = Census { partitions, evictions, is_loaded: true, ..Census::default() };
         }
         let now = Second(env.wall_clock().0 as f64 / 1e6);
-        let is_active = !census.lock().is_quiet();
-        let slow_nodes = self.monitor().health.slow().map(|(node, _)| node).collect();
-        let request = agent::Request::Readings(Briefing { is_active, slow_nodes });
-        let answers = self.agent().ask_all(&request, READING_PATIENCE).await;
-        let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
-        let answers: Vec<_> = answers.collect();
+        let answers = self.ask_for_readings().await;
+        for record in Vec::from_iter(self.agent().mirror.read().restless.values().cloned()) {
+            let copied = record
+                .partitions
+                .iter()
+                .filter(|it| record.splitting || it.holders().count() > it.replicas.len());
+            census.lock().disturb(now, copied.flat_map(PartitionRecord::holders));
+        }
         self.monitoring().watch(&answers);
         census.lock().pins.observe(&answers);
         let asked = census.lock().count(now, &answers);
@@ -298,6 +489,35 @@ impl Autopilot {
             self.save_profiles().await?;
         }
         Ok(())
+    }
+
+    async fn ask_for_readings(&self) -> Vec<(NodeId, Readings)> {
+        let (census, now) = (&self.directory.census, self.cluster().env().wall_clock());
+        let is_active = !census.lock().is_quiet();
+        let slow_nodes = self.monitor().health.slow().map(|(node, _)| node).collect();
+        let briefing = Briefing { is_active, slow_nodes };
+        if self.cluster().format() < Format::TWELVE {
+            let answers =
+                self.agent().ask_all(&agent::Request::Readings(briefing), READING_PATIENCE).await;
+            return answers
+                .into_iter()
+                .filter_map(|(node, it)| Some((node.id, it.ok()?)))
+                .collect();
+        }
+        let evictions =
+            census.lock().evictions.iter().filter(|it| it.is_in_force(now)).cloned().collect();
+        let request = agent::Request::Census(Bulletin {
+            briefing,
+            dismissed: self.power().dismissed,
+            evictions,
+        });
+        let answers = self.agent().ask_all(&request, READING_PATIENCE).await;
+        let answers = answers.into_iter().filter_map(|(node, answer)| {
+            let (readings, supplement) = answer.ok()?;
+            census.lock().machines.entry(node.id).or_default().supplement = Some(supplement);
+            Some((node.id, readings))
+        });
+        answers.collect()
     }
 
     pub(in crate::directory) fn profile(&self, name: &str) -> Result<DatabaseProfile> {
@@ -325,14 +545,13 @@ impl Autopilot {
             tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id).collect();
         let changed: Vec<_> = {
             let members = self.agent().roster();
-            let Census { partitions, capacities, processors, unsaved, now, divisions, .. } =
+            let Census { partitions, machines, unsaved, now, divisions, .. } =
                 &mut *self.directory.census.lock();
             divisions.retain(|id, division| {
                 !division.is_older_than(*now, SAVE_PAUSE)
                     || tenants.iter().any(|record| record.id == *id && record.splitting)
             });
-            capacities.retain(|&node, _| members.iter().any(|member| member.id == node));
-            processors.retain(|node| capacities.contains_key(&node));
+            machines.retain(|&node, _| members.iter().any(|member| member.id == node));
             let before = |id: &PartitionId| known.last().is_some_and(|newest| id < newest);
             partitions.retain(|id, counted| {
                 counted.profile.forget(*now);
@@ -356,7 +575,7 @@ impl Autopilot {
 #[cfg(test)]
 mod tests {
     use rookery_packer::CpuUse;
-    use rookery_transaction::Tally;
+    use rookery_transaction::{Tally, Usage};
 
     use super::*;
 
@@ -369,7 +588,13 @@ mod tests {
         let reading = Reading {
             partition: TENANT,
             voters: vec![NodeId(1)],
-            usage: Usage { busy, rows_written: transactions * rows, ..Usage::default() },
+            usage: Usage {
+                busy,
+                rows_written: transactions * rows,
+                log_bytes: 1,
+                billed_bytes: 1,
+                ..Usage::default()
+            },
             latencies: Default::default(),
             crossed: 0,
             tally: Tally { committed: before.0 + transactions, ..Tally::default() },
@@ -404,6 +629,6 @@ mod tests {
     fn a_load_that_has_just_surged_counts_in_full() {
         let mut census = Census::default();
         [200, 200, 200, 1200].into_iter().for_each(|count| round(&mut census, count, 2));
-        assert_eq!(census.latest(TENANT).transactions, 600.0);
+        assert_eq!(census.offered(TENANT).transactions, 600.0);
     }
 }

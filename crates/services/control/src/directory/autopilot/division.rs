@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_packer::{Amounts, Demand, PooledProfile, Profile, Resource, Second};
+use rookery_packer::{Amounts, Demand, PooledProfile, Profile, Second};
 
 use super::Census;
 use crate::directory::roles::Autopilot;
@@ -72,8 +72,7 @@ impl Autopilot {
     pub(in crate::directory) fn weigh_for(&self, division: &Division, fleet: &mut Fleet) {
         let (Some(demand), packing) = (division.demand(), self.packing()) else { return };
         let strain = |node, amounts: Amounts| {
-            let (capacity, outlook) = packing.outlooks.get(&node)?;
-            let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage))?;
+            let ceilings = packing.outlooks.get(&node)?.1.ceilings?;
             Some(amounts.zip(ceilings, |amount, ceiling| amount / ceiling).greatest().1)
         };
         if !fleet.nodes().any(|it| strain(it.id(), demand.peak(true)) >= Some(STRAIN_MIN)) {

@@ -18,7 +18,7 @@ use rookery_transaction::Latencies;
 
 const UNSEEN_ROUND_TRIPS: f32 = 2.0;
 /// Those of the transaction that a service time is of: BEGIN, two statements and COMMIT.
-pub const SERVICE_ROUND_TRIPS: f32 = 4.0;
+const SERVICE_ROUND_TRIPS: f32 = 4.0;
 const BLAME_PER_SERVICE_TIME: f32 = 2.0;
 /// Fewer commits than this say nothing of a node.
 const COMMITS_MIN: u64 = 10;

@@ -2,20 +2,19 @@
 //!
 //! Each round it takes a `census` of what partitions have used, whether it is switched on or not.
 //! From the same readings come each tenant's `latency`, each node's `tails`, and the `vitals` by which a node is found slow.
-//! If it is on, it then decides, first on `handovers` of leaders and then on the `packing` of replicas,
-//! within the `limits` that latency sets, and writes what it did and why in its `decision_log`. It only records
+//! If it is on, it then shows the planner a `picture` of the fleet, orders the `packing` that comes of it, says which
+//! machines need `power`, and writes what it did and why in its `decision_log`. It only records
 //! the same orders as an operator would, and the steward carries them out. So a bad decision costs
 //! speed and never an answer, and nothing here need outlive a term.
 
-mod calm;
 mod census;
 mod decision_log;
 mod division;
-mod handovers;
 mod latency;
-mod limits;
 mod packing;
+mod picture;
 mod pins;
+mod power;
 mod reasons;
 mod resizing;
 mod room;
@@ -34,11 +33,12 @@ use crate::Result;
 pub use census::Census;
 pub use division::Division;
 pub use packing::Packing;
+pub use power::{Eviction, PowerPlan};
 pub use vitals::Monitor;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
-/// After a plan that had nothing to do, a fleet of many tenants waits so many times as long for the next.
-const SETTLED_PAUSE_FACTOR: u32 = 6;
+/// After a plan that had nothing to do, while the load is steady.
+const SETTLED_PAUSE: Duration = Duration::from_secs(3);
 
 impl Autopilot {
     /// Runs until the term ends.
@@ -60,18 +60,17 @@ impl Autopilot {
     async fn autopilot_round(&self, plan_at: &mut Moment) -> Result<()> {
         self.take_census().await?;
         let (now, is_on) = (self.cluster().env().now(), self.is_autopilot_on().await?);
-        // The packer would plan from leaders that are about to change.
-        let has_handed_over = is_on && self.hand_over_leaders().await?;
-        // On a full machine a plan takes seconds, which the next round's handovers would wait for.
-        let is_peaking = self.directory.census.lock().processors.is_peaking();
-        if has_handed_over || is_peaking || now < *plan_at {
+        if is_on {
+            self.announce_slow_nodes().await?;
+            self.evict_pools().await?;
+        }
+        let is_any_slow = self.monitor().health.slow().next().is_some();
+        if now < *plan_at && !is_any_slow && !self.directory.census.lock().is_unsteady() {
             return Ok(());
         }
-        *plan_at = now + self.agent().mirror.survey_pause();
         self.pack(is_on).await?;
-        if self.packing().is_settled() {
-            *plan_at = now + self.agent().mirror.survey_pause() * SETTLED_PAUSE_FACTOR;
-        }
+        let pause = if self.packing().is_settled() { SETTLED_PAUSE } else { Duration::ZERO };
+        *plan_at = now + pause.max(self.agent().mirror.survey_pause());
         Ok(())
     }
 }

@@ -56,7 +56,7 @@ impl Autopilot {
         for (record, measures) in self.remarkable_tenants() {
             // Until its new partitions have carried their load for a while, they seem to need no nodes.
             if record.splitting && !measures.is_held {
-                self.packing().calm.disturb(now);
+                self.packing().planner.disturb(now);
             }
             let watch = former.remove(&record.id).unwrap_or(Watch::new(now));
             let watch = watches.entry(record.id).or_insert(watch);
@@ -150,13 +150,12 @@ impl Autopilot {
     }
 
     fn remarkable_tenants(&self) -> Vec<(Arc<TenantRecord>, Measures)> {
-        let (nodes, now) = (self.nodes_to_pack(), self.cluster().env().wall_clock());
-        let capacities: Vec<_> =
-            nodes.into_iter().filter_map(|node| Some((node.id, node.capacity?))).collect();
-        let ceilings = capacities.iter().filter_map(|(node, capacity)| {
-            let stored = self.packing().outlooks.get(node)?.1.in_use.of(Resource::Storage);
-            capacity.partition_ceilings(stored)
-        });
+        let (mut capacities, now) =
+            (self.packing().outlooks.clone(), self.cluster().env().wall_clock());
+        capacities.retain(|&node, _| self.monitor().health.slowness(node).is_none());
+        let ceilings = capacities
+            .values()
+            .filter_map(|(capacity, it)| Some(capacity.partition_ceilings(it.ceilings?)));
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
@@ -207,8 +206,8 @@ impl Autopilot {
     fn rooms(&self) -> Vec<(NodeId, Amounts)> {
         let outlooks = self.packing().outlooks.clone().into_iter();
         let able = outlooks.filter(|&(node, _)| !self.monitor().health.is_strained(node));
-        let rooms = able.filter_map(|(node, (capacity, outlook))| {
-            let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage))?;
+        let rooms = able.filter_map(|(node, (_, outlook))| {
+            let ceilings = outlook.ceilings?;
             Some((node, outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling)))
         });
         rooms.collect()

@@ -17,9 +17,8 @@ impl Autopilot {
         let packing = self.packing();
         for node in fleet.nodes_mut() {
             node.is_spare = packing.spare.contains(&node.id());
-            node.is_full = packing.outlooks.get(&node.id()).is_some_and(|(capacity, outlook)| {
-                let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage));
-                ceilings.is_none_or(|ceilings| {
+            node.is_full = packing.outlooks.get(&node.id()).is_some_and(|(_, outlook)| {
+                outlook.ceilings.is_none_or(|ceilings| {
                     let more = demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling);
                     outlook.fullness.zip(more, |now, more| now + more).greatest().1 > FILL
                 })

@@ -10,7 +10,7 @@ use rookery_packer::Resource;
 use rookery_runtime::{CellId, NodeId};
 
 use super::ROUND_PAUSE;
-use super::packing::demand;
+use super::picture::demand;
 use crate::Result;
 use crate::directory::RootRequest;
 use crate::directory::migration::Destination;
@@ -84,8 +84,9 @@ impl Autopilot {
         let census = self.directory.census.lock();
         let weigh = |record: Arc<TenantRecord>| {
             let there = record.serving().filter(|partition| partition.replicas.contains(&node));
-            let weight: f32 =
-                there.map(|it| demand(&census, &record, it.id).peak(true).of(resource)).sum();
+            let weight: f32 = there
+                .map(|it| demand(&census, &record, it.id, usize::MAX).peak(true).of(resource))
+                .sum();
             let is_spared = record.serving().any(|it| census.is_spared(it.id));
             (weight > 0.0 && !is_spared && !record.is_held(now) && !record.is_moving())
                 .then_some((weight, record))

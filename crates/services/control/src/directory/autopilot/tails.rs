@@ -6,14 +6,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rookery_packer::{LIMIT_SECONDS, Tail};
+use rookery_packer::LIMIT_SECONDS;
 use rookery_runtime::{Moment, NodeId};
 
-use super::latency::{SERVICE_ROUND_TRIPS, Served};
+use super::latency::Served;
 
 const PERIOD: Duration = Duration::from_secs(10);
 const PERIODS: usize = 3;
 const JUDGED_ALONE_FROM: u64 = 200;
+
+/// The latency of a node's tenants, as far as the node is the cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Tail {
+    /// The highest of any tenant.
+    pub p99_seconds: f32,
+    /// It is over the limit, and has been for longer than one stall would explain.
+    pub stays_over_limit: bool,
+}
 
 #[derive(Default)]
 pub struct Tails {
@@ -40,11 +49,6 @@ impl Tails {
         }
     }
 
-    /// It has been given less to do.
-    pub fn forget(&mut self, node: NodeId) {
-        self.nodes.remove(&node);
-    }
-
     pub fn of(&self, node: NodeId) -> Tail {
         let mut past = Vec::from_iter(self.nodes.get(&node).into_iter().flat_map(|it| &it.past));
         past.sort_by(|one, other| one.p99_seconds.total_cmp(&other.p99_seconds));
@@ -63,12 +67,7 @@ pub fn judge(mut served: Served, round_trip: f32) -> Tail {
         (first, pool)
     });
     served.partitions.extend(pool);
-    let commit = served.commits.quantile(0.5).unwrap_or(0.0) as f32;
-    Tail {
-        median_seconds: commit + SERVICE_ROUND_TRIPS * round_trip,
-        p99_seconds: served.summary(round_trip).tail,
-        stays_over_limit: false,
-    }
+    Tail { p99_seconds: served.summary(round_trip).tail, stays_over_limit: false }
 }
 
 #[cfg(test)]

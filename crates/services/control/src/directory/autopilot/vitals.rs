@@ -1,13 +1,15 @@
 //! Turning each round's readings into what the packer judges nodes by, and showing that to operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_packer::{self as packer, CpuUse, Health, Vitals};
+use rookery_packer::{
+    self as packer, Condition, CpuUse, Experience, Health, LIMIT_SECONDS, Vitals,
+};
 use rookery_runtime::NodeId;
 
-use super::handovers::Handovers;
 use super::latency::{RecentLatency, Served};
 use super::tails::Tails;
+use crate::Result;
 use crate::api::NodeLoad;
 use crate::directory::roles::Autopilot;
 use crate::node::machine::Readings;
@@ -16,6 +18,8 @@ use crate::node::machine::Readings;
 const LOG_WRITES_MIN: u64 = 5;
 /// What each round keeps of a node's usual round trip.
 const ROUND_TRIP_MEMORY: f32 = 0.7;
+/// No node is emptied while a tenant is nearer to the limit than this.
+const QUICK_SECONDS: f32 = 0.8 * LIMIT_SECONDS;
 
 /// What the autopilot knows of how its nodes serve, in the present term.
 #[derive(Default)]
@@ -23,7 +27,8 @@ pub struct Monitor {
     pub(super) health: Health,
     pub(super) latency: RecentLatency,
     pub(super) tails: Tails,
-    pub(super) handovers: Handovers,
+    /// The nodes that have been announced as slow.
+    announced: BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, Latest>,
 }
 
@@ -38,6 +43,36 @@ impl Monitor {
     /// Whether any node kept a tenant over the limit in the last round.
     pub(super) fn has_delayed_any_tenant(&self) -> bool {
         self.nodes.values().any(|it| it.vitals.over_limit > 0.0 && it.vitals.is_to_blame())
+    }
+
+    pub(super) fn condition(&self, node: NodeId) -> Condition {
+        match () {
+            () if self.health.slowness(node).is_some() => Condition::Slow,
+            () if self.health.is_suspect(node) => Condition::Suspect,
+            () if self.health.is_strained(node)
+                || self.tails.of(node).p99_seconds > QUICK_SECONDS =>
+            {
+                Condition::Tense
+            }
+            () => Condition::Sound,
+        }
+    }
+
+    fn experience(
+        &self,
+        node: NodeId,
+        Latest { vitals, .. }: &Latest,
+        late_share: f32,
+    ) -> Experience {
+        let has_lasted =
+            self.health.has_long_been_strained(node) || self.tails.of(node).stays_over_limit;
+        Experience {
+            utilization: vitals.utilization,
+            is_late: late_share.min(vitals.over_limit) > 0.0,
+            is_strained: has_lasted && vitals.over_limit > 0.0 && vitals.is_to_blame(),
+            is_quick: self.condition(node) == Condition::Sound,
+            ..Experience::default()
+        }
     }
 
     pub(super) fn usual_round_trip(&self, node: NodeId) -> f32 {
@@ -59,7 +94,8 @@ impl Autopilot {
     ) {
         let probes = answers.iter().flat_map(|(_, it)| it.round_trips.iter().copied());
         let (round_trips, now) = (packer::round_trips(probes), self.cluster().env().now());
-        let (mates, monitor) = (self.agent().mates(), &mut *self.monitor());
+        let (mates, census) = (self.agent().mates(), &mut *self.directory.census.lock());
+        let monitor = &mut *self.monitor();
         let mut nodes = BTreeMap::new();
         for node in mates.into_iter().map(|node| node.id) {
             let (round_trip, usual) =
@@ -78,13 +114,37 @@ impl Autopilot {
             nodes.insert(node, latest);
         }
         monitor.health.observe(now, &nodes.iter().map(|(&node, it)| (node, it.vitals)).collect());
+        for (&node, latest) in &nodes {
+            let earlier = monitor.nodes.get(&node).map_or(0.0, |it| it.vitals.over_limit);
+            let is_strained = latest.vitals.is_strained();
+            census.note_experience(
+                now,
+                node,
+                monitor.experience(node, latest, earlier),
+                is_strained,
+            );
+        }
         monitor.nodes = nodes;
+    }
+
+    pub(super) async fn announce_slow_nodes(&self) -> Result<()> {
+        let slow = BTreeMap::from_iter(self.monitor().health.slow());
+        let nodes = slow.keys().copied().collect();
+        let announced = std::mem::replace(&mut self.monitor().announced, nodes);
+        for (&node, slowness) in slow.iter().filter(|(node, _)| !announced.contains(node)) {
+            let action = format!("keep leaders off node {}", self.agent().name_of(node));
+            self.log_decision(action, slowness.to_string()).await?;
+        }
+        for &node in announced.iter().filter(|node| !slow.contains_key(node)) {
+            let action = format!("let node {} lead again", self.agent().name_of(node));
+            self.log_decision(action, "it is no longer found slow".into()).await?;
+        }
+        Ok(())
     }
 
     pub(in crate::directory) fn loads(&self) -> BTreeMap<NodeId, NodeLoad> {
         let nodes = self.monitor().nodes.clone().into_iter();
         let load = |(node, Latest { vitals, cpu, usual_round_trip })| {
-            let slope = self.directory.census.lock().processors.line(node, false).slope;
             let Monitor { health, latency, .. } = &*self.monitor();
             let (recent, millis) = (latency.summary(node, usual_round_trip), |it: f32| it * 1e3);
             let load = NodeLoad {
@@ -96,7 +156,7 @@ impl Autopilot {
                 stolen_share: cpu.stolen_share,
                 waiting_threads: cpu.waiting_threads,
                 demand: vitals.demand,
-                slope,
+                slope: 1.0,
                 round_trip_ms: vitals.round_trip.map(millis),
                 flush_ms: vitals.flush.map(millis),
                 service_p99_ms: vitals.service_time.map(millis),

@@ -4,6 +4,7 @@
 //! Both sides stand on one [`rig`] and one [`network`]. A [`site`] is a side's cluster with the
 //! tenants in it. The [`search`] chooses trials to run there, and the [`judge`] says which pass.
 
+mod autopilot;
 mod breakdown;
 mod failures;
 mod judge;
@@ -26,12 +27,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use self::judge::Verdict;
 use self::rig::{Retirable, Rig, Shape};
 use self::search::{NodeSearch, RateSearch, rate_at, step_near};
-use self::site::{Cluster, Outcome, Site, Trial};
+use self::site::{Outcome, Site, Trial};
 use self::summary::{Finding, Highest, Summary};
 use super::roll::{Class, Roll, Tenant};
 use crate::report::Format;
@@ -46,9 +47,6 @@ const FIRST_WARMUP_SECONDS: u16 = 15;
 const RECOVERY_SECONDS: u16 = 10;
 /// How many void trials are repeated, outside the search for a rate. Any more void the run.
 const REPEATS: u32 = 3;
-const WINDOW_SECONDS: u16 = 30;
-const SURGE_WINDOW_SECONDS: u16 = 10;
-const STATUS_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -93,15 +91,21 @@ pub struct Options {
     /// A side's search for the fewest nodes tries no count that would end later than this.
     #[arg(long, default_value_t = 14)]
     minutes: u64,
-    /// The tenants start on so many of the autopilot's nodes [default: all]
+    /// The tenants start on so many of the autopilot's nodes [default: all, or four for the day]
     #[arg(long, value_name = "NODES", value_parser = clap::value_parser!(u8).range(3..))]
     from: Option<u8>,
-    /// How long the autopilot has.
+    /// How long the autopilot has, and how long the day is.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(30..=7200))]
     autopilot_seconds: u16,
-    /// The autopilot gets a sixth of --rate until this second, and is judged in windows of 10 s.
+    /// The autopilot gets a sixth of --rate until this second, and is judged in windows of 5 s.
     #[arg(long, value_name = "SECOND")]
     surge: Option<u16>,
+    /// No node is switched off, though the autopilot allows it.
+    #[arg(long)]
+    keep_spares: bool,
+    /// What the day's oracle takes one node to carry [default: a third of the highest rate, which is found first]
+    #[arg(long, value_name = "TPS", value_parser = clap::value_parser!(u32).range(1..))]
+    node_tps: Option<u32>,
     /// The failures, in order [default: all]
     #[arg(long, value_delimiter = ',')]
     event: Vec<failures::Event>,
@@ -120,6 +124,8 @@ enum Part {
     Nodes,
     /// The nodes at which the autopilot settles.
     Autopilot,
+    /// The autopilot's node-seconds in a day that peaks at --rate, and PostgreSQL's fewest nodes for that.
+    Day,
     /// Where the time goes on --nodes-min nodes: at a quarter of --rate, at it, and beyond until it fails.
     Time,
     /// What tenants notice of restarts and lost nodes, at --rate on --nodes-min nodes in three zones.
@@ -178,7 +184,8 @@ pub async fn run(mut options: Options, format: Format) -> Result<()> {
         for &side in or_all(&options.side) {
             let finding = match (part, side) {
                 (Part::Rate, _) => run.highest_rate(side).await?,
-                (Part::Nodes, _) => run.fewest_nodes(side).await?,
+                (Part::Day, Side::Rookery) => run.day().await?,
+                (Part::Nodes | Part::Day, _) => run.fewest_nodes(side).await?,
                 (Part::Autopilot, Side::Rookery) => run.autopilot().await?,
                 (Part::Autopilot, Side::Postgres) => Finding::NoAutopilot,
                 (Part::Time, _) => run.breakdowns(side).await?,
@@ -222,7 +229,15 @@ impl Options {
 
     fn trial(&self, tps: u32, round: u32, is_first: bool) -> Trial {
         let warmup_seconds = if is_first { FIRST_WARMUP_SECONDS } else { WARMUP_SECONDS };
-        Trial { tps, round, warmup_seconds, seconds: self.seconds, loss: None, surge_second: None }
+        Trial {
+            tps,
+            round,
+            warmup_seconds,
+            seconds: self.seconds,
+            loss: None,
+            surge_second: None,
+            script: None,
+        }
     }
 }
 
@@ -324,50 +339,5 @@ impl Run<'_> {
             longest = longest.max(began.elapsed());
         }
         Ok(Finding::Nodes { tps, whole, after_loss })
-    }
-
-    /// The pools stay open throughout. In the end, the nodes that are said to be unused are killed.
-    async fn autopilot(&mut self) -> Result<Finding> {
-        let Options { rate: tps, nodes_max, from, autopilot_seconds: seconds, .. } = *self.options;
-        let (all, from) = (usize::from(nodes_max), usize::from(from.unwrap_or(nodes_max)));
-        let mut site = Site::open(self.rig, Side::Rookery, from, &self.tenants).await?;
-        let Cluster::Rookery(cluster) = &mut site.cluster else { unreachable!() };
-        cluster.grow(self.rig, all)?;
-        let surge_second = self.options.surge;
-        let trial = Trial { seconds, surge_second, ..self.options.trial(tps, 0, true) };
-        let running = site.start(trial).await?;
-        let Cluster::Rookery(cluster) = &site.cluster else { unreachable!() };
-        let (mut unused, mut since_second) = (Vec::from_iter(from..all), 0);
-        while Instant::now() + STATUS_PAUSE < running.clock.end {
-            sleep(STATUS_PAUSE).await;
-            // An overloaded cluster may not answer.
-            if let Some(now) = cluster.unused_nodes().ok().filter(|now| *now != unused) {
-                (unused, since_second) = (now, running.clock.start.elapsed().as_secs());
-                eprintln!("  second {since_second}: {} nodes are in use", all - unused.len());
-            }
-        }
-        let length = surge_second.map_or(WINDOW_SECONDS, |_| SURGE_WINDOW_SECONDS);
-        let windows =
-            Vec::from_iter((0..seconds / length).map(|it| it * length..(it + 1) * length));
-        let verdicts = running.judge(&windows).await?;
-        for (window, verdict) in windows.iter().zip(&verdicts) {
-            eprintln!("  seconds {window:?}: {verdict}");
-            self.summary.void.extend(verdict.void(&[], 0.0));
-        }
-        cluster.decisions().iter().for_each(|decisions| eprintln!("{decisions}"));
-        for &node in &unused {
-            site.kill(node).await?;
-        }
-        let last = self.try_out(&mut site, self.options.trial(tps, 1, true)).await?;
-        self.summary.wrong.extend(site.audit().await?);
-        Ok(Finding::Autopilot {
-            tps,
-            from,
-            nodes: all - unused.len(),
-            since_second,
-            windows: windows.len(),
-            windows_over: verdicts.iter().filter(|it| !it.passes()).count(),
-            holds: last.verdict.passes(),
-        })
     }
 }

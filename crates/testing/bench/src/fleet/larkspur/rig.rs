@@ -44,7 +44,7 @@ pub struct Shape {
     /// Keep the logs of Rookery's nodes in this directory.
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
-    /// The tenants whose connections Rookery may retire. The others keep their nodes in use.
+    /// The tenants whose connections Rookery may retire. The others never reconnect by themselves.
     #[arg(long, default_value = "half")]
     pub retirable: Retirable,
     /// Nodes first run this earlier `rookery`, for the rolling upgrade of --part failures.

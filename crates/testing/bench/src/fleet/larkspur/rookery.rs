@@ -1,5 +1,6 @@
 //! Rookery's side: `rookery node` with its default settings, and clients that come by name.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -58,8 +59,41 @@ impl Drop for Node {
 }
 
 #[derive(Deserialize)]
-struct Status {
+pub struct Status {
     nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub nodes_wanted: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Power {
+    #[default]
+    Needed,
+    Emptying,
+    MayStop,
+    Off,
+}
+
+impl Status {
+    pub fn nodes_that_are(&self, power: Power) -> impl Iterator<Item = usize> {
+        self.nodes.iter().filter(move |it| it.power == power).flat_map(NodeStatus::index)
+    }
+
+    pub fn busiest(&self) -> Option<usize> {
+        self.nodes.iter().max_by_key(|it| it.sessions)?.index()
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} wanted; replicas/sessions", self.nodes_wanted)?;
+        self.nodes.iter().try_for_each(|it| match it.power {
+            Power::Needed => write!(f, " {}/{}", it.replicas, it.sessions),
+            Power::Emptying => write!(f, " ({}/{})", it.replicas, it.sessions),
+            power => write!(f, " {power:?}"),
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -68,7 +102,14 @@ struct NodeStatus {
     up: bool,
     replicas: u64,
     sessions: u64,
-    holds_directory: bool,
+    #[serde(default)]
+    power: Power,
+}
+
+impl NodeStatus {
+    fn index(&self) -> Option<usize> {
+        self.id.as_str()?.strip_prefix("node")?.parse().ok()
+    }
 }
 
 impl Cluster {
@@ -110,7 +151,7 @@ impl Cluster {
 
     /// A real resolver too soon stops asking a name server that is dead.
     fn delegate(&self) {
-        let living = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_killed);
+        let living = self.running().into_iter();
         self.resolver.set_servers(living.map(|it| SocketAddr::new(address_of(it), 53)).collect());
     }
 
@@ -129,17 +170,25 @@ impl Cluster {
 
     /// Starts the nodes that were killed or stopped, and returns once all are up.
     pub fn restart_dead(&mut self, rig: &Rig) -> Result<()> {
-        for index in 0..self.nodes.len() {
-            if let Node { disk, log, is_killed: true, .. } = &self.nodes[index] {
-                self.nodes[index].process = self.spawn(rig, index, disk, log)?;
-                self.nodes[index].is_killed = false;
-            }
-        }
+        (0..self.nodes.len()).try_for_each(|index| self.switch_on(rig, index))?;
         self.grow(rig, self.nodes.len())
     }
 
     pub fn signal(&self, index: usize, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.nodes[index].process), signal)?)
+    }
+
+    /// It is not asked for names until the name servers next change.
+    pub fn switch_on(&mut self, rig: &Rig, index: usize) -> Result<()> {
+        if let Node { disk, log, is_killed: true, .. } = &self.nodes[index] {
+            self.nodes[index].process = self.spawn(rig, index, disk, log)?;
+            self.nodes[index].is_killed = false;
+        }
+        Ok(())
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_killed).collect()
     }
 
     /// As a service manager does.
@@ -204,15 +253,11 @@ impl Cluster {
     }
 
     fn status(&self) -> Result<Vec<NodeStatus>> {
-        Ok(serde_json::from_slice::<Status>(&self.operate("fleet status --json")?)?.nodes)
+        Ok(self.fleet()?.nodes)
     }
 
-    /// Those with no replica, not even the directory's, and no session.
-    pub fn unused_nodes(&self) -> Result<Vec<usize>> {
-        let mut status = self.status()?;
-        status.retain(|it| it.up && it.replicas + it.sessions == 0 && !it.holds_directory);
-        let is_unused = |index: &usize| status.iter().any(|it| it.id == format!("node{index}"));
-        Ok((0..self.nodes.len()).filter(is_unused).collect())
+    pub fn fleet(&self) -> Result<Status> {
+        Ok(serde_json::from_slice(&self.operate("fleet status --json")?)?)
     }
 
     /// How many each node has, as a sign of how evenly they are loaded.

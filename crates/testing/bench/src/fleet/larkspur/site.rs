@@ -20,7 +20,7 @@ use crate::database::{Database, Setback};
 use crate::disk::{Caps, Counts, Disk};
 use crate::fleet::roll::{Class, Tenant};
 use crate::fleet::shop::{self, Books, Teller};
-use crate::fleet::traffic::{Clock, Sample, Traffic};
+use crate::fleet::traffic::{Clock, Sample, Script, Traffic};
 use crate::fleet::verdict::{millis, percentile};
 use crate::process::Processes;
 use crate::report::MIB;
@@ -91,6 +91,7 @@ pub struct Trial {
     pub loss: Option<(usize, u16)>,
     /// Before it, only a sixth of the rate is sent.
     pub surge_second: Option<u16>,
+    pub script: Option<Script>,
 }
 
 #[derive(Clone, Serialize)]
@@ -198,9 +199,12 @@ impl<'a> Site<'a> {
                 Retirable::Half => at.is_multiple_of(2),
                 Retirable::None => false,
             };
-            let database =
-                if is_retirable { database } else { database.with_options(NOT_RETIRABLE) };
-            fill(tenant.clone(), database)
+            // The others have a driver that is not known. In failures they also refuse to be ended.
+            let refuses = !is_retirable && rig.shape.has_zones;
+            let database = if refuses { database.with_options(NOT_RETIRABLE) } else { database };
+            let mut tenant = tenant.clone();
+            tenant.habits.hides_driver = !is_retirable && !refuses;
+            fill(tenant, database)
         });
         let large = tenants.partition_point(|it| it.class == Class::Large);
         let filled = at_once(LARGE_FILLED_AT_ONCE * nodes, jobs.by_ref().take(large)).await;
@@ -340,7 +344,8 @@ impl<'a> Site<'a> {
         let end = start + Duration::from_secs(seconds.into());
         let (begun_unix, day) = (Duration::ZERO, Duration::from_hours(24));
         let surge = trial.surge_second.map(|it| start + Duration::from_secs(it.into()));
-        let clock = Clock { begun, start, end, begun_unix, day, surge, patience: PATIENCE };
+        let Trial { script, .. } = trial;
+        let clock = Clock { begun, start, end, begun_unix, day, surge, script, patience: PATIENCE };
         let send = |(tenant, pool)| tokio::spawn(Traffic::new(tenant, clock).send(pool));
         Ok(Running { clock, samples: tenants.iter().zip(pools).map(send).collect(), tenants })
     }

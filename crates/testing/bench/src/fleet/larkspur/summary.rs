@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Side;
+use super::autopilot::Flight;
 use super::breakdown::Breakdown;
 use super::failures::Episode;
 use super::judge::Verdict;
@@ -39,16 +40,7 @@ pub enum Finding {
         whole: NodeSearch,
         after_loss: NodeSearch,
     },
-    Autopilot {
-        tps: u32,
-        from: usize,
-        nodes: usize,
-        since_second: u64,
-        windows: usize,
-        windows_over: usize,
-        /// With the other nodes switched off.
-        holds: bool,
-    },
+    Autopilot(Flight),
     NoAutopilot,
     Time {
         nodes: usize,
@@ -95,6 +87,13 @@ impl fmt::Display for Highest {
     }
 }
 
+impl Finding {
+    pub fn highest_tps(&self) -> Option<u32> {
+        let Finding::Rate { lasting, .. } = self else { return None };
+        lasting.passing.as_ref().map(|it| it.tps)
+    }
+}
+
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -114,12 +113,7 @@ impl fmt::Display for Finding {
                 write!(f, "the fewest nodes for {tps} tps are {whole}, ")?;
                 write!(f, "and {after_loss} if the busiest is lost")
             }
-            Finding::Autopilot { tps, from, nodes, since_second, windows, windows_over, holds } => {
-                write!(f, "at {tps} tps the autopilot goes from {from} nodes to {nodes}, ")?;
-                write!(f, "unchanged since second {since_second}; ")?;
-                write!(f, "{windows_over} of {windows} windows were over the limit; ")?;
-                write!(f, "those nodes alone {} it", if *holds { "keep" } else { "MISS" })
-            }
+            Finding::Autopilot(flight) => flight.fmt(f),
             Finding::Failures { tps, nodes, episodes } => {
                 write!(f, "at {tps} tps on {nodes} nodes")?;
                 episodes.iter().try_for_each(|episode| write!(f, "\n{:12}{episode}", ""))

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rookery_control::Scope;
-use rookery_control::api::{FleetStatus, RetirePolicy};
+use rookery_control::api::{FleetStatus, Power, RetirePolicy};
 use tokio_postgres::NoTls;
 use tokio_postgres::config::Host;
 
@@ -16,7 +16,7 @@ use crate::run;
 use crate::world::{Process, World};
 
 const MACHINES: usize = 6;
-const TENANTS: usize = 6;
+const TENANTS: usize = 12;
 const BEAT: &str = "UPDATE beat SET n = n + 1";
 
 #[derive(Clone)]
@@ -71,7 +71,22 @@ impl Story {
 
     async fn status_after(&self, seconds: u64) -> FleetStatus {
         self.fleet.outside.sleep(Duration::from_secs(seconds)).await;
-        self.stack.control(&self.fleet, |it| async move { it.fleet_status().await }).await.unwrap()
+        loop {
+            // The machine that is drawn may be off.
+            let status = self.stack.control(&self.fleet, |it| async move { it.fleet_status().await });
+            if let Some(status) = status.await {
+                return status;
+            }
+        }
+    }
+
+    async fn set_policy(&self, policy: RetirePolicy) {
+        for tenant in 0..TENANTS {
+            let set = self.stack.control(&self.fleet, |it| async move {
+                it.set_retire_policy(&Scope::Operator, &name(tenant), policy).await
+            });
+            set.await.unwrap().unwrap();
+        }
     }
 }
 
@@ -89,24 +104,43 @@ fn play<F: Future<Output = ()> + 'static>(tell: impl FnOnce(Story) -> F) {
 }
 
 #[test]
-fn leaders_stay_with_connections_that_would_not_follow_until_their_databases_allow_it() {
+fn leaders_stay_with_connections_that_refuse_to_follow_until_their_databases_allow_it() {
     play(async |it| {
         it.begin().await;
+        it.set_policy(RetirePolicy::Off).await;
         let (before, pinned) = (it.status_after(1).await, it.status_after(150).await);
         assert_eq!(
             (forwarded(&pinned), it.connections_lost.load(Relaxed)),
             (forwarded(&before), 0)
         );
-        assert!(pinned.nodes_in_use > 3);
+        assert!(pinned.nodes_in_use > 4);
 
-        for tenant in 0..TENANTS {
-            let allow = it.stack.control(&it.fleet, |it| async move {
-                it.set_retire_policy(&Scope::Operator, &name(tenant), RetirePolicy::Always).await
-            });
-            allow.await.unwrap().unwrap();
-        }
+        it.set_policy(RetirePolicy::Always).await;
         let (packed, later) = (it.status_after(240).await, it.status_after(10).await);
         assert_eq!((packed.nodes_in_use, forwarded(&later)), (3, forwarded(&packed)));
+    });
+}
+
+#[test]
+fn only_the_connections_at_nodes_that_then_may_stop_are_ended_and_those_nodes_are_not_missed() {
+    play(async |it| {
+        it.begin().await;
+        let (before, packed) = (it.status_after(1).await, it.status_after(200).await);
+        let may_stop = |&machine: &usize| packed.nodes[machine].power == Power::MayStop;
+        let stopped = Vec::from_iter(it.fleet.machines().filter(may_stop));
+        assert_eq!((packed.nodes_wanted, stopped.len()), (4, 2), "{packed:?}");
+        let evicted: u64 = stopped.iter().map(|&machine| before.nodes[machine].sessions).sum();
+        assert!(evicted > 0);
+
+        stopped.iter().for_each(|&machine| it.fleet.crash(machine));
+        let later = it.status_after(120).await;
+        assert!(stopped.iter().all(|&machine| later.nodes[machine].power == Power::Off));
+        assert_eq!((later.nodes_wanted, &later.alerts, &later.advice), (4, &Vec::new(), &None));
+        assert_eq!(it.connections_lost.load(Relaxed) as u64, evicted);
+
+        stopped.iter().for_each(|&machine| it.fleet.start(machine));
+        let again = it.status_after(30).await;
+        assert_eq!(again.nodes.iter().filter(|it| it.power == Power::MayStop).count(), 2);
     });
 }
 

@@ -1,0 +1,356 @@
+//! Which nodes serve, and when that changes.
+//!
+//! More are called on at once, as soon as the load that is expected in a minute would not fit. Fewer are tried only
+//! when the fleet has been calm for a while, and then a quarter of the nodes at a time. The nodes that are to go later
+//! are given nothing meanwhile, so that nothing is moved twice and no connection is ended twice.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rookery_runtime::{Moment, NodeId};
+
+use crate::board::Board;
+use crate::demand::Slots;
+use crate::search::{COPY_BYTES_PER_SECOND, Search};
+use crate::sizing::Sizing;
+use crate::{Amounts, Condition, FILL, Fleet, Mobility, Outlook, Plan, Resource, Stay};
+
+const CALM: Duration = Duration::from_secs(45);
+/// After any trouble. In a large fleet there is often some, so it only delays the next step.
+const TROUBLE_PAUSE: Duration = Duration::from_secs(8);
+/// A node that is wanted back so soon was emptied in vain. After two such regrets, each makes the calm four times as long.
+const REGRET_WITHIN: Duration = Duration::from_secs(900);
+const REGRETS_FREE: u32 = 2;
+const CALM_MAX: Duration = Duration::from_secs(3600);
+const STEP_DIVISOR: usize = 4;
+/// Long enough for tenants to show what a step has cost them.
+const STEP_PAUSE: Duration = Duration::from_secs(12);
+/// Three copies, and a spare.
+const NODES_WANTED_MIN: usize = 4;
+/// How long a machine takes to start and be given its share.
+const LEAD_TIME: Duration = Duration::from_secs(45);
+/// A trend is taken from so many spans. A load that has jumped has none.
+const TREND_SPAN: Duration = Duration::from_secs(7);
+const TREND_SPANS: u32 = 4;
+/// While any node in use is emptier than this, one more would not end a shortage.
+const ROOMY_FULLNESS: f32 = 0.5;
+/// What moving a replica costs besides its bytes, and what ending its connections does, in bytes.
+const MOVE_BYTES: u64 = 1 << 20;
+const PIN_BYTES: u64 = 16 << 20;
+const RETURN_PAUSE: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Debug, Default)]
+pub struct Planner {
+    /// Those that the last plan left in service. `None` before the first.
+    serving: Option<BTreeSet<NodeId>>,
+    /// What each spare node held then.
+    spare_replicas: BTreeMap<NodeId, usize>,
+    calm_at: Moment,
+    /// The most nodes that were lately wanted, and until when they are.
+    wanted: (usize, Moment),
+    emptied_at: Option<Moment>,
+    /// How many there have been, and when the last was.
+    regrets: (u32, Moment),
+    totals: VecDeque<(Moment, Amounts)>,
+    return_at: Moment,
+}
+
+/// A plan in the making.
+struct Round<'a> {
+    now: Moment,
+    is_preview: bool,
+    start: Board<'a>,
+    search: Search<'a>,
+    serving: BTreeSet<usize>,
+    stays: Vec<Option<Stay>>,
+    wanted: usize,
+}
+
+impl Planner {
+    /// Puts off the emptying of nodes, since the load is not yet what it will be.
+    pub fn disturb(&mut self, now: Moment) {
+        let regrets = if now - self.regrets.1 < 2 * CALM_MAX { self.regrets.0 } else { 0 };
+        let calm = CALM.saturating_mul(4_u32.saturating_pow(regrets.saturating_sub(REGRETS_FREE)));
+        self.calm_at = self.calm_at.max(now + calm.min(CALM_MAX));
+    }
+
+    /// Goes on from a copy of itself that has planned meanwhile.
+    pub fn succeed(&mut self, copy: Planner) {
+        *self = Planner { calm_at: self.calm_at.max(copy.calm_at), ..copy };
+    }
+
+    /// How long until a node may be emptied, if nothing changes.
+    pub fn wait(&self, now: Moment) -> Duration {
+        self.calm_at - now
+    }
+
+    /// The hours for which nodes are kept ahead of need, if each holds so much. A small one is filled again in minutes.
+    pub fn horizon_hours(stored_bytes: f32) -> usize {
+        1 + (2.0 * stored_bytes / COPY_BYTES_PER_SECOND / 3600.0) as usize
+    }
+
+    pub fn plan(&mut self, now: Moment, fleet: &Fleet) -> Plan {
+        self.decide(now, fleet, false)
+    }
+
+    /// Where the steps would lead, if the fleet stayed as it is.
+    pub fn preview(&self, now: Moment, fleet: &Fleet) -> Plan {
+        self.clone().decide(now, fleet, true)
+    }
+
+    fn decide(&mut self, now: Moment, fleet: &Fleet, is_preview: bool) -> Plan {
+        let (start, nodes) = (Board::new(fleet), &fleet.nodes);
+        let ids = |set: &BTreeSet<usize>| BTreeSet::from_iter(set.iter().map(|&it| nodes[it].id));
+        let is_open = |it: &usize| nodes[*it].ceilings.is_some();
+        // A spare node that an order, a split or a repair has used is in service again.
+        let is_used = |it: usize| {
+            self.spare_replicas.get(&nodes[it].id).is_some_and(|&had| start.held(it) > had)
+        };
+        let serving =
+            (0..nodes.len()).filter(is_open).filter(|&it| !nodes[it].is_spare || is_used(it));
+        let serving = BTreeSet::from_iter(serving);
+        if self.serving.as_ref() != Some(&ids(&serving)) {
+            self.disturb(now);
+        }
+        let (search, stays) = (Search::new(start.clone(), Vec::new()), vec![None; nodes.len()]);
+        let mut round =
+            Round { now, is_preview, start, search, wanted: serving.len(), serving, stays };
+        let surplus = Sizing::new(fleet).map(|it| self.size(&mut round, &it)).unwrap_or_default();
+        let takes = |it| round.serving.contains(&it) && !surplus.contains(&it);
+        round.search.takers = Vec::from_iter((0..nodes.len()).map(takes));
+        round.search.evacuate();
+        round.search.relieve();
+        self.shrink(&mut round, surplus);
+        let Round { start, mut search, serving, stays, mut wanted, .. } = round;
+        if now >= self.return_at {
+            search.return_some();
+            self.return_at = now + RETURN_PAUSE;
+        }
+        let outlooks = Vec::from_iter(
+            (0..nodes.len()).map(|it| outlook(&start, &search.board, it, stays[it])),
+        );
+        let is_roomy = |resource| {
+            serving.iter().any(|&it| outlooks[it].planned_fullness.of(resource) < ROOMY_FULLNESS)
+        };
+        if wanted == serving.len()
+            && outlooks.iter().flat_map(|it| it.shortage).any(|it| !is_roomy(it))
+        {
+            wanted += 1;
+            self.wanted = (wanted, now + CALM);
+        }
+        let spare = (0..nodes.len())
+            .filter(|it| !serving.contains(it) && (is_open(it) || nodes[*it].is_spare));
+        let spare = BTreeSet::from_iter(spare);
+        self.spare_replicas = spare.iter().map(|&it| (nodes[it].id, start.held(it))).collect();
+        self.serving = Some(ids(&serving));
+        let usable = nodes.iter().filter(|it| it.ceilings.is_some() || it.is_off).count();
+        Plan {
+            moves: search.moves(),
+            nodes: outlooks,
+            total: start.total().peak(Slots::All),
+            copysets: search.board.copysets(),
+            spare: ids(&spare),
+            nodes_wanted: wanted.max(serving.len()).max(NODES_WANTED_MIN.min(usable)),
+        }
+    }
+
+    /// Calls on more nodes, or returns those that may now be emptied.
+    fn size(&mut self, round: &mut Round, sizing: &Sizing) -> Vec<usize> {
+        let Round { now, is_preview, ref start, ref mut serving, ref mut stays, .. } = *round;
+        let nodes = &start.fleet.nodes;
+        let expected = self.expect(now, start.total().peak(Slots::Coming));
+        round.wanted = self.grow(now, start, sizing, expected, serving);
+        let trouble = (0..nodes.len()).find(|&it| match nodes[it].ceilings {
+            None => start.held(it) > 0,
+            Some(_) if is_preview || !serving.contains(&it) => false,
+            Some(_) => {
+                nodes[it].condition != Condition::Sound
+                    || start.bins[it].fullness.greatest().1 > 1.0
+            }
+        });
+        if trouble.is_some() {
+            self.calm_at = self.calm_at.max(now + TROUBLE_PAUSE);
+        }
+        let total = start.total().peak(Slots::All).zip(expected, f32::max);
+        let surplus = surplus_of(start, sizing, total, serving, stays);
+        for &node in &surplus {
+            stays[node] = Some(trouble.map_or(Stay::Later, |it| Stay::Trouble(nodes[it].id)));
+        }
+        if trouble.is_some() || !is_preview && now < self.calm_at { Vec::new() } else { surplus }
+    }
+
+    /// Goes on emptying the spare nodes, and when that is done begins with some of the `surplus`.
+    fn shrink(&mut self, round: &mut Round, surplus: Vec<usize>) {
+        let Round {
+            now,
+            is_preview,
+            ref start,
+            ref mut search,
+            ref mut serving,
+            ref mut stays,
+            ..
+        } = *round;
+        let nodes = &start.fleet.nodes;
+        let mut must_wait = self.emptied_at.is_some_and(|at| now - at < STEP_PAUSE);
+        let is_begun = |it: &usize| {
+            nodes[*it].ceilings.is_some() && !serving.contains(it) && start.held(*it) > 0
+        };
+        for node in Vec::from_iter((0..nodes.len()).filter(is_begun)) {
+            let before = search.clone();
+            stays[node] = search.empty(node);
+            if let Some(Stay::NoRoom(_)) = stays[node] {
+                (*search, _) = (before, serving.insert(node));
+                self.regret(now);
+            } else {
+                must_wait |= search.board.held(node) < start.held(node);
+            }
+        }
+        let mut step = if must_wait { 0 } else { serving.len().div_ceil(STEP_DIVISOR) };
+        for node in surplus {
+            if step == 0 && !is_preview {
+                break;
+            }
+            let mut trial = search.clone();
+            stays[node] = trial.empty(node);
+            if let Some(Stay::NoRoom(_)) = stays[node] {
+                search.takers[node] = true;
+            } else {
+                (*search, _) = (trial, serving.remove(&node));
+                step = step.saturating_sub(1);
+                (round.wanted, self.emptied_at) = (serving.len(), Some(now));
+            }
+        }
+    }
+
+    /// What `total` will be by the time that another machine could help.
+    fn expect(&mut self, now: Moment, total: Amounts) -> Amounts {
+        self.totals.push_back((now, total));
+        while self.totals.get(1).is_some_and(|it| now - it.0 >= TREND_SPAN * TREND_SPANS) {
+            self.totals.pop_front();
+        }
+        let before = |spans| self.totals.iter().rev().find(|it| now - it.0 >= TREND_SPAN * spans);
+        let Some(points) = Option::<Vec<_>>::from_iter((0..=TREND_SPANS).map(before)) else {
+            return total;
+        };
+        let mut expected = total;
+        for resource in [Resource::Processor, Resource::DiskWrites] {
+            let slope = |it: &[&(Moment, Amounts)]| {
+                (it[0].1.of(resource) - it[1].1.of(resource))
+                    / (it[0].0 - it[1].0).as_secs_f32().max(1.0)
+            };
+            let mut slopes = Vec::from_iter(points.windows(2).map(slope));
+            let latest = slopes[0];
+            slopes.sort_by(f32::total_cmp);
+            expected[resource] += slopes[1].min(latest).max(0.0) * LEAD_TIME.as_secs_f32();
+        }
+        expected
+    }
+
+    /// Takes spare nodes into service as far as they are needed and run. Returns how many are wanted.
+    fn grow(
+        &mut self,
+        now: Moment,
+        board: &Board,
+        sizing: &Sizing,
+        expected: Amounts,
+        serving: &mut BTreeSet<usize>,
+    ) -> usize {
+        let nodes = &board.fleet.nodes;
+        let is_short = sizing.shortfall(serving, expected, 1.0).is_some();
+        let (mut chosen, least) =
+            (serving.clone(), if now < self.wanted.1 { self.wanted.0 } else { 0 });
+        while chosen.len() < least
+            || is_short
+                && chosen.len() < 4 * nodes.len()
+                && sizing.shortfall(&chosen, expected, FILL).is_some()
+        {
+            let in_zone = |zone| {
+                chosen.iter().filter(|&&it| nodes.get(it).is_some_and(|it| it.zone == zone)).count()
+            };
+            let others = (0..nodes.len()).filter(|it| !chosen.contains(it));
+            let next = others
+                .filter(|&it| nodes[it].ceilings.is_some() || nodes[it].is_off)
+                .min_by_key(|&it| {
+                    let has_work =
+                        nodes[it].keeps_sessions || !board.bins[it].partitions.is_empty();
+                    (nodes[it].is_off, !has_work, in_zone(nodes[it].zone.clone()))
+                });
+            chosen.insert(next.unwrap_or(nodes.len() + chosen.len()));
+        }
+        if is_short && chosen.len() >= least {
+            self.wanted = (chosen.len(), now + CALM);
+        }
+        if chosen.len() > serving.len() {
+            self.regret(now);
+        }
+        serving.extend(
+            chosen.iter().filter(|&&it| nodes.get(it).is_some_and(|it| it.ceilings.is_some())),
+        );
+        chosen.len()
+    }
+
+    fn regret(&mut self, now: Moment) {
+        if self.emptied_at.take().is_some_and(|at| now - at < REGRET_WITHIN) {
+            let earlier = if now - self.regrets.1 < 2 * CALM_MAX { self.regrets.0 } else { 0 };
+            self.regrets = (earlier + 1, now);
+        }
+        self.disturb(now);
+    }
+}
+
+/// The nodes that the others could do without, those with the least to move first. It notes why the rest stay.
+fn surplus_of(
+    board: &Board,
+    sizing: &Sizing,
+    total: Amounts,
+    serving: &BTreeSet<usize>,
+    stays: &mut [Option<Stay>],
+) -> Vec<usize> {
+    let Fleet { nodes, partitions } = board.fleet;
+    let mut pins = vec![0; nodes.len()];
+    (0..partitions.len()).filter_map(|it| board.pin(it)).for_each(|node| pins[node] += 1);
+    let on = |node: usize| board.bins[node].partitions.iter().map(|&it| (it, &partitions[it]));
+    let cost = |node: usize| {
+        let bytes = on(node).map(|it| it.1.demand.stored_bytes + MOVE_BYTES).sum::<u64>()
+            + pins[node] * PIN_BYTES;
+        // Roughly, so that the same nodes stay from day to day, and with them the connections.
+        (nodes[node].leads_directory, bytes.checked_ilog2().map(|it| it / 2), Reverse(node))
+    };
+    let mut candidates = Vec::from_iter(serving.iter().map(|&it| (cost(it), it)));
+    let (mut rest, mut surplus) = (serving.clone(), Vec::new());
+    let in_zone = |rest: &BTreeSet<usize>, node: usize| {
+        rest.iter().filter(|&&it| nodes[it].zone == nodes[node].zone).count()
+    };
+    while let Some(at) = (0..candidates.len())
+        .min_by_key(|&it| (Reverse(in_zone(&rest, candidates[it].1)), candidates[it].0))
+    {
+        let (_, node) = candidates.swap_remove(at);
+        rest.remove(&node);
+        let held = on(node).find(|it| matches!(it.1.mobility, Mobility::Held | Mobility::Yielding));
+        stays[node] = (sizing.shortfall(&rest, total, FILL))
+            .or(held.map(|it| Stay::Immovable(it.0)))
+            .or(nodes[node].keeps_sessions.then_some(Stay::Sessions))
+            .or((pins[node] > 0 && rest.len() < NODES_WANTED_MIN).then_some(Stay::Spare));
+        match stays[node] {
+            Some(_) => _ = rest.insert(node),
+            None => surplus.push(node),
+        }
+    }
+    surplus
+}
+
+fn outlook(start: &Board, end: &Board, node: usize, stays: Option<Stay>) -> Outlook {
+    let (before, after) = (&start.bins[node], &end.bins[node]);
+    Outlook {
+        ceilings: before.ceilings,
+        in_use: before.sums.peak(Slots::Now),
+        lasting_use: before.sums.lasting(),
+        fullness: before.fullness,
+        planned_fullness: after.fullness,
+        replicas: before.partitions.len(),
+        planned_replicas: after.partitions.len(),
+        shortage: Some(after.fullness.greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
+        stays,
+    }
+}

@@ -70,9 +70,10 @@ impl CpuUse {
         (busy_share - self.stolen_share).max(0.0)
     }
 
-    /// Other tasks take nothing from it unless they keep it waiting. They may have a lower priority, as its own helpers do.
+    /// Other tasks take nothing from it unless they keep it waiting. They may have a lower priority, or processors to spare.
     pub fn yields_to_others(&self) -> bool {
-        self.waiting_threads >= FELT_WAITING_MIN.max(FELT_DELAY_MIN * self.own_cores)
+        let delay = if self.processors <= self.cores { 0.0 } else { FELT_DELAY_MIN };
+        self.waiting_threads >= FELT_WAITING_MIN.max(delay * self.own_cores)
     }
 
     /// As much of its utilization as could be for the node's sake. On a shared machine, that is its own work.

@@ -340,10 +340,11 @@ fn heirs_of_an_unwanted_swap(
     (!is_wanted).then_some(others)
 }
 
-/// A large transaction would be slow once it was carried, and may have begun after the move was planned.
+/// A large or long transaction would be slow once it was carried, and may have begun after the move was planned.
 fn must_wait(leader: &Leader, insistence: MovePriority) -> bool {
     leader.is_spared_by(insistence)
         || insistence == MovePriority::Sparing && leader.state().is_staging()
+        || insistence == MovePriority::Sparing && leader.has_long_work()
 }
 
 pub(crate) struct Membership(pub Arc<Cluster>);

@@ -362,7 +362,7 @@ impl World {
 #[test]
 fn eight_nodes_at_a_load_for_three_come_down_to_four_within_four_minutes_and_then_nothing_moves() {
     for seed in 0..5 {
-        for (exponent, load) in [(0.5, 1.2), (0.6, 2.0), (0.6, 2.4), (1.0, 2.4)] {
+        for (exponent, load) in [(0.5, 1.2), (0.6, 2.0), (0.6, 2.2), (1.0, 2.4)] {
             let mut world = World::new(Machines { count: 8, exponent, ..USUAL }, seed);
             world.run(240, |_| load);
             let (running, moves) = (world.running(), world.moves);

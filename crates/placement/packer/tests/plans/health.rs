@@ -76,7 +76,7 @@ fn a_node_is_slow_if_another_task_takes_two_fifths_of_its_processors_and_not_of_
         vitals
     };
     for (processors, waiting_threads, is_slow) in
-        [(4.0, 0.3, true), (32.0, 1.0, true), (32.0, 0.1, false)]
+        [(4.0, 0.3, true), (4.0, 0.01, false), (32.0, 1.0, true), (32.0, 0.1, false)]
     {
         let unfelt = Vitals { round_trip: Some(0.003), ..on(processors, 0.55, waiting_threads) };
         let felt = Vitals { service_time: Some(0.024), ..unfelt };

@@ -297,7 +297,7 @@ impl DirectoryLeader {
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {
         let Some((planned, wanted)) = self.record_intent(&name, id).await? else { return Ok(()) };
         self.confirm_arrival(&name, &planned).await?;
-        let insistence = self.insistence_of(&name, &wanted).await?;
+        let insistence = self.insistence_of(&name, id, &wanted).await?;
         let holders = Vec::from_iter(planned.holders());
         // The leader may lack a fact that this node has, and a new plan would then be the same.
         let is_hopeless = |reason, voters: &[NodeId]| {
@@ -336,13 +336,20 @@ impl DirectoryLeader {
     }
 
     /// An operator's order holds its tenant, and a move within the cell that names no leader is a
-    /// repair. The rest is the autopilot's.
-    async fn insistence_of(&self, name: &str, wanted: &Move) -> Result<MovePriority> {
+    /// repair. The rest is the autopilot's, and can wait unless its leader's node is slow.
+    async fn insistence_of(
+        &self,
+        name: &str,
+        id: PartitionId,
+        wanted: &Move,
+    ) -> Result<MovePriority> {
         let now = self.cluster().env().wall_clock();
         let record = Rows::locking(&self.leader).await?.tenant(name).await?;
         let is_awaited = record
             .is_none_or(|it| it.is_held(now) || wanted.lead.is_none() && it.migration.is_none());
-        Ok(if is_awaited { MovePriority::Firm } else { MovePriority::Sparing })
+        let leader = self.directory.census.lock().leader(id);
+        let is_urgent = leader.is_some_and(|node| self.autopilot().monitor().is_slow(node));
+        Ok(if is_awaited || is_urgent { MovePriority::Firm } else { MovePriority::Sparing })
     }
 
     /// Decides from the directory itself, since the mirror that raised the alarm may be behind.

@@ -23,6 +23,8 @@ use crate::recovery::former_files::FormerFiles;
 
 /// A node that hears no more from the directory forgets which nodes were slow.
 const BRIEFING_LASTS: Duration = Duration::from_secs(10);
+/// Until the next readings.
+const LONG_WORK_REPRIEVE: Duration = Duration::from_secs(5);
 const SIZES_AT_ONCE_MAX: usize = 4;
 
 /// The computer that a node runs on.
@@ -259,7 +261,7 @@ impl Agent {
                 stored_bytes: state.used_bytes(),
                 counted_bytes: leader.counted_bytes(),
                 is_staging: state.is_staging(),
-                reprieve: leader.reprieve(),
+                reprieve: leader.reprieve().max(LONG_WORK_REPRIEVE * leader.has_long_work().into()),
                 working_set_bytes: leader.meter().working_set_bytes(),
             })
         });

@@ -134,7 +134,11 @@ impl Leader {
             return Err(kv::Error::LeaderLost);
         }
         let tenant = account.map(|it| (it, shared.layout.version));
-        shared.transactions.open.insert(owner, OpenPart { tenant, ..OpenPart::default() });
+        let begun_at = tenant.map(|_| self.env.now());
+        shared
+            .transactions
+            .open
+            .insert(owner, OpenPart { tenant, begun_at, ..OpenPart::default() });
         shared.activity.used = true;
         Ok(LocalTransaction::new(self.clone(), owner, shared, account))
     }

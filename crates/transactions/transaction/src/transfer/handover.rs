@@ -8,7 +8,8 @@
 //! long as it likes. So readers that cannot be carried are asked to give way, and the drain does not wait for them.
 //!
 //! A session's advisory lock may be held for hours, and for a moment after a handover needs both nodes. Its holder
-//! makes a [`LeadershipPin`], which puts off the moves that nobody is waiting for.
+//! makes a [`LeadershipPin`], which puts off the moves that nobody is waiting for. So does a long transaction, which
+//! would be slow once it was carried.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,6 +37,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const CONFIRMATION_MAX: Duration = Duration::from_secs(3);
 /// How long an unbroken run of pleas is heard. After that a tenant could pin itself to a node.
 const SPARING_MAX: Duration = Duration::from_secs(3600);
+/// A transaction that has lasted so long may last much longer. Load alone makes few so slow.
+const LONG_TRANSACTION: Duration = Duration::from_secs(2);
 
 /// How a move treats a leader that has a [`LeadershipPin`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +117,8 @@ pub(crate) struct Drain {
     given_up: u32,
     pleas: u32,
     pleading_since: Moment,
+    /// Since when every look has found a long transaction.
+    long_work_since: Option<Moment>,
 }
 
 /// While it lasts, no new work should be sent to the leader.
@@ -259,6 +264,19 @@ impl Leader {
             return Duration::ZERO;
         };
         pleading_since + SPARING_MAX - self.env.now()
+    }
+
+    /// Whether a transaction is open for which a [`MovePriority::Sparing`] handover waits.
+    pub fn has_long_work(&self) -> bool {
+        let (now, mut shared) = (self.env.now(), self.shared());
+        let is_long = |(owner, part): (&GlobalTxnId, &OpenPart)| {
+            part.begun_at.is_some_and(|at| now - at >= LONG_TRANSACTION)
+                && !shared.readers.viewers.contains(owner)
+        };
+        let since = shared.drain.long_work_since.unwrap_or(now);
+        shared.drain.long_work_since =
+            shared.transactions.open.iter().any(is_long).then_some(since);
+        shared.drain.long_work_since.is_some() && now - since < SPARING_MAX
     }
 
     pub fn is_spared_by(&self, insistence: MovePriority) -> bool {

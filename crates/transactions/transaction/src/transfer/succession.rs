@@ -55,6 +55,8 @@ pub(crate) struct OpenPart {
     pub nudge: Option<YieldRequest>,
     /// With the layout that it began under. `None` for Rookery's own work, which is not carried.
     pub tenant: Option<(Account, LayoutVersion)>,
+    /// For a tenant's that began at this leader.
+    pub begun_at: Option<Moment>,
     /// Its commit or its prepare is in the log.
     pub is_logged: bool,
     /// LOCAL-2. Its commit involves no other partition.

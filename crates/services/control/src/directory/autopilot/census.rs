@@ -363,29 +363,34 @@ impl Census {
         asked
     }
 
-    fn record(&mut self, now: Second, node: NodeId, partition: PartitionId, seconds: f64, load: Load) {
-            let (counted, load) =
-                (self.partitions.entry(partition).or_default(), self.prices.price(load));
-            counted.profile.record(now, seconds, load);
-            let (earlier, former_leader) = (counted.latest, counted.leader.replace(node));
-            let mut latest = counted.latest_at(now);
-            latest += load * (1.0 - halvings(seconds));
-            let latest = match () {
-                // Its former leader's last moments are in no reading.
-                () if former_leader.is_some_and(|it| it != node)
-                    && now.0 - earlier.1.0 < PRESENT_SECONDS =>
-                {
-                    earlier.0.max(latest)
-                }
-                () if self.machines[&node].has_jumped || earlier.0.is_bulk() => load,
-                () => latest,
-            };
-            (counted.latest, counted.has_lasted) = (
-                (latest, now),
-                earlier.1 >= self.now || former_leader.is_some_and(|it| it != node),
-            );
-            self.unsaved.insert(partition);
-            self.stirred_at = now;
+    fn record(
+        &mut self,
+        now: Second,
+        node: NodeId,
+        partition: PartitionId,
+        seconds: f64,
+        load: Load,
+    ) {
+        let (counted, load) =
+            (self.partitions.entry(partition).or_default(), self.prices.price(load));
+        counted.profile.record(now, seconds, load);
+        let (earlier, former_leader) = (counted.latest, counted.leader.replace(node));
+        let mut latest = counted.latest_at(now);
+        latest += load * (1.0 - halvings(seconds));
+        let latest = match () {
+            // Its former leader's last moments are in no reading.
+            () if former_leader.is_some_and(|it| it != node)
+                && now.0 - earlier.1.0 < PRESENT_SECONDS =>
+            {
+                earlier.0.max(latest)
+            }
+            () if self.machines[&node].has_jumped || earlier.0.is_bulk() => load,
+            () => latest,
+        };
+        (counted.latest, counted.has_lasted) =
+            ((latest, now), earlier.1 >= self.now || former_leader.is_some_and(|it| it != node));
+        self.unsaved.insert(partition);
+        self.stirred_at = now;
     }
 
     /// Adds a load to the nodes that had its work: its leader, its replicas, and those that forwarded for it.

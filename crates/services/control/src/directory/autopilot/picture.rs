@@ -108,7 +108,7 @@ impl Autopilot {
                 || partition.retired_at.is_some()
                 || demand.is_guess
                 || census.is_loading(id)
-                || census.is_spared(id);
+                || census.is_spared(id) && !monitor.is_slow(voters[0]);
             // An operator's choice of leader yields only to the limit, and is then restored.
             let yields = || {
                 let round_trip = monitor.usual_round_trip(voters[0]);

@@ -45,6 +45,10 @@ impl Monitor {
         self.nodes.values().any(|it| it.vitals.over_limit > 0.0 && it.vitals.is_to_blame())
     }
 
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.health.slowness(node).is_some()
+    }
+
     pub(super) fn condition(&self, node: NodeId) -> Condition {
         match () {
             () if self.health.slowness(node).is_some() => Condition::Slow,

@@ -148,6 +148,27 @@ impl Flight {
         assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");
     }
 
+    async fn fly_past_a_long_transaction(self) {
+        self.found().await;
+        let home = self.fleet.stack.partitions(0)[0];
+        let mut session = SqlSession::new(&self.fleet, &self.stack.listing, 0);
+        session.run_script("CREATE TABLE slow (n integer)").await.unwrap();
+        session.run_script("BEGIN; INSERT INTO slow VALUES (1)").await.unwrap();
+        self.work(3).await;
+        let machine = self.fleet.leader_of(home).unwrap().0;
+
+        self.order_sparingly(false).await;
+        self.stack.squeeze(machine, true);
+        for _ in 0..8 {
+            session.run_script("INSERT INTO slow VALUES (2)").await.unwrap();
+            self.work(3).await;
+        }
+        assert_eq!(self.fleet.leader_of(home).unwrap().0, machine);
+        session.run_script("COMMIT").await.unwrap();
+        self.work(30).await;
+        assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");
+    }
+
     async fn cells(&self) -> Vec<u16> {
         let mut cells = Vec::new();
         for tenant in 0..TENANTS {
@@ -262,6 +283,11 @@ fn the_autopilot_takes_no_advisory_lock_from_a_session() {
 #[test]
 fn relief_waits_for_a_bulk_load_to_commit() {
     play(0, Flight::fly_past_a_load);
+}
+
+#[test]
+fn relief_waits_for_a_long_transaction_to_commit() {
+    play(0, Flight::fly_past_a_long_transaction);
 }
 
 #[test]

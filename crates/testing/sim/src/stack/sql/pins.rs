@@ -73,7 +73,8 @@ impl Story {
         self.fleet.outside.sleep(Duration::from_secs(seconds)).await;
         loop {
             // The machine that is drawn may be off.
-            let status = self.stack.control(&self.fleet, |it| async move { it.fleet_status().await });
+            let status =
+                self.stack.control(&self.fleet, |it| async move { it.fleet_status().await });
             if let Some(status) = status.await {
                 return status;
             }

@@ -76,6 +76,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Finding a node that is slow and not dead](slow-nodes.md)
 - [Fair shares: rations and turns](fair-shares.md)
 - [One budget for a node's log, and one for its processor](one-budget-for-a-node.md)
+- [One planner, and machines that stop](one-planner.md)
 - [Budgets: charging a tenant by construction](budgets.md)
 - [Stopping a statement that computes](long-computations.md)
 - [What the store's cache admits](what-the-cache-admits.md)

@@ -12,6 +12,7 @@
 //!         those of one that fills its cores by itself, with whatever work, the kernel's for its packets included.
 //! SLOW-6. Other tasks do not make a node slow whose tenants are served about as quickly as its peers'.
 //! SLOW-7. While its peers are nearly full, a node need be well only briefly: its absence would cost more than a relapse.
+//! SLOW-8. One that is *starved*, with tenants late and a delay of twice the threshold, needs two rounds, however much it carries.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,6 +26,9 @@ use crate::{CpuUse, LIMIT_SECONDS};
 /// The bad rounds that make a node slow. One good round among them is overlooked.
 const ROUNDS_MIN: u32 = 3;
 const ROUNDS_MAX: u32 = 6;
+/// SLOW-8.
+const STARVED_ROUNDS: u32 = 2;
+const STARVED_SEVERITY: f32 = 2.0;
 const HOLD_MIN: Duration = Duration::from_secs(30);
 const HOLD_MAX: Duration = Duration::from_secs(480);
 /// SLOW-7.
@@ -156,6 +160,12 @@ impl Symptom {
     }
 }
 
+impl Slowness {
+    fn severity(&self) -> f32 {
+        self.own / self.symptom.threshold(self.peers)
+    }
+}
+
 impl fmt::Display for Slowness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (what, scale, unit) = match self.symptom {
@@ -195,8 +205,18 @@ impl Health {
             history.bad_rounds = history.bad_rounds << 1 | u32::from(slowness.is_some());
             history.strained_rounds =
                 history.strained_rounds << 1 | u32::from(vitals.is_strained());
-            let doubts = if is_busier { ROUNDS_MAX } else { self.short_spells.len() as u32 };
-            let rounds = (ROUNDS_MIN + doubts).min(ROUNDS_MAX);
+            let is_starved = vitals.over_limit > 0.0
+                && slowness.is_some_and(|it| {
+                    it.symptom != Symptom::ServiceTime && it.severity() >= STARVED_SEVERITY
+                });
+            let least = if is_starved {
+                STARVED_ROUNDS
+            } else if is_busier {
+                ROUNDS_MAX
+            } else {
+                ROUNDS_MIN
+            };
+            let rounds = (least + self.short_spells.len() as u32).min(ROUNDS_MAX);
             let is_needed =
                 median(peers().map(|it| it.own_use)) >= Some(OVERLOADED_UTILIZATION_MIN);
             let length = |hold: &Hold| if is_needed { NEEDED_HOLD } else { hold.length };
@@ -212,8 +232,7 @@ impl Health {
                 _ => {}
             }
         }
-        let severity = |it: &Slowness| it.own / it.symptom.threshold(it.peers);
-        candidates.sort_by(|one, other| severity(&other.1).total_cmp(&severity(&one.1)));
+        candidates.sort_by(|one, other| other.1.severity().total_cmp(&one.1.severity()));
         candidates.into_iter().for_each(|(node, slowness)| self.hold(node, slowness, now));
     }
 

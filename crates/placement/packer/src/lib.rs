@@ -112,6 +112,8 @@ pub struct Plan {
     pub spare: BTreeSet<NodeId>,
     /// How many should run, so that the rest keep the limit when any one is lost.
     pub nodes_wanted: usize,
+    /// What the whole fleet will use by the time that another machine could help.
+    pub expected: Amounts,
     /// The most that all partitions use together, now, lately or in the coming hours.
     total: Amounts,
 }

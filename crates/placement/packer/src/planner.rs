@@ -19,6 +19,8 @@ use crate::{Amounts, Condition, FILL, Fleet, Mobility, Outlook, Plan, Resource, 
 const CALM: Duration = Duration::from_secs(45);
 /// After any trouble. In a large fleet there is often some, so it only delays the next step.
 const TROUBLE_PAUSE: Duration = Duration::from_secs(8);
+/// After a node that serves has come back. It may be the first of a rolling restart.
+const RESTART_PAUSE: Duration = Duration::from_secs(90);
 /// A node that is wanted back so soon was emptied in vain. After two such regrets, each makes the calm four times as long.
 const REGRET_WITHIN: Duration = Duration::from_secs(900);
 const REGRETS_FREE: u32 = 2;
@@ -46,6 +48,8 @@ pub struct Planner {
     serving: Option<BTreeSet<NodeId>>,
     /// What each spare node held then.
     spare_replicas: BTreeMap<NodeId, usize>,
+    /// Those that went away while they served.
+    absent: BTreeSet<NodeId>,
     calm_at: Moment,
     /// The most nodes that were lately wanted, and until when they are.
     wanted: (usize, Moment),
@@ -65,6 +69,7 @@ struct Round<'a> {
     serving: BTreeSet<usize>,
     stays: Vec<Option<Stay>>,
     wanted: usize,
+    expected: Amounts,
 }
 
 impl Planner {
@@ -110,19 +115,25 @@ impl Planner {
         let serving =
             (0..nodes.len()).filter(is_open).filter(|&it| !nodes[it].is_spare || is_used(it));
         let serving = BTreeSet::from_iter(serving);
-        if self.serving.as_ref() != Some(&ids(&serving)) {
-            self.disturb(now);
-        }
+        self.note_changes(now, ids(&serving));
         let (search, stays) = (Search::new(start.clone(), Vec::new()), vec![None; nodes.len()]);
-        let mut round =
-            Round { now, is_preview, start, search, wanted: serving.len(), serving, stays };
+        let mut round = Round {
+            now,
+            is_preview,
+            start,
+            search,
+            wanted: serving.len(),
+            serving,
+            stays,
+            expected: Amounts::default(),
+        };
         let surplus = Sizing::new(fleet).map(|it| self.size(&mut round, &it)).unwrap_or_default();
         let takes = |it| round.serving.contains(&it) && !surplus.contains(&it);
         round.search.takers = Vec::from_iter((0..nodes.len()).map(takes));
         round.search.evacuate();
         round.search.relieve();
         self.shrink(&mut round, surplus);
-        let Round { start, mut search, serving, stays, mut wanted, .. } = round;
+        let Round { start, mut search, serving, stays, mut wanted, expected, .. } = round;
         if now >= self.return_at {
             search.return_some();
             self.return_at = now + RETURN_PAUSE;
@@ -149,10 +160,22 @@ impl Planner {
             moves: search.moves(),
             nodes: outlooks,
             total: start.total().peak(Slots::All),
+            expected,
             copysets: search.board.copysets(),
             spare: ids(&spare),
             nodes_wanted: wanted.max(serving.len()).max(NODES_WANTED_MIN.min(usable)),
         }
+    }
+
+    fn note_changes(&mut self, now: Moment, serving: BTreeSet<NodeId>) {
+        if self.serving.as_ref() != Some(&serving) {
+            self.disturb(now);
+        }
+        if !self.absent.is_disjoint(&serving) {
+            self.calm_at = self.calm_at.max(now + RESTART_PAUSE);
+        }
+        self.absent.extend(self.serving.iter().flatten());
+        self.absent.retain(|it| !serving.contains(it));
     }
 
     /// Calls on more nodes, or returns those that may now be emptied.
@@ -160,7 +183,8 @@ impl Planner {
         let Round { now, is_preview, ref start, ref mut serving, ref mut stays, .. } = *round;
         let nodes = &start.fleet.nodes;
         let expected = self.expect(now, start.total().peak(Slots::Coming));
-        round.wanted = self.grow(now, start, sizing, expected, serving);
+        (round.wanted, round.expected) =
+            (self.grow(now, start, sizing, expected, serving), expected);
         let trouble = (0..nodes.len()).find(|&it| match nodes[it].ceilings {
             None => start.held(it) > 0,
             Some(_) if is_preview || !serving.contains(&it) => false,
@@ -169,7 +193,9 @@ impl Planner {
                     || start.bins[it].fullness.greatest().1 > 1.0
             }
         });
-        if trouble.is_some() {
+        if nodes.iter().any(|it| it.condition == Condition::Slow && !it.is_spare) {
+            self.disturb(now);
+        } else if trouble.is_some() {
             self.calm_at = self.calm_at.max(now + TROUBLE_PAUSE);
         }
         let total = start.total().peak(Slots::All).zip(expected, f32::max);

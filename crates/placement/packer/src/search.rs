@@ -210,7 +210,9 @@ impl<'a> Search<'a> {
         let mut partitions =
             Vec::from_iter(self.board.bins[node].partitions.iter().map(|&it| (it, size(it))));
         partitions.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
-        let mut stays = None;
+        // It may well have room again in a moment.
+        let suspect = (0..self.takers.len()).find(|&it| self.takers[it] && !self.may_lead(it));
+        let (suspect, mut stays) = (suspect.map(|it| fleet.nodes[it].id), None);
         for (partition, (resource, _)) in partitions {
             let is_whole =
                 |seats: &Seats| seats.iter().all(|&it| self.board.bins[it].ceilings.is_some());
@@ -225,7 +227,7 @@ impl<'a> Search<'a> {
                 .best(partition, self.replacements(seats, node, resource), Slots::All, |_| 0.0)
             {
                 Some((to, _)) => self.make(partition, to, Reason::Empty(fleet.nodes[node].id)),
-                None => stays = Some(Stay::NoRoom(partition)),
+                None => stays = Some(suspect.map_or(Stay::NoRoom(partition), Stay::Trouble)),
             }
         }
         stays

@@ -18,6 +18,12 @@ use rookery_runtime::format;
 use crate::process::own_program;
 
 const CUT_TIME_MAX: Duration = Duration::from_secs(120);
+use rustix::process::Pid;
+
+use crate::threads::priority;
+
+/// Only niced time is not taken for another task's, which would make the node seem slow. A cut must still end soon on a full node.
+const NICENESS: i32 = 3;
 
 pub fn in_child(request: &Request) -> Result<Answer, String> {
     ask_child(request).map_err(|error| format!("{error:#}"))
@@ -31,6 +37,7 @@ fn ask_child(request: &Request) -> Result<Answer> {
         .stdout(Stdio::null())
         .stderr(Stdio::null())
         .spawn()?;
+    priority::demote(Pid::from_child(&child), NICENESS);
     let reply = exchange(ours, [format::encode(request), format::encode(&request.summary)]);
     if reply.is_err() {
         child.kill()?;

@@ -285,8 +285,7 @@ impl World {
                 leads_directory: node == 0,
             }
         });
-        let nodes = nodes.collect();
-        Fleet { nodes, partitions: self.partitions(served, fullness) }
+        Fleet { nodes: nodes.collect(), partitions: self.partitions(served, fullness) }
     }
 
     fn partitions(&mut self, served: Vec<Load>, fullness: &[f32]) -> Vec<Partition> {

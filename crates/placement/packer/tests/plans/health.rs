@@ -158,6 +158,13 @@ fn a_node_that_carries_more_than_its_peers_is_given_time_to_be_balanced() {
 }
 
 #[test]
+fn a_starved_node_is_found_in_four_seconds_however_much_it_carries_but_one_stall_is_let_be() {
+    let starved = Vitals { round_trip: Some(0.012), demand: 0.5, ..STRAINED };
+    assert_eq!(verdicts(one(starved, |_| true)), [(4, vec![3])]);
+    assert_eq!(verdicts(one(starved, |second| second % 20 == 0)), []);
+}
+
+#[test]
 fn a_node_that_its_own_tenants_overload_is_strained_and_not_slow() {
     let full = Vitals { round_trip: Some(0.009), utilization: 0.85, ..STRAINED };
     play(100, one(Vitals { demand: 0.5, ..full }, |_| true), |second, health| {

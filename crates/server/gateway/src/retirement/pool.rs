@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_budget::prefetch::Lines;
-use rookery_control::{ANSWERS_KEPT_MAX, Connections, Entered, LastingPool, NAME_LIFETIME, Names, Tenant};
+use rookery_control::{
+    ANSWERS_KEPT_MAX, Connections, Entered, LastingPool, NAME_LIFETIME, Names, Tenant,
+};
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
 

@@ -25,7 +25,7 @@ const ANNOUNCEMENT_LASTS: Duration = Duration::from_secs(60);
 const QUIET_PAUSE: Duration = Duration::from_secs(20);
 /// The copies that may run at once, counted in those of small partitions that nobody is using.
 const MOVES_RUNNING_MAX: u64 = 256;
-/// Emptying a node can wait. So each round in which tenants suffer halves its share of those, down to
+/// Emptying a node can wait. So each round in which a node is pressed halves its share of those, down to
 /// this, and each other round adds as much (AIMD).
 const EMPTYING_MOVES_MIN: u64 = 32;
 const BUSY_MOVE_WEIGHT: u64 = 16;
@@ -287,7 +287,7 @@ impl Autopilot {
     }
 
     fn pace_emptying(&self, plan: &Plan) -> u64 {
-        let slows = plan.moves.is_empty() || self.monitor().has_delayed_any_tenant();
+        let slows = plan.moves.is_empty() || self.monitor().is_any_node_pressed();
         let moves = &mut self.packing().emptying_moves;
         let next = if slows { *moves / 2 } else { *moves + EMPTYING_MOVES_MIN };
         *moves = next.clamp(EMPTYING_MOVES_MIN, MOVES_RUNNING_MAX);

@@ -87,7 +87,14 @@ impl Autopilot {
                 aims.insert(format!("leave node {} short of {resource}", name()), why);
             }
             if node.is_spare && !plan.spare.contains(&node.id) {
-                let why = "the nodes in use have too little room".into();
+                let (cores, log) =
+                    (plan.expected[Resource::Processor], plan.expected[Resource::DiskWrites] / 1e6);
+                let why = match outlook.stays {
+                    Some(Stay::NoRoom(_)) => "some of what it holds fits on no other node".into(),
+                    _ => format!(
+                        "the others have too little room for {cores:.1} cores of work and {log:.1} MB of log a second"
+                    ),
+                };
                 aims.insert(format!("bring node {} into use", name()), why);
             } else if !node.is_spare && plan.spare.contains(&node.id) {
                 aims.extend([self.aim(picture, Reason::Empty(node.id))]);

@@ -20,6 +20,7 @@ const LOG_WRITES_MIN: u64 = 5;
 const ROUND_TRIP_MEMORY: f32 = 0.7;
 /// No node is emptied while a tenant is nearer to the limit than this.
 const QUICK_SECONDS: f32 = 0.8 * LIMIT_SECONDS;
+const PRESSED_SHARE: f32 = 0.7;
 
 /// What the autopilot knows of how its nodes serve, in the present term.
 #[derive(Default)]
@@ -40,9 +41,12 @@ struct Latest {
 }
 
 impl Monitor {
-    /// Whether any node kept a tenant over the limit in the last round.
-    pub(super) fn has_delayed_any_tenant(&self) -> bool {
-        self.nodes.values().any(|it| it.vitals.over_limit > 0.0 && it.vitals.is_to_blame())
+    /// Whether any node kept a tenant over the limit in the last round, or had little time left for copies.
+    pub(super) fn is_any_node_pressed(&self) -> bool {
+        self.nodes.values().any(|Latest { vitals, cpu, .. }| {
+            vitals.over_limit > 0.0 && vitals.is_to_blame()
+                || cpu.own_cores > PRESSED_SHARE * cpu.cores
+        })
     }
 
     pub fn is_slow(&self, node: NodeId) -> bool {

@@ -136,7 +136,7 @@ fn only_the_connections_at_nodes_that_then_may_stop_are_ended_and_those_nodes_ar
         stopped.iter().for_each(|&machine| it.fleet.crash(machine));
         let later = it.status_after(120).await;
         assert!(stopped.iter().all(|&machine| later.nodes[machine].power == Power::Off));
-        assert_eq!((later.nodes_wanted, &later.alerts, &later.advice), (4, &Vec::new(), &None));
+        assert_eq!((later.nodes_wanted, &later.alerts, &later.advice), (4, &before.alerts, &None));
         assert_eq!(it.connections_lost.load(Relaxed) as u64, evicted);
 
         stopped.iter().for_each(|&machine| it.fleet.start(machine));

@@ -25,6 +25,7 @@ const RESTART_PAUSE: Duration = Duration::from_secs(90);
 const REGRET_WITHIN: Duration = Duration::from_secs(900);
 const REGRETS_FREE: u32 = 2;
 const CALM_MAX: Duration = Duration::from_secs(3600);
+const NEXT_STEP_WITHIN: Duration = Duration::from_secs(60);
 const STEP_DIVISOR: usize = 4;
 /// Long enough for tenants to show what a step has cost them.
 const STEP_PAUSE: Duration = Duration::from_secs(12);
@@ -83,6 +84,11 @@ impl Planner {
     /// Goes on from a copy of itself that has planned meanwhile.
     pub fn succeed(&mut self, copy: Planner) {
         *self = Planner { calm_at: self.calm_at.max(copy.calm_at), ..copy };
+    }
+
+    /// Whether another step may soon follow the last. Connections that were ended now could go to a node that it empties.
+    pub fn is_descending(&self, now: Moment) -> bool {
+        self.emptied_at.is_some_and(|at| now - at < NEXT_STEP_WITHIN)
     }
 
     /// How long until a node may be emptied, if nothing changes.
@@ -182,7 +188,11 @@ impl Planner {
     fn size(&mut self, round: &mut Round, sizing: &Sizing) -> Vec<usize> {
         let Round { now, is_preview, ref start, ref mut serving, ref mut stays, .. } = *round;
         let nodes = &start.fleet.nodes;
-        let expected = self.expect(now, start.total().peak(Slots::Coming));
+        // Spare nodes forward only until their connections are ended.
+        let mut settled = start.clone();
+        let is_leaving = |it: &usize| nodes[*it].is_spare && !nodes[*it].keeps_sessions;
+        (0..nodes.len()).filter(is_leaving).for_each(|it| settled.unpin(it));
+        let expected = self.expect(now, settled.total().peak(Slots::Coming));
         (round.wanted, round.expected) =
             (self.grow(now, start, sizing, expected, serving), expected);
         let trouble = (0..nodes.len()).find(|&it| match nodes[it].ceilings {
@@ -198,7 +208,7 @@ impl Planner {
         } else if trouble.is_some() {
             self.calm_at = self.calm_at.max(now + TROUBLE_PAUSE);
         }
-        let total = start.total().peak(Slots::All).zip(expected, f32::max);
+        let total = settled.total().peak(Slots::All).zip(expected, f32::max);
         let surplus = surplus_of(start, sizing, total, serving, stays);
         for &node in &surplus {
             stays[node] = Some(trouble.map_or(Stay::Later, |it| Stay::Trouble(nodes[it].id)));

@@ -312,16 +312,16 @@ impl World {
 
     /// Ends the pools at dismissed nodes, and starts and stops machines with no regard for zones.
     fn switch(&mut self, wanted: usize) {
+        let may_evict =
+            !self.planner.is_descending(Moment(Duration::from_secs(self.second.into())));
         let mut running = Vec::from_iter(
             (0..self.boots.len()).filter(|&it| self.runs(it)).map(|it| NodeId(it as u64)),
         );
         running.sort_by_key(|it| self.spare.contains(it));
         for node in running.into_iter().skip(wanted).filter(|it| self.spare.contains(it)) {
-            for tenant in self
-                .tenants
-                .iter_mut()
-                .filter(|it| it.pin == Some(node) && it.voters[0] != node && it.evictions == 0)
-            {
+            for tenant in self.tenants.iter_mut().filter(|it| {
+                it.pin == Some(node) && it.voters[0] != node && it.evictions == 0 && may_evict
+            }) {
                 (tenant.pin, tenant.evictions) = (Some(tenant.voters[0]), 1);
             }
             let uses = |it: &Tenant| {

@@ -64,6 +64,9 @@ impl Autopilot {
 
     /// Gives dismissed nodes leave to end the pools that have not left by themselves.
     pub(super) async fn evict_pools(&self) -> Result<()> {
+        if self.packing().planner.is_descending(self.cluster().env().now()) {
+            return Ok(());
+        }
         let (nodes, at) = (self.power().dismissed, self.cluster().env().wall_clock());
         let (mut evictions, homes) = {
             let census = &mut *self.directory.census.lock();

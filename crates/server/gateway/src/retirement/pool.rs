@@ -31,6 +31,8 @@ const STRAGGLING: Duration = Duration::from_secs(2);
 const ARRIVALS_OVER_AFTER: Duration = Duration::from_secs(1);
 /// A client that has connected so lately may have kept the address, as Java does, and would come straight back.
 const EVICTION_AGE_MIN: Duration = Duration::from_secs(32);
+/// One pool is evicted at each review, or as many as get through all in so many. At once, their logins would delay others.
+const EVICTION_REVIEWS_MAX: usize = 200;
 /// A session that is younger may belong to a client that connects for each request.
 const LIFETIME_MIN: Duration = Duration::from_secs(5);
 /// The same while none of its pool has ended. The autopilot balances a new load after two seconds, and must know by then.
@@ -199,9 +201,10 @@ impl Pools {
             let now = self.env.now();
             self.surpluses.lock().retain(|_, it| now - it.compared_at < COMPARISON_INTERVAL);
             let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
+            let mut evictions = pools.len().div_ceil(EVICTION_REVIEWS_MAX);
             let lasting = pools.iter().filter_map(|&(home, ref pool)| {
                 let (is_overdue, refuses) =
-                    (self.review(home, pool), pool.refusals.load(Relaxed) > 0);
+                    (self.review(home, pool, &mut evictions), pool.refusals.load(Relaxed) > 0);
                 (is_overdue || refuses).then_some(LastingPool { home, refuses })
             });
             self.connections.set_lasting_pools(lasting.collect());
@@ -212,7 +215,8 @@ impl Pools {
     }
 
     /// Returns whether it has stayed behind, though the ways that pools absorb have had their time.
-    fn review(self: &Arc<Self>, home: PartitionId, pool: &Pool) -> bool {
+    /// So many more `evictions` may begin now.
+    fn review(self: &Arc<Self>, home: PartitionId, pool: &Pool, evictions: &mut usize) -> bool {
         let [transactions, pinned] =
             [&pool.transactions, &pool.transactions_pinned].map(|it| it.swap(0, Relaxed));
         self.connections.add(home, Entered { transactions, pinned });
@@ -239,7 +243,11 @@ impl Pools {
         let is_overdue = now - state.misplaced_at >= STALE_ANSWERS_MAX + TURNOVER;
         pool.is_urgent.store(is_overdue && self.names.is_slow(), Relaxed);
         let is_lasting = is_overdue && now - state.arrived_at >= EVICTION_AGE_MIN;
-        pool.is_evicted.store(is_lasting && self.connections.is_evicted(home, now), Relaxed);
+        let was_evicted = pool.is_evicted.load(Relaxed);
+        let is_evicted =
+            is_lasting && (was_evicted || *evictions > 0) && self.connections.is_evicted(home, now);
+        *evictions -= usize::from(is_evicted && !was_evicted);
+        pool.is_evicted.store(is_evicted, Relaxed);
         if is_cut_off || now >= state.next_turn {
             state.sessions.values().for_each(|signal| signal.wake());
         }

@@ -11,6 +11,8 @@ use crate::api::{FleetPlan, Fullness, NodePlan, PlannedMove};
 use crate::directory::roles::Autopilot;
 
 const MOVES_LISTED_MAX: usize = 1000;
+/// A disk that another program has filled has a ceiling of nearly nothing.
+const FULLNESS_SHOWN_MAX: f32 = 9.99;
 
 impl Autopilot {
     /// What the autopilot would do if the fleet stayed as it is. It changes nothing.
@@ -118,7 +120,10 @@ impl Autopilot {
             }
             Reason::Relieve { node, resource, share } => (
                 format!("relieve node {}", name(node)),
-                format!("it is at {:.0}% of its ceiling for {resource}", share * 100.0),
+                format!(
+                    "it is at {:.0}% of its ceiling for {resource}",
+                    share.min(FULLNESS_SHOWN_MAX) * 100.0
+                ),
             ),
             Reason::Return(node) => (
                 format!("hand leaders back to node {}", name(node)),
@@ -184,6 +189,6 @@ impl Autopilot {
 
 impl From<Amounts> for Fullness {
     fn from(Amounts([cpu, disk_writes, cache, storage, _]): Amounts) -> Fullness {
-        Fullness { cpu, disk_writes, cache, storage }
+        Fullness { cpu, disk_writes, cache, storage: storage.min(FULLNESS_SHOWN_MAX) }
     }
 }

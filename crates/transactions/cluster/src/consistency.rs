@@ -129,6 +129,11 @@ impl Consistency {
 }
 
 impl Cluster {
+    /// The view that this node's replica has had at [`Leader::propose_checksum`], once it has come that far.
+    pub async fn take_view(&self, partition: PartitionId, id: u64) -> View {
+        self.consistency.take(partition, id).await
+    }
+
     /// Works on an ordered pass for a few seconds, from the first row if it `begins`.
     pub async fn verify(
         &self,

@@ -1,12 +1,12 @@
-//! What the archiver needs of a node's logs. `multiraft/src/host/held_log.rs` has the rules.
+//! What the archiver and a move need of a node's logs. `multiraft/src/host/held_log.rs` has the rules.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_multiraft::{Event, HeldLog};
-use rookery_storage::Log;
+use rookery_multiraft::{Event, HeldLog, Shadowing};
+use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
 use tokio::sync::Notify;
 
@@ -58,6 +58,20 @@ impl Cluster {
 
     pub async fn held_logs(&self) -> Vec<HeldLog> {
         self.ask(|host| host.held_logs()).await
+    }
+
+    pub async fn held_log(&self, partition: PartitionId) -> Option<HeldLog> {
+        self.ask(move |host| host.held_log(partition)).await
+    }
+
+    /// Keeps the log of this node's replica after an index, while a move lasts.
+    pub fn hold_for_move(&self, partition: PartitionId, at: Shadowing, after: u64) {
+        self.tell(Event::HoldForMove(partition, at, after));
+    }
+
+    /// For temporary files.
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.disk.store.clone()
     }
 
     /// The index of the last entry of each replica here. It wakes none.

@@ -200,7 +200,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn is_linked(&self, node: NodeId) -> bool {
+    pub fn is_linked(&self, node: NodeId) -> bool {
         self.network.linked_ids().contains(&node)
     }
 

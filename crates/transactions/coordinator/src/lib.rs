@@ -13,7 +13,7 @@
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh`, `key_map` and `parents`. SKIP LOCKED `claims` them where they lie.
 //!
-//! Rows that change partitions are copied, and then handed over (`relayout`, `bulk_copy`, `catch_up`, `comparison`, `folding`).
+//! Rows that change partitions are built anew from a cut and the logs, and then handed over (`repartition`).
 //!
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
@@ -31,7 +31,7 @@ mod tenant;
 mod two_phase;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -45,10 +45,10 @@ use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
 use rookery_transaction::{GlobalTxnId, unless_moved};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 pub use contention::{SerialLock, SerialReach};
 pub use export::{Export, Inventory};
+pub use repartition::leaders::NEEDS_UPGRADE;
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
 pub use route::made_rows::{MadeRows, Superseding};
@@ -77,10 +77,9 @@ pub struct Coordinator {
     requests: counts::RequestCounts,
     key_map_bytes: Arc<AtomicU64>,
     batch_rows_max: AtomicUsize,
-    /// The streams of bulk copies that this node is the source of.
-    streams: Semaphore,
-    /// BULK-2.
-    large_batch: Semaphore,
+    moves_in_any_format: AtomicBool,
+    builds: repartition::builder::Builds,
+    pins: repartition::replicas::Pins,
 }
 
 impl Coordinator {
@@ -97,8 +96,9 @@ impl Coordinator {
             requests: Default::default(),
             key_map_bytes: Arc::default(),
             batch_rows_max: usize::MAX.into(),
-            streams: Semaphore::new(repartition::bulk_copy::STREAMS_PER_NODE_MAX),
-            large_batch: Semaphore::new(1),
+            moves_in_any_format: false.into(),
+            builds: Default::default(),
+            pins: Default::default(),
         });
         cluster.reach_leaders_by(coordinator.clone());
         let service = Arc::new(two_phase::participant::Services(coordinator.clone()));

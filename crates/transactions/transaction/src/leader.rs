@@ -141,7 +141,6 @@ pub(crate) struct Shared {
     pub forgotten: Vec<GlobalTxnId>,
 
     pub throttle: crate::repartition::throttle::Throttle,
-    pub moving: crate::repartition::shadow::MoveMemory,
 }
 
 /// Asserts a rule before anything has been changed. The mutex is let go first, so that a breach ends
@@ -463,7 +462,6 @@ impl Shared {
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             throttle: Default::default(),
-            moving: Default::default(),
         }
     }
 }

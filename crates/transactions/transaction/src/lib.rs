@@ -54,18 +54,17 @@ pub use contention::soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWa
 pub use leader::proposals::RoundMark;
 pub use leader::{Leader, NodeState, YieldRequest};
 pub use locks::{GlobalTxnId, ListedLock, Reason, Wait};
+pub use reading::read::disk_error;
 pub use reading::sample::SAMPLE_RUNS;
 pub use recovery::checksum::{Checks, Checksum, Difference, Pass, Slice};
 pub use recovery::replay::{LogEffect, LogRecord, ReplayBatch, ReplayKind, id_after_terms};
 pub use recovery::scratch::Scratch;
 pub use recovery::set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource, SetAsideSummary};
 pub use repartition::shadow::IndexKey;
-pub use repartition::shadow_copy::{CopyBatch, CopyStream, Cursor, Stretch};
-pub use repartition::shadow_entry::{Presence, mark};
-pub use repartition::shadow_hashes::HashPage;
-pub use repartition::shadow_notes::Changes;
 pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
-pub use rookery_multiraft::{Change, RunId, ShadowStep, Shadowing, State, Tally, Timestamp, Write};
+pub use rookery_multiraft::{
+    Change, Changes, Fill, FillPart, RunId, ShadowStep, Shadowing, State, Tally, Timestamp, Write,
+};
 pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;
 pub use transaction::LocalTransaction;
@@ -79,4 +78,4 @@ pub use usage::latency::{Latencies, LatencyCounter};
 pub use usage::meter::{Meter, Usage};
 pub use usage::waits::{WaitCount, WaitCounter, WaitKind};
 pub use writing::disks::{DiskNeed, Disks};
-pub use writing::overflow::{PIECES_AT_ONCE, piece_keys, whole_bytes};
+pub use writing::overflow::{row_key_of_piece, size_of_stored};

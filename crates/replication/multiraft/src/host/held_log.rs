@@ -1,4 +1,4 @@
-//! Keeping replicas' logs until they have been archived, and reading them for that.
+//! Keeping replicas' logs until they have been archived or a move has read them, and reading them for that.
 //!
 //! The archive may be away for hours, and the disk is shared. So past a bound, the largest logs are
 //! truncated all the same, and their archives have a gap.
@@ -12,12 +12,12 @@ use super::Host;
 use super::slots::Slot;
 use crate::record::{Record, Standing};
 use crate::rows::state::decode;
-use crate::{Position, State};
+use crate::{Position, Shadowing, State};
 
 /// A restart reads all of the log, so this also bounds how much longer that takes.
 const HELD_BYTES_MAX: u64 = 4 << 30;
 /// The log is held only while it takes less than one in so many of the disk's spare bytes.
-const SPARE_BYTES_PER_HELD_BYTE: u64 = 4;
+pub(crate) const SPARE_BYTES_PER_HELD_BYTE: u64 = 4;
 
 /// A tenant's replica that has applied entries in its log.
 #[derive(Clone)]
@@ -49,13 +49,16 @@ impl HeldLog {
 }
 
 impl Host {
-    /// In order of partition.
-    pub fn held_logs(&self) -> Vec<HeldLog> {
-        let held = |&partition: &PartitionId| match self.slots.get(&partition)? {
+    pub fn held_log(&self, partition: PartitionId) -> Option<HeldLog> {
+        match self.slots.get(&partition)? {
             Slot::Loaded(replica) if !partition.is_directory() => replica.held_log(),
             _ => None,
-        };
-        let mut logs = Vec::from_iter(self.untruncated.iter().filter_map(held));
+        }
+    }
+
+    /// In order of partition.
+    pub fn held_logs(&self) -> Vec<HeldLog> {
+        let mut logs = Vec::from_iter(self.untruncated.iter().filter_map(|&it| self.held_log(it)));
         logs.sort_unstable_by_key(|it| it.partition);
         logs
     }
@@ -90,6 +93,12 @@ impl Host {
             if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
                 replica.archived = index;
             }
+        }
+    }
+
+    pub(super) fn hold_for_move(&mut self, partition: PartitionId, at: Shadowing, after: u64) {
+        if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
+            replica.held_for_move = Some((at, after));
         }
     }
 

@@ -43,6 +43,7 @@ use crate::{
 use aside::Aside;
 pub use aside::Disposal;
 pub use held_log::HeldLog;
+pub(crate) use held_log::SPARE_BYTES_PER_HELD_BYTE;
 use inbox::Question;
 pub use salvage::{Candidate, Claim};
 use slots::{Bootstrap, Input, Slot};
@@ -169,6 +170,8 @@ pub enum Event {
     ShortOfRoomForFiles {
         partition: PartitionId,
     },
+    /// While this move lasts, the log is to be kept after this index.
+    HoldForMove(PartitionId, crate::Shadowing, u64),
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
 }
@@ -456,6 +459,7 @@ impl Host {
                 self.with(partition, |it, _| it.receive_files(files))
             }
             Event::ShortOfRoomForFiles { partition } => self.make_room_for_snapshot(partition),
+            Event::HoldForMove(partition, at, after) => self.hold_for_move(partition, at, after),
             Event::Retire => self.retiring = true,
         }
     }

@@ -1,4 +1,4 @@
-//! Shadows that have been handed over, and lie over their indexes until they are *folded* in.
+//! Shadows that a build of formats 6 to 11 has handed over, and lie over their indexes until they are *folded* in.
 //!
 //! It is a differential file (Severance and Lohman, 1976). A shadow holds only the rows that arrive and
 //! a mark for each that leaves, so a handover takes no longer for a million rows than for one.
@@ -9,8 +9,8 @@
 //!            deletes the key's entry, a put empties it (PAGE-2), and a patch is also laid over it.
 //! OVERLAY-3. Folding gives the index what a reader would find. So it changes no content, needs no lock,
 //!            and may be done twice. Each replica keeps its own cursor, and erases the overlay behind it.
-//! OVERLAY-4. An index has one overlay at most, and adopts no run meanwhile. A move begins only when
-//!            all is folded, so a family that returns meets none of its former rows.
+//! OVERLAY-4. An index has one overlay at most, and adopts no run meanwhile. One that a move
+//!            replaces takes its overlay with it.
 //!
 //! ```text
 //! index    a=1  b=2        d=4
@@ -181,6 +181,10 @@ mod tests {
     const INDEX: IndexId = IndexId::FIRST_USER;
     const KEYS: u8 = 40;
 
+    fn incremental(id: u64) -> Shadowing {
+        Shadowing { run: RunId(3 << 62 | id), open_round: 1 }
+    }
+
     /// A replica, and the rows that it should show.
     struct Model {
         store: MemoryStore,
@@ -244,7 +248,7 @@ mod tests {
         }
 
         fn move_some(&mut self, id: u64) {
-            self.step(&ShadowStep::Begin(Shadowing::new(id)));
+            self.step(&ShadowStep::Begin(incremental(id)));
             let mut next = self.rows.clone();
             let paged =
                 Vec::from_iter(next.extract_if(.., |_, _| self.draw(2) == 0).map(|it| it.0));
@@ -289,15 +293,6 @@ mod tests {
                     self.rows.get(&[key][..])
                 );
             }
-            let mut entries = match self.draw(2) {
-                0 => crate::Lookahead::new(&view),
-                _ => crate::Lookahead::among(&view, [&[self.draw(KEYS)][..]].into_iter()),
-            };
-            for key in (start..KEYS).chain(0..start) {
-                let entry =
-                    view.get(Space::Committed(INDEX.shadow()), &[key], Reach::Disk).unwrap();
-                assert_eq!(entries.get(INDEX.shadow(), &[key]).unwrap(), entry.as_deref());
-            }
             let range =
                 KeyRange { start: vec![start], end: Some(vec![start + 1 + self.draw(KEYS)]) };
             let mut rows =
@@ -339,8 +334,8 @@ mod tests {
                     }
                     model.check();
                 }
-                let run = Prefix::rows(PartitionId(1), model.state.generation)
-                    .run(Shadowing::new(id).run);
+                let run =
+                    Prefix::rows(PartitionId(1), model.state.generation).run(incremental(id).run);
                 let mut left = StoreBatch::default();
                 crate::job::erase_if_used(&run, &model.store, &mut left).unwrap();
                 assert!(left.is_empty(), "a move has left something behind");

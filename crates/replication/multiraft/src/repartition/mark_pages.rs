@@ -1,12 +1,12 @@
-//! The marks of a bulk copy, stored many to a row.
+//! The marks of a move in formats 7 to 11, stored many to a row.
 //!
 //! A store's cost is mostly by the row, and its writes are made one at a time. A source that wrote a row for
 //! each mark would do as much as all its targets together, with its tenant's commits waiting behind that.
 //!
 //! PAGE-1. A *page* has consecutive marks of one index, and lies under the last of their keys. An index's
-//!         pages do not overlap (COPY-1), and never change.
+//!         pages do not overlap, and never change.
 //! PAGE-2. A key's entry is its own row in the shadow if it has one, and otherwise its mark in a page.
-//!         Only [`View`] and `lookahead` read so. The same holds once the shadow is an overlay.
+//!         Only [`View`] reads so. The same holds once the shadow is an overlay.
 //! PAGE-3. So a mark in a page is taken back by a row that is *void*, and never by a delete. A patch that is
 //!         laid over a void is the whole entry.
 //! PAGE-4. No row is erased while a page has its key, and the pages end with their shadow or overlay.
@@ -19,24 +19,25 @@
 
 use std::ops::ControlFlow;
 
-use rookery_kv::{ColumnId, Direction, IndexId, KeyRange, cells};
+use rookery_kv::{Direction, IndexId, KeyRange, cells};
 use rookery_storage::{self as storage, Order, Reach};
 
 use crate::repartition::shadow::is_tracked;
 use crate::rows::state::Prefix;
 use crate::{Change, RunId, Shadowing, Space, View};
 
-/// About one block of the store.
-const PAGE_BYTES: usize = if cfg!(test) { 32 } else { 4000 };
+#[cfg(test)]
+const PAGE_BYTES: usize = 32;
 
 impl Shadowing {
     /// PAGE-1. The keys and rows that [`Shadowing::PAGES`] is to be given for some marks, which are in order.
+    #[cfg(test)]
     pub fn pages(index: IndexId, marks: &[(&[u8], &[u8])]) -> Vec<(Vec<u8>, Vec<u8>)> {
         assert!(is_tracked(index), "PAGE-2: nobody would look for these pages");
         let (mut pages, mut page) = (Vec::new(), Vec::new());
         for (count, &(key, mark)) in (1..).zip(marks) {
-            cells::push(&mut page, (ColumnId(0), Some(key)));
-            cells::push(&mut page, (ColumnId(1), Some(mark)));
+            cells::push(&mut page, (rookery_kv::ColumnId(0), Some(key)));
+            cells::push(&mut page, (rookery_kv::ColumnId(1), Some(mark)));
             if page.len() >= PAGE_BYTES || count == marks.len() {
                 pages.push(([&index.0.to_be_bytes(), key].concat(), page.clone()));
                 page.clear();
@@ -76,19 +77,13 @@ impl View {
     pub(crate) fn pages(&self, space: Space) -> Option<Prefix> {
         let (run, index) = match space {
             Space::Committed(index) if index.is_shadow() => {
-                (self.state.shadowing?.run, index.live())
+                (self.state.noting()?.run, index.live())
             }
             Space::Staged(run, index) if self.state.overlay(index) == Some(run) => (run, index),
             _ => return None,
         };
         is_tracked(index)
             .then(|| Prefix::rows(self.partition, self.state.generation).pages(run, index))
-    }
-
-    /// PAGE-3.
-    pub fn is_in_a_page(&self, shadow: IndexId, key: &[u8], reach: Reach) -> storage::Result<bool> {
-        let Some(pages) = self.pages(Space::Committed(shadow)) else { return Ok(false) };
-        Ok(self.paged_mark(&pages, key, reach)?.is_some())
     }
 
     pub(crate) fn paged_mark(

@@ -1,6 +1,8 @@
 //! What a replica stores while its tenant's rows move between partitions.
+//!
+//! `fold` and `mark_pages` read and finish what builds before format 12 have stored.
 
+pub mod fill;
 pub mod fold;
-pub mod lookahead;
 pub mod mark_pages;
 pub mod shadow;

@@ -1,20 +1,21 @@
-//! What a replica keeps while its tenant's next layout is built: shadows, and a record of changes.
+//! What a replica keeps while its tenant's next layout is built.
 //!
-//! A *shadow* says how an index here differs under the next layout: it has the rows that arrive, and a
-//! *mark* for each that leaves. Only the move reads and writes it. All of a move's shadows lie in one run,
-//! so that one tombstone erases them, and they take effect where they lie (`fold`).
+//! A *shadow* has all the rows that an index here is to have under the next layout. Only the move reads and
+//! writes it (`fill`). All of a move's shadows lie in one run, so that one tombstone erases them, and their
+//! indexes adopt them where they lie.
+//!
+//! SHADOW-3. A step is a write of a commit, so that a tenant's partitions can take it all or none.
+//!           It takes effect after the commit's other writes.
+//! SHADOW-6. The entries of a move from before format 12 apply as they did, but no leader of this build adds
+//!           to it: it can only be abandoned.
+//!
+//! Such a move went in *rounds*, and from format 6 on its shadows held only differences (`fold`). Its rules were:
 //!
 //! SHADOW-1. From [`ShadowStep::Begin`] on, whatever changes a row of the tenant notes its key in the
 //!           *open* round, in the same write to the store. Where an index changes wholesale, the
 //!           index is noted as *replaced* instead.
 //! SHADOW-2. The round before the open one is *closed*. It is kept, unchanged, until the next closes.
-//! SHADOW-3. A step is a write of a commit, so that a tenant's partitions can take it all or none.
-//!           It takes effect after the commit's other writes.
-//! SHADOW-4. Each replica's notes are complete, but not the same as another's. One that adopts a run
-//!           notes the index as replaced, and one that copies the run notes its keys (APPLY-2).
 //! SHADOW-5. A note says whether its key was only patched, and so neither came nor went.
-//! SHADOW-6. Before format 6 a shadow held all of an index's next rows. Such a move's entries apply as they
-//!           did, but nobody adds to its shadows: it can only be abandoned.
 //!
 //! ```text
 //! round (4) | index (4)            the index was replaced
@@ -28,31 +29,34 @@ use serde::{Deserialize, Serialize};
 use crate::rows::apply::{Applier, push};
 use crate::rows::command::{DELETE_MARK, PUT_MARK};
 use crate::rows::state::{Prefix, decode};
-use crate::{Change, RunId, Write};
+use crate::{Change, RunId, State, Write};
 
 /// In the run of a move whose shadows hold only differences (SHADOW-6).
 const INCREMENTAL: u64 = 1 << 62;
+/// Without that, in the run of one from format 12 on.
+const FILLED: u64 = 1 << 61;
 /// SHADOW-5. A row with a NULL in its first column, and a patch with one in its second.
 const CAME_OR_WENT: &[u8] = &[0, 0];
 const PATCHED: &[u8] = &[1, 0];
 
-/// How far a move has come. It is the same at all of the tenant's partitions.
+/// A move, and how far it has come at one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shadowing {
     pub(crate) run: RunId,
+    /// From format 12 on, it counts the batches that have been applied (FILL-1).
     pub open_round: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShadowStep {
     Continue,
-    /// Abandons any other move. In the round that is then closed, every index has been replaced.
+    /// Abandons any other move.
     Begin(Shadowing),
     NextRound,
     /// Gives each of these indexes the rows of its shadow, or none, and ends the move.
     Promote(Vec<IndexId>),
     Abandon,
-    /// From format 6. It ends the move.
+    /// In formats 6 to 11. It ends the move.
     HandOver {
         /// These had no rows here, and get those of their shadows.
         gained: Vec<IndexId>,
@@ -78,12 +82,21 @@ impl Shadowing {
 
     /// `id` is a unique id of the tenant's home. With the top bit, it is no run of any partition.
     pub fn new(id: u64) -> Shadowing {
-        Shadowing { run: RunId(1 << 63 | INCREMENTAL | id), open_round: 1 }
+        Shadowing { run: RunId(1 << 63 | FILLED | (id % FILLED)), open_round: 0 }
     }
 
-    /// SHADOW-6.
-    pub fn is_incremental(self) -> bool {
+    /// Whether a build before format 12 began it (SHADOW-6).
+    pub fn is_earlier(self) -> bool {
+        self.run.0 & (INCREMENTAL | FILLED) != FILLED
+    }
+
+    fn is_incremental(self) -> bool {
         self.run.0 & INCREMENTAL != 0
+    }
+
+    /// Whether it has come further in the same move.
+    pub fn is_beyond(self, other: Shadowing) -> bool {
+        self.is_same_move(other) && self.open_round > other.open_round
     }
 
     pub fn is_same_move(self, other: Shadowing) -> bool {
@@ -94,12 +107,7 @@ impl Shadowing {
         Change::from_staged(entry) == Change::Delete
     }
 
-    /// SHADOW-5.
-    pub fn is_only_patched(note: &[u8]) -> bool {
-        note == PATCHED
-    }
-
-    pub fn closed_round(self) -> u32 {
+    fn closed_round(self) -> u32 {
         self.open_round - 1
     }
 
@@ -108,22 +116,29 @@ impl Shadowing {
     }
 
     /// The key in [`Shadowing::CHANGES`] that says that an index was replaced.
-    pub fn replacement_key(round: u32, index: IndexId) -> [u8; 8] {
+    fn replacement_key(round: u32, index: IndexId) -> [u8; 8] {
         (u64::from(round) << 32 | u64::from(index.0)).to_be_bytes()
     }
 
     /// What the keys there start with that name an index's rows.
-    pub fn changed_keys_prefix(round: u32, index: IndexId) -> [u8; 9] {
+    fn changed_keys_prefix(round: u32, index: IndexId) -> [u8; 9] {
         let mut prefix = [0; 9];
         prefix[..8].copy_from_slice(&Shadowing::replacement_key(round, index));
         prefix
     }
 }
 
+impl State {
+    /// The move under way, if it is one that has its changes noted (SHADOW-1).
+    pub(crate) fn noting(&self) -> Option<Shadowing> {
+        self.shadowing.filter(|it| it.is_earlier())
+    }
+}
+
 impl Applier<'_> {
     /// SHADOW-1.
     pub fn note_writes(&mut self, writes: &[Write<'_>]) {
-        for write in writes.iter().take_while(|_| self.state.shadowing.is_some()) {
+        for write in writes.iter().take_while(|_| self.state.noting().is_some()) {
             if let Some(changed) = self.changed_keys(write.index) {
                 let note = self.note(write.change);
                 push(self.batch, &changed, write.key, note);
@@ -142,12 +157,12 @@ impl Applier<'_> {
 
     /// Where the keys that are written in an index must be noted, if they must.
     pub fn changed_keys(&self, index: IndexId) -> Option<Prefix> {
-        let round = self.state.shadowing.filter(|_| is_tracked(index))?.open_round;
+        let round = self.state.noting().filter(|_| is_tracked(index))?.open_round;
         Some(self.changes().then(&Shadowing::changed_keys_prefix(round, index)))
     }
 
     pub fn note_replacement(&mut self, index: IndexId) {
-        if let Some(shadowing) = self.state.shadowing {
+        if let Some(shadowing) = self.state.noting() {
             self.note_replacement_in(shadowing.open_round, index);
         }
     }
@@ -168,7 +183,8 @@ impl Applier<'_> {
             ShadowStep::Begin(shadowing) => {
                 self.abandon();
                 self.state.shadowing = Some(shadowing);
-                for index in self.state.index_sizes().into_keys().chain([IndexId::CATALOG]) {
+                let indexes = self.state.index_sizes().into_keys().chain([IndexId::CATALOG]);
+                for index in indexes.filter(|_| shadowing.is_earlier()) {
                     self.note_replacement_in(shadowing.closed_round(), index);
                 }
             }
@@ -212,8 +228,10 @@ impl Applier<'_> {
         }
         let unused = self.state.sizes.keys().copied().filter(|index| index.is_shadow());
         Vec::from_iter(unused).into_iter().for_each(|shadow| self.discard(shadow));
-        for index in [Shadowing::CHANGES, Shadowing::CURSORS] {
-            self.state.prefix(self.partition, index).erase(self.batch);
+        if self.state.noting().is_some() {
+            for index in [Shadowing::CHANGES, Shadowing::CURSORS] {
+                self.state.prefix(self.partition, index).erase(self.batch);
+            }
         }
         self.state.shadowing = None;
     }

@@ -75,6 +75,8 @@ pub(crate) struct Replica {
     log_bytes: u64,
     /// The archive has the log up to here.
     pub archived: u64,
+    /// A move has yet to read the log after this index.
+    pub held_for_move: Option<(crate::Shadowing, u64)>,
     /// The term that this node's gateway may swear is still the latest.
     witness: Option<u64>,
     election: election::Election,
@@ -155,6 +157,7 @@ impl Replica {
             flushing: 0,
             log_bytes: 0,
             archived: 0,
+            held_for_move: None,
             witness: None,
             election: election::Election::default(),
             leadership: None,
@@ -520,6 +523,7 @@ impl Replica {
         let needed = self.retained_from(spare_bytes, out).unwrap_or(u64::MAX);
         let is_held = self.log_bytes < held_bytes_max && !self.partition.is_directory();
         let needed = if is_held { needed.min(self.archived) } else { needed };
+        let needed = self.needed_by_move(spare_bytes).map_or(needed, |it| it.min(needed));
         let index = needed.min(self.flushing).min(self.record().digested);
         if index > start {
             assert!(
@@ -536,6 +540,13 @@ impl Replica {
             out.log.push(self.partition, [tail.record.write(self.partition), truncate]);
         }
         self.record().truncated.index == self.state.applied.index
+    }
+
+    /// A move that finds its entries gone begins again.
+    fn needed_by_move(&self, spare_bytes: u64) -> Option<u64> {
+        let (held_for, after) = self.held_for_move?;
+        let fits = self.log_bytes < spare_bytes / crate::host::SPARE_BYTES_PER_HELD_BYTE;
+        (fits && self.state.shadowing?.is_same_move(held_for)).then_some(after)
     }
 
     /// The earliest index after which some follower needs the log, and is worth keeping it for.
@@ -603,7 +614,7 @@ impl Replica {
     }
 
     pub fn is_evictable(&self) -> bool {
-        !self.has_jobs() && !self.owes()
+        !self.has_jobs() && !self.owes() && self.state.shadowing.is_none()
     }
 
     /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).

@@ -75,6 +75,7 @@ impl Applier<'_> {
             }
             Command::Checksum(_) | Command::Remark(_) => {}
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
+            Command::Fill(fill) => self.fill(&fill),
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();
@@ -139,7 +140,7 @@ impl Applier<'_> {
         if was_adopted || holds_rows {
             prefix.erase(self.batch);
         }
-        if let Some(shadowing) = self.state.shadowing.filter(|_| index.is_shadow() && holds_rows) {
+        if let Some(shadowing) = self.state.noting().filter(|_| index.is_shadow() && holds_rows) {
             self.rows().pages(shadowing.run, index.live()).erase(self.batch); // PAGE-4
         }
     }

@@ -10,7 +10,7 @@ use rookery_runtime::format;
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{Fill, Timestamp};
 
 /// Where it lies in an encoded [`Command::CommitAt`], after the format and the variant.
 const TIMESTAMP_BYTES: std::ops::Range<usize> = 2..10;
@@ -37,6 +37,8 @@ pub enum Command<'a> {
     },
     /// From format 11. It changes nothing, and is for whoever archives the log.
     Remark(&'a serde_bytes::Bytes),
+    /// From format 12. A batch for the shadows of a move.
+    Fill(Fill),
 }
 
 /// What an encoded [`Command::Fold`] starts with.
@@ -79,7 +81,9 @@ impl<'a> Command<'a> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
-            Command::Checksum(_) | Command::Fold { .. } | Command::Remark(_) => &[],
+            Command::Checksum(_) | Command::Fold { .. } | Command::Remark(_) | Command::Fill(_) => {
+                &[]
+            }
         }
     }
 

@@ -66,6 +66,10 @@ impl State {
         !self.staged.is_empty()
     }
 
+    pub fn staged_runs(&self) -> impl Iterator<Item = RunId> {
+        self.staged.keys().copied()
+    }
+
     /// Those that outlast a term.
     pub fn pinned_runs(&self) -> impl Iterator<Item = RunId> {
         self.staged.iter().filter(|(_, is_pinned)| **is_pinned).map(|(&run, _)| run)

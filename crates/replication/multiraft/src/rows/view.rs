@@ -147,18 +147,6 @@ impl View {
         if marks_left > 0 { Ok(()) } else { Err(storage::Error::NotInMemory) }
     }
 
-    /// Shows `visit` each key that an index or its shadow has, with its row and its entry. It blocks.
-    pub fn visit_with_shadow(
-        &self,
-        index: IndexId,
-        range: &KeyRange,
-        mut visit: impl FnMut(&[u8], Option<&[u8]>, Option<&[u8]>) -> ControlFlow<()>,
-    ) -> storage::Result<()> {
-        assert!(self.state.overlay(index).is_none(), "OVERLAY-4: a move reads an unfolded index");
-        let spaces = [index, index.shadow()].map(Space::Committed);
-        self.visit_both(spaces, range, Direction::Forward, Reach::Disk, &mut visit)
-    }
-
     fn visit_both(
         &self,
         [rows, entries]: [Space; 2],
@@ -236,13 +224,14 @@ impl View {
         Ok(listed.chain(stored).min())
     }
 
-    /// The same, of the indexes whose shadows may have rows.
-    pub fn next_shadowed(&self, from: IndexId) -> storage::Result<Option<IndexId>> {
-        let Some(shadowing) = self.state.shadowing else { return Ok(None) };
-        self.first_stored(
-            Prefix::rows(self.partition, self.state.generation).run(shadowing.run),
-            from,
-        )
+    /// The same, of the indexes that a run may have changes of, or else of those whose shadows may have rows.
+    pub fn next_in_run(
+        &self,
+        run: Option<RunId>,
+        from: IndexId,
+    ) -> storage::Result<Option<IndexId>> {
+        let Some(run) = run.or(self.state.shadowing.map(|it| it.run)) else { return Ok(None) };
+        self.first_stored(Prefix::rows(self.partition, self.state.generation).run(run), from)
     }
 
     fn first_stored(&self, indexes: Prefix, from: IndexId) -> storage::Result<Option<IndexId>> {

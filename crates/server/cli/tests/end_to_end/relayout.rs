@@ -27,8 +27,8 @@ const COUNTS: &str = "SELECT (SELECT count(DISTINCT tag) FROM task),
 /// What the home's leader logs, in order.
 const STEPS: [&str; 5] = [
     "a move begins",
-    "a move copies in bulk",
-    "a move ends a round",
+    "a move catches up",
+    "a move compares",
     "a move raises the fence",
     "a move hands over",
 ];
@@ -188,7 +188,7 @@ fn a_bulk_copy_ends_or_slows_its_writers_though_rows_are_appended_at_full_speed(
         eventually("the copy's end", || {
             let is_late = began.elapsed() >= Duration::from_secs(20);
             assert!(!is_late, "the copy goes on, and nobody is slowed");
-            (has_logged("a move ends a round") || has_logged("a move slows")).then_some(())
+            (has_logged("a move catches up") || has_logged("a move slows")).then_some(())
         });
     });
 }

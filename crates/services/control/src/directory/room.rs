@@ -117,12 +117,15 @@ impl DirectoryLeader {
 
 impl Room {
     /// `record` has the partitions of both the old scheme and the new, whose ids are `kept`. Each is
-    /// taken to get what it lacks of an even share. Rows leave only after the handover, and so make no room.
+    /// taken to get an even share. Its former rows go only after the handover, and so make no room.
     pub fn admit_split(&self, record: &TenantRecord, kept: &[PartitionId]) -> Result<()> {
         let share_bytes = self.sizes.values().sum::<u64>() / kept.len() as u64;
+        // Only the move can tell. If it is not small and does not fit, it is called off.
+        let may_be_small = self.sizes.keys().copied().eq(BTreeSet::from_iter(kept.iter().copied()));
         let mut arriving = BTreeMap::<NodeId, u64>::new();
         for partition in record.serving().filter(|it| kept.contains(&it.id)) {
-            let bytes = share_bytes.saturating_sub(self.size(partition));
+            let bytes =
+                share_bytes.saturating_sub(if may_be_small { self.size(partition) } else { 0 });
             partition.replicas.iter().for_each(|&it| *arriving.entry(it).or_default() += bytes);
         }
         let needed = |bytes| with_slack(bytes).max(bytes + self.reserve_bytes());

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rookery_cluster::RouteError;
-use rookery_coordinator::Progress;
+use rookery_coordinator::{NEEDS_UPGRADE, Progress};
 use rookery_kv::IndexId;
 use rookery_layout::{PartitionId, Placement, Scheme, Slot, TenantId};
 use rookery_transaction::MovePriority;
@@ -50,6 +50,9 @@ impl DirectoryLeader {
         };
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
+        }
+        if !self.directory.coordinator.can_move_rows() {
+            return rows.conclude(Err(Error::Refused(NEEDS_UPGRADE.into()))).await;
         }
         let count = scheme.partitions.len();
         // No change of layout moves them from there, so a session keeps those that it holds.
@@ -211,6 +214,11 @@ impl DirectoryLeader {
             if is_cancelled {
                 let layout = coordinator.abandon_relayout(record.home().id, order, &hints).await;
                 break layout.map(|it| (it.scheme.partitions.clone(), it.order == order));
+            }
+            // An earlier build has given the order, which starts again after the upgrade.
+            if !coordinator.can_move_rows() {
+                self.cluster().env().sleep(POLL_PAUSE).await;
+                continue;
             }
             if !std::mem::replace(&mut has_spread, true) {
                 // WITHDRAW-2. The mirror that `record` is from may know only an earlier order's partitions.

@@ -92,6 +92,10 @@ pub trait Stack: Send + Sync {
     /// Replaces the replicas on disks that are gone. Succeeds once there are none.
     fn repair<'a>(&'a self, fleet: &'a Fleet, tenant: usize) -> BoxFuture<'a, Option<()>>;
 
+    /// At every node, until it restarts.
+    #[cfg(test)]
+    fn limit_move_batches(&self, rows_max: usize);
+
     /// Ignored while another split is under way.
     fn order_split(&self, tenant: usize, cut: Cut);
 

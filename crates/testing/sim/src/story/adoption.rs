@@ -10,7 +10,7 @@ use rookery_transaction::LocalTransaction;
 
 use super::handovers::leader;
 use super::inside::once;
-use super::moves::await_that;
+use super::moves::{await_that, is_fenced};
 use super::{HOME, reshape, split};
 use crate::fleet::Fleet;
 use crate::scenario::Workload;
@@ -47,8 +47,8 @@ async fn empty_with_a_replay(fleet: &Fleet) {
     transaction.commit(None).await.unwrap();
 }
 
-/// SHADOW-4. Machine 1 still has its run's deletes, so it copies the load that the others adopt. That
-/// comes after the index was compared, and among rows that are noted everywhere.
+/// APPLY-2, SPOOL-2. Machine 1 still has its run's deletes, so it copies the load that the others adopt. That
+/// was staged before the cut, and is published after the index was compared.
 #[test]
 fn a_move_misses_no_key_of_a_run_that_only_the_next_leader_adopted() {
     once((Workload::Kv, 0), async |fleet| {
@@ -56,7 +56,6 @@ fn a_move_misses_no_key_of_a_run_that_only_the_next_leader_adopted() {
         reshape(&fleet, HOME, &[1, 0, 2]).await;
         assert_eq!(fleet.verify(HOME).await, []);
         let home = leader(&fleet, 0).await;
-        let open_round = || home.state().shadowing.map_or(0, |it| it.open_round);
         let (mut load, running) = home.anchor(None).await.unwrap();
         for key in 0..LOADED_ROWS {
             if key == LOADED_ROWS * 3 / 4 {
@@ -67,12 +66,12 @@ fn a_move_misses_no_key_of_a_run_that_only_the_next_leader_adopted() {
             load.insert(INDEX, &key, cells::single(b"loaded")).await.unwrap();
         }
         let failing = async {
-            await_that(&fleet, || open_round() > 3).await;
+            await_that(&fleet, || is_fenced(&home)).await;
+            await_that(&fleet, || !is_fenced(&home)).await;
             load.commit(None).await.unwrap();
             drop(running);
-            let loaded_in = open_round();
             await_that(&fleet, || home.state().sizes.contains_key(&INDEX.shadow())).await;
-            assert_eq!(open_round(), loaded_in + 1, "the round of the load has ended");
+            assert!(home.layout().is_whole(), "the move has ended");
             fleet.crash(1);
             fleet.outside.sleep(SETTLING).await;
             fleet.start(1);

@@ -137,7 +137,7 @@ fn a_routine_pass_goes_on_under_the_next_leader_but_only_while_its_tenant_is_use
     });
 }
 
-/// MOVE-10. Once they have been copied, large rows change at their source without a note. Some of them move.
+/// MOVE-10. Once they have been pinned, large rows change at their source without an entry. Some of them move.
 #[test]
 fn a_move_whose_copy_differs_is_called_off() {
     once((Workload::Sql, 0), async |fleet| {
@@ -145,7 +145,7 @@ fn a_move_whose_copy_differs_is_called_off() {
         fleet.outside.sleep(SETTLING).await;
         fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
         let tampering = async {
-            while home.state().shadowing.is_none_or(|it| it.closed_round() == 0) {
+            while home.state().shadowing.is_none_or(|it| it.open_round == 0) {
                 fleet.outside.sleep(Duration::from_micros(100)).await;
             }
             let holders = home.voters().into_iter().map(Fleet::machine_named_in);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction};
-use rookery_transaction::{GlobalTxnId, Leader};
+use rookery_transaction::{Difference, GlobalTxnId, Leader};
 
 use super::differences::alerts;
 use super::inside::once;
@@ -126,7 +126,7 @@ fn an_insert_that_was_taken_for_fresh_replaces_no_row() {
     });
 }
 
-/// CATCH-UP-2. An earlier build could leave a table so.
+/// COMPARE-1. An earlier build could leave a table so.
 #[test]
 fn a_move_does_not_keep_one_of_two_rows_with_one_key() {
     once((Workload::Sql, 0), async |fleet| {
@@ -138,12 +138,11 @@ fn a_move_does_not_keep_one_of_two_rows_with_one_key() {
         let merging = split(&fleet, Cut::by_row(vec![0])).shared();
         let merged = fleet.outside.timeout(Duration::from_secs(10), merging.clone()).await;
         assert!(merged.is_err(), "one of the rows is gone");
-        for machine in fleet.machines() {
-            assert_eq!(alerts(&fleet, machine).await, [], "only the comparison has saved the row");
-        }
+        assert!(matches!(alerts(&fleet, 0).await[..], [Difference::Copy { .. }]));
         assert_eq!(session.query(SAVED, false).await.unwrap().len(), 2);
         saved.take(&fleet.leader_of(other).unwrap().1).await;
         merging.await;
+        assert_eq!(fleet.verify(fleet.stack.partitions(0)[0]).await, []);
         assert_eq!(session.query(SAVED, false).await.unwrap().len(), 1);
         session.run_script(CLEAR).await.unwrap();
     });
@@ -165,10 +164,10 @@ fn a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_chang
     });
 }
 
-/// BULK-2. The target takes no batch for a while, so all that are on their way wait there.
+/// OVERFLOW-5. One target takes no batch for a while, so the others get only what is on its way already.
 #[test]
-fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
-    const ROW_BYTES: i64 = 4 << 20;
+fn a_builder_reads_large_rows_no_faster_than_its_slowest_target_takes_them() {
+    const ROW_BYTES: u64 = 4 << 20;
     once((Workload::Sql, 0), async |fleet| {
         let mut session = connect(&fleet, 3, "SELECT").await;
         for table in 0..4 {
@@ -179,27 +178,27 @@ fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
             session.run_script(&fill).await.unwrap();
         }
         let home = leader(&fleet, 0).await;
-        let large_rows = |leader: &Leader| {
-            let shadows = leader.state().sizes.clone().into_iter().filter(|it| it.0.is_shadow());
-            let rows = shadows.map(|(_, size)| size.bytes.abs() / ROW_BYTES);
-            Vec::from_iter(rows.filter(|&rows| rows > 0))
+        let pieces = |leader: &Leader| {
+            let sizes = leader.state().sizes.clone().into_iter();
+            sizes
+                .filter(|it| it.0.is_shadow() && it.0.is_overflow())
+                .map(|it| it.1.rows)
+                .sum::<i64>()
         };
         let watching = async {
-            while large_rows(&home).is_empty() {
+            while pieces(&home) == 0 {
                 fleet.outside.sleep(Duration::from_micros(100)).await;
             }
             let leaders = fleet.machines().flat_map(|it| fleet.node(it).unwrap().cluster.leaders());
             let mut others = leaders.filter(|it| it.partition() != home.partition());
             let target = others.find(|it| it.state().shadowing.is_some()).unwrap();
-            while large_rows(&target).len() < 4 {
-                fleet.outside.sleep(Duration::from_micros(100)).await;
-            }
-            let mut obstacle = target.begin(None).unwrap();
-            obstacle.enter_move().await.unwrap();
-            fleet.outside.sleep(Duration::from_secs(2)).await;
-            assert_eq!(target.waits(Duration::ZERO).len(), 1);
-            let [marked, arrived] = [&home, &target].map(|it| large_rows(it).iter().sum::<i64>());
-            assert_eq!(marked, arrived + 1);
+            let lull = target.drain();
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+            let held_up = [&home, &target].map(|it| pieces(it));
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+            assert_eq!([&home, &target].map(|it| pieces(it)), held_up);
+            assert!(held_up[0] < 4 * 12 * 32 / 4, "half of its share was read meanwhile");
+            drop(lull);
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), watching).await;
         session.run_script("DROP TABLE t0, t1, t2, t3").await.unwrap();

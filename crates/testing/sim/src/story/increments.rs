@@ -6,17 +6,16 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use rookery_checker::Failure;
-use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Transaction, cells};
-use rookery_layout::{Destination, PartitionId, Placement, Scheme, Slot, Transition};
+use rookery_kv::{IndexId, Transaction, cells};
 use rookery_runtime::format;
 use rookery_storage::Store;
-use rookery_transaction::{CopyBatch, CopyStream, Leader, ShadowStep, Shadowing, mark};
+use rookery_transaction::{Leader, ShadowStep, Shadowing};
 
 use super::handovers::leader;
 use super::inside::once;
-use super::moves::await_that;
+use super::moves::{await_that, is_fenced};
 use super::unlocked::connect;
-use super::{HOME, schedules, split};
+use super::{schedules, split};
 use crate::fleet::Fleet;
 use crate::scenario::Workload;
 use crate::stack::{Cut, Place};
@@ -41,15 +40,10 @@ fn fill(items: Range<u32>, family: &str, notes_each: u32) -> String {
     )
 }
 
-async fn take_step(
-    leader: &std::sync::Arc<Leader>,
-    step: ShadowStep,
-    transition: Option<&Transition>,
-) {
+async fn take_step(leader: &std::sync::Arc<Leader>, step: ShadowStep) {
     let mut transaction = leader.begin(None).unwrap();
     transaction.enter_move().await.unwrap();
     transaction.set_shadow_step(&step);
-    transition.inspect(|it| transaction.set_transition(it));
     transaction.commit(None).await.unwrap();
 }
 
@@ -76,7 +70,7 @@ fn moving_a_small_family_writes_little_beside_large_ones() {
     });
 }
 
-/// OVERLAY-2, OVERLAY-4. Its rows are changed before they have been folded in.
+/// Its rows are changed right after the handover.
 #[test]
 fn a_family_that_returns_brings_no_deleted_row_back() {
     const CHANGE: &str = "DELETE FROM notes WHERE item = 100 AND id % 2 = 0;
@@ -86,9 +80,9 @@ fn a_family_that_returns_brings_no_deleted_row_back() {
         split(&fleet, by_family([0, 1, 1, 1])).await;
         let home = leader(&fleet, 0).await;
         let changing = async {
-            await_that(&fleet, || home.state().is_folding()).await;
+            let version = home.layout().version;
+            await_that(&fleet, || home.layout().version > version).await;
             session.run_script(CHANGE).await.unwrap();
-            assert!(home.state().is_folding(), "the change came too late");
         };
         join(split(&fleet, by_family([1, 0, 1, 1])), changing).await;
         split(&fleet, by_family([0, 1, 1, 1])).await;
@@ -99,7 +93,7 @@ fn a_family_that_returns_brings_no_deleted_row_back() {
     });
 }
 
-/// CATCH-UP-1, NOTES-1, SHADOW-5. With their foreign key gone, notes outlast their items, which come back in
+/// PLACE-2. With their foreign key gone, notes outlast their items, which come back in
 /// other families. The notes themselves are never written.
 #[test]
 fn children_end_up_with_parents_that_come_and_go_during_a_move() {
@@ -148,24 +142,27 @@ fn children_end_up_with_parents_that_come_and_go_during_a_move() {
     }
 }
 
-/// SHADOW-5. The notes have been copied after their item. It is deleted, and some rounds later is made anew
+/// PLACE-1. The notes have been copied after their item. It is deleted, and some rounds later is made anew
 /// in a family that stays. Meanwhile an open write keeps the move from ending.
 #[test]
-fn a_parent_that_is_made_anew_and_stays_fetches_its_children_back() {
+fn a_parent_that_is_made_anew_in_another_family_is_with_its_children() {
     let add =
         |id| format!("INSERT INTO items (id, birth, twin, family) VALUES ({id}, -{id}, {id}, 0)");
     once((Workload::Sql, 0), async move |fleet| {
         let mut session = connect(&fleet, 3, &fill(100..101, "1", 60)).await;
         let (mut writer, home) = (connect(&fleet, 3, "SELECT").await, leader(&fleet, 0).await);
-        let round = || home.state().shadowing.map_or(0, |it| it.open_round);
+        super::moves::slow_moves(&fleet);
+        let next_fence = async || {
+            await_that(&fleet, || !is_fenced(&home)).await;
+            await_that(&fleet, || is_fenced(&home)).await;
+        };
         let meddling = async {
-            await_that(&fleet, || round() > 0).await;
+            await_that(&fleet, || home.state().shadowing.is_some()).await;
             session.run_script(UNLINK).await.unwrap();
             writer.run_script(&format!("BEGIN; {}", add(101))).await.unwrap();
-            await_that(&fleet, || round() > 1).await;
+            next_fence().await;
             session.run_script("DELETE FROM items WHERE id = 100").await.unwrap();
-            let deleted_in = round();
-            await_that(&fleet, || round() > deleted_in + 1).await;
+            next_fence().await;
             writer.run_script(&format!("{}; COMMIT", add(100))).await.unwrap();
         };
         join(split(&fleet, by_family([0, 1, 1, 1])), meddling).await;
@@ -174,86 +171,38 @@ fn a_parent_that_is_made_anew_and_stays_fetches_its_children_back() {
     });
 }
 
-/// COPY-3. The first attempt has sent one row elsewhere than the second would, and has kept one.
+/// OVERLAY-1, OVERLAY-4. An earlier build has handed over, and has left the rows that arrived in an overlay.
 #[test]
-fn a_source_keeps_to_what_its_first_attempt_decided() {
-    let [wanted, decided] = [98, 99].map(PartitionId);
-    once((Workload::Kv, 0), async move |fleet| {
-        let (home, shadowing, row) =
-            (leader(&fleet, 0).await, Shadowing::new(1), cells::single(b"row"));
-        let mut transaction = home.begin(None).unwrap();
-        for key in 0..3 {
-            transaction.insert(INDEX, &[key], row.clone()).await.unwrap();
-        }
-        transaction.commit(None).await.unwrap();
-        let placements = [(INDEX, Placement::Whole(Slot(1)))].into();
-        let to = Scheme { placements, ..Scheme::hashed(vec![HOME, wanted]) };
-        take_step(
-            &home,
-            ShadowStep::Begin(shadowing),
-            Some(&Transition::new(Scheme::hashed(vec![HOME]), to)),
-        )
-        .await;
-        let stream = CopyStream { shadowing, index: INDEX, source: HOME };
-        for outcome in [Ok(()), Err(kv::Error::Interrupted)] {
-            let (range, mut rows) =
-                (KeyRange { start: Vec::new(), end: Some(vec![2]) }, PackedRows::default());
-            rows.push(&[0], &mark(Some(&row), decided));
-            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
-            assert_eq!(home.mark_for_copy(batch, &[]).await, outcome);
-        }
-        let (cursor, mut all) = (home.copy_cursor(stream).await.unwrap(), KeyRange::ALL);
-        let read = home.read_for_copy(stream, &mut all, cursor, (9, 1 << 20)).await.unwrap();
-        assert_eq!(read.destinations, [decided, wanted].map(Destination::Partition));
-        take_step(&home, ShadowStep::Abandon, None).await;
-        let mut transaction = home.begin(None).unwrap();
-        transaction.discard(INDEX);
-        transaction.commit(None).await.unwrap();
-    });
-}
-
-/// PAGE-2, PAGE-4. The first row's mark is discarded with its shadow. The second row leaves, and is made anew.
-#[test]
-fn a_mark_in_a_page_hides_only_the_row_that_it_was_made_for() {
-    let other = PartitionId(99);
-    once((Workload::Kv, 0), async move |fleet| {
-        let (home, shadowing, row) =
-            (leader(&fleet, 0).await, Shadowing::new(1), cells::single(b"row"));
-        let insert = async |key: u8| {
-            let mut transaction = home.begin(None).unwrap();
-            transaction.insert(INDEX, &[key], row.clone()).await.unwrap();
-            transaction.commit(None).await.unwrap();
-        };
-        let discard = async |index| {
-            let mut transaction = home.begin(None).unwrap();
-            transaction.discard(index);
-            transaction.commit(None).await.unwrap();
-        };
-        let keys = [0, 1].map(|key| (INDEX, vec![key].into()));
-        let present = async || home.begin(None).unwrap().has_rows(&keys).await.unwrap();
-        let send_away = async |start: Vec<u8>, key: u8| {
-            let (stream, mut rows) =
-                (CopyStream { shadowing, index: INDEX, source: HOME }, PackedRows::default());
-            rows.push(&[key], &mark(Some(&row), other));
-            let range = KeyRange { start: start.clone(), end: Some(vec![key + 1]) };
-            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
-            home.mark_for_copy(batch, &start).await.unwrap();
-        };
-        join(insert(0), insert(1)).await;
-        take_step(&home, ShadowStep::Begin(shadowing), None).await;
-        send_away(Vec::new(), 0).await;
-        discard(INDEX.shadow()).await;
-        send_away(vec![1], 1).await;
-        let (gained, lost) = Default::default();
-        take_step(&home, ShadowStep::HandOver { gained, lost, overlaid: vec![INDEX] }, None).await;
-        assert_eq!(present().await, [true, false]);
-        insert(1).await;
-        assert!(home.state().is_folding(), "the row came too late");
-        assert_eq!(present().await, [true, true]);
-        home.fold((9, 1 << 20)).await.unwrap();
-        assert_eq!((home.state().is_folding(), present().await), (false, vec![true, true]));
-        discard(INDEX).await;
-    });
+fn what_an_earlier_build_has_yet_to_fold_is_folded_or_moved() {
+    for moves in [false, true] {
+        once((Workload::Kv, 0), async move |fleet| {
+            let (home, row) = (leader(&fleet, 0).await, cells::single(b"row"));
+            let insert = async |index, keys: Range<u8>| {
+                let mut transaction = home.begin(None).unwrap();
+                for key in keys {
+                    transaction.insert(index, &[key], row.clone()).await.unwrap();
+                }
+                transaction.commit(None).await.unwrap();
+            };
+            insert(INDEX, 0..100).await;
+            let earlier = format::decode(&format::encode(&(3_u64 << 62 | 1, 1_u32))).unwrap();
+            take_step(&home, ShadowStep::Begin(earlier)).await;
+            insert(INDEX.shadow(), 100..250).await;
+            let (gained, lost) = Default::default();
+            take_step(&home, ShadowStep::HandOver { gained, lost, overlaid: vec![INDEX] }).await;
+            assert!(home.state().is_folding());
+            let cut = Cut::by_row(if moves { vec![0, 1] } else { vec![0] });
+            split(&fleet, cut).await;
+            await_that(&fleet, || !home.state().is_folding()).await;
+            let counts = fleet.insist("count", || crate::remains::count(&fleet, 0)).await;
+            assert_eq!(counts[&INDEX], 250);
+            for partition in [0, 1] {
+                let mut transaction = leader(&fleet, partition).await.begin(None).unwrap();
+                transaction.discard(INDEX);
+                transaction.commit(None).await.unwrap();
+            }
+        });
+    }
 }
 
 /// SHADOW-6, MOVE-11. Its record says that the very order is under way, with nothing left to copy.
@@ -263,7 +212,7 @@ fn a_move_that_an_earlier_build_began_starts_again() {
         let earlier: Shadowing =
             format::decode(&format::encode(&(1_u64 << 63 | 1, 5_u32))).unwrap();
         for partition in [0, 1] {
-            take_step(&leader(&fleet, partition).await, ShadowStep::Begin(earlier), None).await;
+            take_step(&leader(&fleet, partition).await, ShadowStep::Begin(earlier)).await;
         }
         let (home, partitions) = (leader(&fleet, 0).await, fleet.stack.partitions(0));
         let mut transaction = home.begin(None).unwrap();

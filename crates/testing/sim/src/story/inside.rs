@@ -7,12 +7,10 @@ use rookery_backend::resolve_layout;
 use rookery_checker::{Counter, Step};
 use rookery_cluster::Shape;
 use rookery_cluster::Zones;
-use rookery_kv::{
-    Access, Error, IndexId, KeyRange, PackedRows, Transaction, TransactionStatus, Wait, cells,
-};
+use rookery_kv::{Access, Error, IndexId, Transaction, TransactionStatus, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{
-    CommitRecord, CommitToken, CopyBatch, CopyStream, Counters, Leader, MovePriority, ReadyCommit,
+    CommitRecord, CommitToken, Counters, Fill, FillPart, Leader, MovePriority, ReadyCommit,
     ShadowStep, Shadowing, Tally,
 };
 
@@ -337,9 +335,9 @@ fn a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member() {
     });
 }
 
-/// COPY-1, COPY-2. After a failure a source may cut its batches elsewhere, and old ones may yet arrive.
+/// FILL-1. After a failure a builder sends a batch again, and old ones may yet arrive.
 #[test]
-fn a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round() {
+fn a_target_takes_each_batch_once_in_turn_and_only_in_its_move() {
     on_stage(async |fleet| {
         let (leader, index, shadowing) = (leader(&fleet).await, IndexId(99), Shadowing::new(1));
         let step = async |step| {
@@ -348,23 +346,21 @@ fn a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round() {
             transaction.set_shadow_step(&step);
             transaction.commit(None).await.unwrap();
         };
-        let send = async |keys: std::ops::Range<u8>| {
-            let start = if keys.start == 0 { Vec::new() } else { vec![keys.start] };
-            let (range, mut rows) =
-                (KeyRange { start, end: Some(vec![keys.end]) }, PackedRows::default());
-            keys.for_each(|key| rows.push(&[key], &cells::single(b"row")));
-            let stream = CopyStream { shadowing, index, source: HOME };
-            let batch = CopyBatch { stream, range, rows, may_repeat_keys: false };
-            let taken = leader.accept_copy(batch, |_| async { Ok(Vec::new()) }).await;
-            (taken.is_ok(), leader.state().sizes[&index.shadow()].rows)
+        let send = async |at: Shadowing, key: u8| {
+            let mut part = FillPart::new(index);
+            part.changes.push(&[key], rookery_transaction::Change::Put(&cells::single(b"row")));
+            part.growth.rows = 1;
+            let taken = leader.fill(Fill { at, parts: vec![part] }, true).await;
+            (taken.is_ok(), leader.state().sizes.get(&index.shadow()).map_or(0, |it| it.rows))
         };
+        let second = shadowing.next();
         step(ShadowStep::Begin(shadowing)).await;
-        assert_eq!(send(0..3).await, (true, 3));
-        assert_eq!(send(1..5).await, (true, 5));
-        assert_eq!(send(0..2).await, (true, 5));
-        assert_eq!(send(6..8).await, (false, 5));
-        step(ShadowStep::NextRound).await;
-        assert_eq!(send(0..8).await, (false, 5));
+        assert_eq!(send(shadowing, 0).await, (true, 1));
+        assert_eq!(futures::join!(send(second, 1), send(second, 1)), ((true, 2), (true, 2)));
+        assert_eq!(send(shadowing, 0).await, (true, 2));
+        assert_eq!(send(second.next().next(), 3).await, (false, 2));
+        step(ShadowStep::Begin(Shadowing::new(2))).await;
+        assert_eq!(send(shadowing, 0).await, (false, 0));
         step(ShadowStep::Abandon).await;
     });
 }

@@ -30,6 +30,21 @@ pub(super) async fn await_that(fleet: &Fleet, is_so: impl Fn() -> bool) {
     }
 }
 
+pub(super) fn is_fenced(home: &Arc<Leader>) -> bool {
+    home.anchor(None).now_or_never().is_none()
+}
+
+/// The size of its largest shadow.
+pub(super) fn filled(leader: &Leader) -> kv::IndexSize {
+    let shadows = leader.state().sizes.clone().into_iter().filter(|it| it.0.is_shadow());
+    shadows.map(|it| it.1).max_by_key(|it| it.bytes).unwrap_or_default()
+}
+
+/// Has every node's moves take two rows at a time.
+pub(super) fn slow_moves(fleet: &Fleet) {
+    fleet.stack.limit_move_batches(2);
+}
+
 /// Splits the tenant and merges it again, while a client repeats each script and another only reads.
 /// Returns how many of the scripts have committed.
 async fn split_and_merge_under(fleet: &Arc<Fleet>, scripts: &[String]) -> usize {
@@ -77,53 +92,56 @@ fn a_move_ends_though_its_tenant_writes_faster_than_it_catches_up() {
     });
 }
 
-/// MOVE-8. Every key is new, so a round that is left to end leaves a longer one.
+/// MOVE-8. Every key is new, and each batch has far to go, so a round that is left to end leaves a longer one.
 #[test]
 fn a_move_slows_writers_within_the_round_in_which_they_outrun_it() {
-    const LOAD: &str = "INSERT INTO events SELECT FROM generate_series(1, 6000)";
-    const APPEND: &str = "INSERT INTO events SELECT FROM generate_series(1, 200)";
+    const LOAD: &str = "INSERT INTO events SELECT FROM generate_series(1, 40000)";
+    const APPEND: &str = "INSERT INTO events SELECT FROM generate_series(1, 2000)";
     once((Workload::Sql, 0), async |fleet| {
-        let mut session = connect(&fleet, 3, "CREATE TABLE events (id serial PRIMARY KEY)").await;
+        let mut session = connect(&fleet, 0, "CREATE TABLE events (id serial PRIMARY KEY)").await;
         let home = leader(&fleet, 0).await;
-        let open_round = || home.state().shadowing.map(|it| it.open_round);
+        slow_moves(&fleet);
         session.run_script(&format!("BEGIN; {LOAD}")).await.unwrap();
         let appending = async {
-            await_that(&fleet, || open_round().is_some()).await;
+            await_that(&fleet, || is_fenced(&home)).await;
+            await_that(&fleet, || !is_fenced(&home)).await;
             session.run_script("COMMIT").await.unwrap();
-            let loaded_in = open_round().unwrap();
+            fleet.wires.set_round_trip(Some(40 * INSTANT));
             while !home.is_throttled() {
-                assert!(open_round().unwrap() <= loaded_in + 1, "the round of the load has ended");
+                assert!(filled(&home).rows < 20_000, "the round of the load has ended");
                 session.run_script(APPEND).await.unwrap();
-                fleet.outside.sleep(20 * INSTANT).await;
+                fleet.outside.sleep(200 * INSTANT).await;
             }
+            fleet.wires.set_round_trip(None);
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
         session.run_script("DROP TABLE events").await.unwrap();
     });
 }
 
-/// Splits a table of 200 rows and any `outliers`. From early in its bulk copy until `is_enough`, a client
+/// Splits a table of 200 rows and any `outliers`. From early in its copy until that has ended, a client
 /// inserts the next keys much faster than they are copied.
-async fn split_while_appending(
-    fleet: &Arc<Fleet>,
-    outliers: u64,
-    is_enough: impl Fn(&Leader) -> bool,
-) {
+async fn split_while_appending(fleet: &Arc<Fleet>, outliers: u64) {
     let append = |first: u64, rows: u64| {
         format!("INSERT INTO events SELECT generate_series({first}, {})", first + rows - 1)
     };
     let create = "CREATE TABLE events (id int PRIMARY KEY)";
     let fill = format!("{create}; {}; {}", append(0, 200), append(1 << 30, outliers));
     let (mut session, home) = (connect(fleet, 3, &fill).await, leader(fleet, 0).await);
+    slow_moves(fleet);
     let appending = async {
-        let is_copying = || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows < -10);
-        await_that(fleet, is_copying).await;
+        let events = *home.state().sizes.iter().find(|it| it.1.rows >= 200).unwrap().0;
+        let copied = || home.state().sizes.get(&events.shadow()).map_or(0, |it| it.rows);
+        await_that(fleet, || copied() > 10).await;
         let mut rows = 200;
-        while !is_enough(&home) {
+        // The home is to have about half of them.
+        while copied() < 130 && home.layout().is_whole() {
             assert!(rows < 20_000, "the copy keeps following them");
+            assert!(!home.is_throttled(), "their writer is slowed for the copy's sake");
             session.run_script(&append(rows, 20)).await.unwrap();
             rows += 20;
         }
+        assert!(rows > 400, "they were not inserted faster than they are copied");
         rows
     };
     let ((), rows) = join(split(fleet, Cut::by_row(vec![0, 1])), appending).await;
@@ -133,35 +151,18 @@ async fn split_while_appending(
     session.run_script("DROP TABLE events").await.unwrap();
 }
 
-fn is_in_first_round(home: &Leader) -> bool {
-    home.state().shadowing.is_some_and(|it| it.closed_round() == 0)
-}
-
-/// BULK-3.
 #[test]
 fn a_bulk_copy_leaves_rows_that_are_appended_to_the_next_round() {
-    once((Workload::Sql, 0), async |fleet| {
-        let has_ended = |home: &Leader| {
-            assert!(!home.is_throttled(), "it follows them until their writer is slowed");
-            !is_in_first_round(home)
-        };
-        split_while_appending(&fleet, 0, has_ended).await;
-    });
+    once((Workload::Sql, 0), async |fleet| split_while_appending(&fleet, 0).await);
 }
 
-/// MOVE-8. The new keys are not the last, as in an index that starts with a customer or a status.
+/// The new keys are not the last, as in an index that starts with a customer or a status.
 #[test]
-fn a_bulk_copy_slows_writers_that_insert_just_ahead_of_it() {
-    once((Workload::Sql, 0), async |fleet| {
-        let is_slowed = |home: &Leader| {
-            assert!(is_in_first_round(home), "they did not keep ahead");
-            home.is_throttled()
-        };
-        split_while_appending(&fleet, 1, is_slowed).await;
-    });
+fn a_bulk_copy_does_not_follow_writers_that_insert_just_ahead_of_it() {
+    once((Workload::Sql, 0), async |fleet| split_while_appending(&fleet, 1).await);
 }
 
-/// MOVE-8. The new rows outnumber those that are copied, but keep no copy from ending.
+/// MOVE-8. The new rows outnumber those that are copied, but keep no move from ending.
 #[test]
 fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
     const DOCS: &str = "CREATE TABLE docs (id serial PRIMARY KEY, doc text);
@@ -169,12 +170,11 @@ fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
     const APPEND: &str = "BEGIN; INSERT INTO docs (doc) SELECT '' FROM generate_series(1, 40)";
     once((Workload::Sql, 0), async |fleet| {
         let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        slow_moves(&fleet);
         let appending = async {
-            let is_copying =
-                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes < -200_000);
-            await_that(&fleet, is_copying).await;
+            await_that(&fleet, || filled(&home).bytes > 200_000).await;
             let began = fleet.outside.now();
-            while is_in_first_round(&home) {
+            while home.layout().is_whole() {
                 assert!(!home.is_throttled(), "it is slowed for nothing");
                 session.run_script(APPEND).await.unwrap();
                 // This leaves no room under the limit, which keeps the copy slow.
@@ -185,41 +185,6 @@ fn a_bulk_copy_of_wide_rows_slows_nobody_who_appends_small_ones() {
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), appending).await;
         session.run_script("DROP TABLE docs").await.unwrap();
-    });
-}
-
-/// MOVE-8. An index is reloaded in every round, so that no handover is even tried.
-#[test]
-fn a_bulk_copy_that_is_no_smaller_than_the_last_is_a_stall() {
-    const INDEX: IndexId = IndexId(99);
-    once((Workload::Kv, 0), async |fleet| {
-        let home = leader(&fleet, 0).await;
-        let reload = async |keys: u8| {
-            let [mut emptying, mut filling] = [(); 2].map(|()| home.begin(None).unwrap());
-            emptying.discard(INDEX);
-            emptying.commit(None).await.unwrap();
-            for key in 0..keys {
-                filling.insert(INDEX, &[key], cells::single(b"row")).await.unwrap();
-            }
-            filling.commit(None).await.unwrap();
-        };
-        let reloading = async {
-            await_that(&fleet, || home.state().shadowing.is_some()).await;
-            let mut reloaded_in = 0;
-            while !home.is_throttled() {
-                // This lock comes between any two transactions of the move.
-                let mut pause = home.begin(None).unwrap();
-                let round = pause.enter_move().await.unwrap().unwrap().open_round;
-                assert!(round < 10, "round follows round, and nobody is slowed");
-                if std::mem::replace(&mut reloaded_in, round) != round {
-                    reload(3).await;
-                }
-                drop(pause);
-                fleet.outside.sleep(INSTANT).await;
-            }
-            reload(0).await;
-        };
-        join(split(&fleet, Cut::by_row(vec![0, 1])), reloading).await;
     });
 }
 
@@ -273,9 +238,7 @@ fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
         let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
         session.run_script("BEGIN; UPDATE docs SET doc = 'x'").await.unwrap();
         let shrinking = async {
-            let has_copy =
-                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.bytes < -1_000_000);
-            await_that(&fleet, has_copy).await;
+            await_that(&fleet, || filled(&home).bytes > 1_000_000).await;
             session.run_script("COMMIT").await.unwrap();
         };
         join(split(&fleet, Cut::by_row(vec![0, 1])), shrinking).await;
@@ -324,12 +287,12 @@ fn a_move_ends_though_tables_are_reloaded_again_and_again() {
     });
 }
 
-/// CATCH-UP-3. The parent changes partitions under the fence.
+/// PLACE-1. The parent changes families under the fence.
 #[test]
-fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
+fn a_handover_does_not_carry_a_large_family() {
     const NOTES: i64 = 6000;
     once((Workload::Sql, 0), async |fleet| {
-        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        fleet.stack.limit_move_batches(usize::MAX);
         let fill = format!(
             "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
             INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
@@ -338,13 +301,11 @@ fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
         session.run_script("BEGIN; UPDATE items SET family = 1 WHERE id = 99").await.unwrap();
         let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![0, 1]) };
         let watching = async {
-            await_that(&fleet, || home.anchor(None).now_or_never().is_none()).await;
+            await_that(&fleet, || is_fenced(&home)).await;
             session.run_script("COMMIT").await.unwrap();
-            let are_marked =
-                || home.state().sizes.iter().any(|it| it.0.is_shadow() && it.1.rows <= -NOTES);
-            assert!(!are_marked());
-            await_that(&fleet, || are_marked() || home.state().shadowing.is_none()).await;
-            assert!(home.state().shadowing.is_some(), "the handover has carried them");
+            let committed_at = fleet.outside.now();
+            await_that(&fleet, || !is_fenced(&home)).await;
+            assert!(fleet.outside.now() - committed_at < 100 * INSTANT, "it has carried them");
         };
         join(split(&fleet, cut), watching).await;
         let listed = session.query("SELECT FROM notes WHERE item = 99", false).await.unwrap();
@@ -353,7 +314,7 @@ fn a_large_family_is_carried_before_the_handover_and_not_in_it() {
     });
 }
 
-/// CATCH-UP-5.
+/// PLACE-1.
 #[test]
 fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
     const NOTES: usize = 6000;
@@ -391,8 +352,7 @@ fn a_move_ends_soon_though_a_large_family_changes_in_every_round() {
     // Enough to make a round long.
     const NOTES: usize = 12_000;
     once((Workload::Sql, 0), async |fleet| {
-        // That machine moves rows in batches of the real size.
-        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        fleet.stack.limit_move_batches(usize::MAX);
         let fill = format!(
             "INSERT INTO items (id, birth, twin, family) VALUES (99, 0, 99, 0);
             INSERT INTO notes (item) SELECT 99 FROM generate_series(1, {NOTES})"
@@ -402,21 +362,20 @@ fn a_move_ends_soon_though_a_large_family_changes_in_every_round() {
         let moving = split(&fleet, cut).shared();
         let changing = async {
             await_that(&fleet, || home.state().shadowing.is_some()).await;
-            let (mut changed_in, mut family) = (0, 0);
-            while home.layout().is_whole() {
-                // This lock comes between any two transactions of the move.
+            let mut family = 0;
+            while !is_fenced(&home) && home.layout().is_whole() {
+                assert!(!home.is_throttled(), "each round carries the family");
+                family = 1 - family;
+                // One that met the handover would carry the family itself.
                 let mut pause = home.begin(None).unwrap();
-                let Some(shadowing) = pause.enter_move().await.unwrap() else { break };
-                let round = shadowing.open_round;
-                assert!(round < 12, "round follows round, and each carries the family");
-                if std::mem::replace(&mut changed_in, round) != round {
-                    family = 1 - family;
-                    let change = format!("UPDATE items SET family = {family} WHERE id = 99");
-                    let changed = fleet.outside.timeout(400 * INSTANT, session.run_script(&change));
-                    changed.await.expect("it was held up").unwrap();
+                if pause.enter_move().await.unwrap().is_none() {
+                    break;
                 }
+                let change = format!("UPDATE items SET family = {family} WHERE id = 99");
+                let changed = fleet.outside.timeout(400 * INSTANT, session.run_script(&change));
+                changed.await.expect("it was held up").unwrap();
                 drop(pause);
-                fleet.outside.sleep(INSTANT).await;
+                fleet.outside.sleep(20 * INSTANT).await;
             }
         };
         join(moving.clone(), changing).await;

@@ -1,19 +1,13 @@
-//! Stories of what a move writes in its shadows: marks in pages, and children beside their parents.
+//! Stories of what a move writes in its shadows.
 
-use std::sync::Arc;
-
-use futures::FutureExt;
 use futures::future::join;
-use rookery_kv::IndexId;
-use rookery_layout::PartitionId;
-use rookery_transaction::{Leader, Presence, mark};
 
 use super::differences::alerts;
 use super::handovers::leader;
 use super::inside::once;
-use super::moves::await_that;
+use super::moves::{await_that, is_fenced};
+use super::split;
 use super::unlocked::connect;
-use super::{reshape, split};
 use crate::scenario::Workload;
 use crate::stack::{Cut, Place};
 
@@ -29,17 +23,13 @@ fn insert_items(ids: &str, family: &str) -> String {
     )
 }
 
-fn is_fenced(home: &Arc<Leader>) -> bool {
-    home.anchor(None).now_or_never().is_none()
-}
-
 /// So few of the notes leave that no batch is worth a commit by itself.
 #[test]
 fn a_few_children_among_many_that_stay_follow_their_parent() {
     const NOTES: &str = "INSERT INTO notes (item)
         SELECT 100 + (place % 7 = 0)::int FROM generate_series(1, 7 * 53) place";
     once((Workload::Sql, 0), async |fleet| {
-        reshape(&fleet, fleet.stack.partitions(0)[0], &[1]).await;
+        fleet.stack.limit_move_batches(7);
         let fill = format!("{}; {NOTES}", insert_items("100, 101", "id - 100"));
         let mut session = connect(&fleet, 3, &fill).await;
         split(&fleet, by_family()).await;
@@ -50,9 +40,9 @@ fn a_few_children_among_many_that_stay_follow_their_parent() {
     });
 }
 
-/// PAGE-4. The table is filled anew after its bulk copy, with rows that stay where the former left.
+/// The table is filled anew after its bulk copy, with rows that stay where the former left.
 #[test]
-fn the_marks_of_a_table_that_is_replaced_end_with_it() {
+fn the_shadows_of_a_table_that_is_replaced_end_with_it() {
     once((Workload::Sql, 0), async |fleet| {
         let mut session = connect(&fleet, 3, &insert_items("100, 101", "id - 100")).await;
         let fill = |item| format!("INSERT INTO notes SELECT generate_series(1001, 1040), {item}");
@@ -71,17 +61,16 @@ fn the_marks_of_a_table_that_is_replaced_end_with_it() {
     });
 }
 
-/// OVERLAY-2, PAGE-3. It has the last of the keys that left, so its mark is yet to be folded.
+/// Its former partition has just erased it.
 #[test]
-fn a_row_that_returns_before_its_mark_is_folded_is_kept() {
+fn a_row_that_returns_right_after_a_handover_is_kept() {
     once((Workload::Sql, 0), async |fleet| {
         let mut session = connect(&fleet, 3, &insert_items("2100, 3100", "1")).await;
         let home = leader(&fleet, 0).await;
         let returning = async {
-            await_that(&fleet, || home.state().is_folding()).await;
+            await_that(&fleet, || !home.layout().is_whole()).await;
             session.run_script("DELETE FROM items WHERE id = 3100").await.unwrap();
             session.run_script(&insert_items("3100, 3100", "0")).await.unwrap();
-            assert!(home.state().is_folding(), "it came too late");
         };
         join(split(&fleet, by_family()), returning).await;
         assert_eq!(session.count("items WHERE id = 3100 AND family = 0").await, Some(1));
@@ -89,9 +78,9 @@ fn a_row_that_returns_before_its_mark_is_folded_is_kept() {
     });
 }
 
-/// CATCH-UP-1, SHADOW-5. The notes are scattered for want of parents, and those then come and stay where they are.
+/// PLACE-2. The notes are scattered for want of parents, and those then come.
 #[test]
-fn a_parent_that_is_inserted_after_the_bulk_copy_gathers_its_children() {
+fn a_parent_that_is_inserted_after_the_bulk_copy_is_with_its_children() {
     const ORPHANS: &str = "ALTER TABLE notes DROP CONSTRAINT notes_item_fkey;
         INSERT INTO notes (item) SELECT 100 + place % 2 FROM generate_series(1, 40) place;
         ALTER TABLE notes ADD FOREIGN KEY (item) REFERENCES items ON DELETE CASCADE NOT VALID";
@@ -117,7 +106,7 @@ fn a_parent_that_is_inserted_after_the_bulk_copy_gathers_its_children() {
     });
 }
 
-/// NOTES-1, CATCH-UP-4. Each source has several batches of notes in each index, and few of the keys move.
+/// SPOOL-2. Each source has several batches of writes to each index, some staged before the cut.
 #[test]
 fn many_writes_to_a_split_tenant_are_caught_up_with_at_all_its_sources() {
     const COUNTERS: &str = "CREATE TABLE counters (id int PRIMARY KEY, count int);
@@ -126,7 +115,7 @@ fn many_writes_to_a_split_tenant_are_caught_up_with_at_all_its_sources() {
     const WRITE: &str = "BEGIN; UPDATE counters SET count = 1;
         INSERT INTO counters SELECT id, 1 FROM generate_series(31, 15000) id";
     once((Workload::Sql, 0), async |fleet| {
-        reshape(&fleet, fleet.stack.partitions(0)[0], &[2]).await;
+        fleet.stack.limit_move_batches(usize::MAX);
         let mut session = connect(&fleet, 3, COUNTERS).await;
         split(&fleet, Cut::by_row(vec![0, 1, 2])).await;
         session.run_script(WRITE).await.unwrap();
@@ -143,19 +132,5 @@ fn many_writes_to_a_split_tenant_are_caught_up_with_at_all_its_sources() {
             assert_eq!(session.count(rows).await, Some(15000));
         }
         session.run_script("DROP TABLE counters").await.unwrap();
-    });
-}
-
-/// ENTRY-4. It was deleted after it had been read. Without a mark its note would be sifted out, and its copy stay.
-#[test]
-fn a_row_that_is_gone_by_the_time_that_it_is_marked_still_gets_its_mark() {
-    const INDEX: IndexId = IndexId(99);
-    once((Workload::Kv, 0), async |fleet| {
-        let mut transaction = leader(&fleet, 0).await.begin(None).unwrap();
-        transaction.enter_move().await.unwrap();
-        let key = |index| [(index, b"key".to_vec().into())];
-        let entry = Some(mark(None, PartitionId(99)).into());
-        transaction.assign(&key(INDEX.shadow()), vec![entry]).await.unwrap();
-        assert_eq!(transaction.presences(&key(INDEX)).await, Ok(vec![Presence::Leaves]));
     });
 }

@@ -1,22 +1,15 @@
-//! Having each partition fold in what a move has handed over to it (OVERLAY-3).
+//! Having each partition fold in what a move of formats 6 to 11 has handed over to it (OVERLAY-3).
 //!
 //! A leader does that by itself whenever it is in use and finds an overlay, so nothing has to be resumed.
-//! The mover only waits for it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use futures::future::try_join_all;
 use rookery_kv as kv;
-use rookery_layout::PartitionId;
 use rookery_transaction::Leader;
 
 use crate::Coordinator;
-use crate::two_phase::participant::Request;
 use crate::two_phase::site::CoordinatorState;
-
-const POLL_PAUSE: Duration = Duration::from_millis(20);
 
 impl Coordinator {
     pub(crate) fn start_folding(self: &Arc<Self>, site: &Arc<CoordinatorState>) {
@@ -30,7 +23,7 @@ impl Coordinator {
     }
 
     async fn fold(&self, leader: &Leader) -> kv::Result<()> {
-        let mut rows_max = self.batch_rows_max.load(Ordering::Relaxed);
+        let mut rows_max = self.batch_rows_max();
         while is_due(leader) {
             let began = self.env.now();
             let cost_bytes = leader.fold((rows_max, self.cluster.pace().burst_bytes())).await?;
@@ -38,22 +31,6 @@ impl Coordinator {
             rows_max = rows_max.saturating_add(1);
         }
         Ok(())
-    }
-
-    /// At the home.
-    pub(crate) async fn await_folding(
-        &self,
-        home: &Leader,
-        partitions: &[PartitionId],
-    ) -> kv::Result<()> {
-        while !home.is_deposed() {
-            let asks = partitions.iter().map(|&it| self.ask::<bool>(it, &Request::IsFolding));
-            if !try_join_all(asks).await?.contains(&true) {
-                return Ok(());
-            }
-            self.env.sleep(POLL_PAUSE).await;
-        }
-        Err(kv::Error::LeaderLost)
     }
 }
 

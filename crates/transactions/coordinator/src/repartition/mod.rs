@@ -1,7 +1,15 @@
 //! Moving a tenant's rows between partitions while it is in use. It starts in `relayout`.
 
-pub mod bulk_copy;
-pub mod catch_up;
-pub mod comparison;
+pub mod builder;
+mod comparison;
+mod copy;
+mod exchange;
+mod first_places;
 pub mod folding;
+pub mod leaders;
+mod placer;
 pub mod relayout;
+mod replay;
+pub mod replicas;
+mod shadows;
+mod spool;

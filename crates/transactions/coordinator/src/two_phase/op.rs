@@ -16,7 +16,7 @@ use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
 use crate::export::{Ask, Inventory};
-use crate::repartition::catch_up;
+use crate::repartition::leaders;
 use crate::route::fresh::{self, Ceilings};
 use crate::route::prefetch::{self, Sighting};
 use crate::route::prefetch_scans::{self, Follow, ScanStart};
@@ -90,7 +90,7 @@ pub(crate) enum Op {
     OpenView,
     ReopenGate,
     KeepView,
-    Move(Box<catch_up::Ask>),
+    Move(Box<leaders::Ask>),
     RaiseFence {
         patience: Duration,
         force: bool,
@@ -144,7 +144,7 @@ pub(crate) enum Answer {
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
     Inventory(Box<Inventory>),
-    Move(Box<catch_up::Reply>),
+    Move(Box<leaders::Reply>),
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),
@@ -431,7 +431,9 @@ impl Op {
             }
             Op::ExportView => Box::pin(at.export_view()).await.map(done),
             Op::ImportView(id) => at.import_view(id).map(Answer::Flag),
-            Op::Move(ask) => Ok(Answer::Move(Box::new(Box::pin(ask.answer(at)).await?))),
+            Op::Move(ask) => {
+                Ok(Answer::Move(Box::new(Box::pin(ask.answer(at, coordinator.me())).await?)))
+            }
             Op::RaiseFence { patience, force } => {
                 at.raise_fence(patience, force).await.map(Answer::Flag)
             }

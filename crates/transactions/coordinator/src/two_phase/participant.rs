@@ -9,18 +9,19 @@ use futures::future::BoxFuture;
 use rookery_budget::Budget;
 use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
-use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::format::Retired;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
-    CopyBatch, CopyStream, Counters, Drawn, Forwarded, GlobalTxnId, IndexKey, Leader, MovePriority,
-    ReadyCommit, Returned, Shadowing, Tally, Timestamp, YieldRequest,
+    Counters, Drawn, Forwarded, GlobalTxnId, Leader, MovePriority, ReadyCommit, Returned,
+    Shadowing, Tally, Timestamp, YieldRequest,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::repartition::comparison;
+use crate::repartition::leaders::{BuilderAsk, NEEDS_UPGRADE};
+use crate::repartition::replicas::PinId;
 use crate::route::fresh::Survey;
 use crate::route::glance;
 use crate::route::key_map::{KeyPlace, MapAsk};
@@ -29,6 +30,9 @@ use crate::sequence::Draw;
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::site::CoordinatorState;
 use crate::{Coordinator, contention};
+
+/// The retired variants of [`Request`] by which a build before format 12 moves rows. Such a move is called off.
+const EARLIER_MOVES: [u32; 7] = [26, 27, 28, 29, 30, 31, 34];
 
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
@@ -58,6 +62,7 @@ pub(crate) enum Request {
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
+    /// From a build before format 12, which is refused.
     Relayout(Scheme, u64, MovePriority),
     RaiseCounters(Counters),
     /// `Revocations`: all that the partition has, with these.
@@ -65,26 +70,23 @@ pub(crate) enum Request {
     Resized(Retired),
     Contention(contention::Ask),
     Abandon(u64),
-    /// To a source of a move: from the home, and from a target.
-    CopyEnd(CopyStream),
-    CopyPieces(Shadowing, Vec<IndexKey>),
-    /// To a source, with its answer to `CopyEnd`. The next three go from there to its targets.
-    Copy(CopyStream, Arc<Transition>, ByteBuf),
-    CopyCursor(CopyStream),
-    ShadowsHave(Shadowing, Vec<IndexKey>),
-    AcceptCopy(CopyBatch),
+    CopyEnd(Retired),
+    CopyPieces(Retired),
+    Copy(Retired),
+    CopyCursor(Retired),
+    ShadowsHave(Retired),
+    AcceptCopy(Retired),
     /// To any partition: its next keys from this one on.
     Neighbours(IndexId, ByteBuf),
     /// From a mover, with the delay for the writers that are anchored here.
     Throttle(Duration),
-    /// From the home to the sources and targets of a move.
-    Compare(comparison::Ask),
+    Compare(Retired),
     /// To any partition: at most so many runs of its rows.
     Sample(IndexId, u32),
     /// Answered with [`TimedWorked`].
     TimedWork(Work),
     PrepareAt(GlobalTxnId, Vec<PartitionId>, Timestamp),
-    /// From the home to the partitions of a move.
+    /// From a home that a build before format 12 leads.
     IsFolding,
     KeyMap(MapAsk),
     /// Several `SequenceDraw`s, with one witness. Each has a result of its own.
@@ -108,6 +110,9 @@ pub(crate) enum Request {
     /// From format 12, to a transaction's anchor: MADE-3 and MADE-5.
     HasLocks(GlobalTxnId),
     Supersede(GlobalTxnId),
+    /// From format 12, like the next. To the home.
+    Rebuild(Scheme, u64, MovePriority),
+    Build(BuilderAsk),
 }
 
 impl Request {
@@ -169,6 +174,9 @@ pub(crate) enum Notice {
     Idle(PartitionId, GlobalTxnId),
     /// To the registrar of these keys. One that is lost costs a search.
     KeyPlaces(PartitionId, Vec<KeyPlace>),
+    /// From format 12: these two are from a move's builder.
+    HoldLog(PartitionId, Shadowing, u64),
+    Release(PinId),
 }
 
 pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
@@ -181,6 +189,9 @@ impl LeaderService for Services {
     fn answer(&self, leader: Arc<Leader>, caller: Caller, encoded: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
             let Ok(request) = format::decode(&encoded) else {
+                if format::decode(&encoded).is_ok_and(|it: u32| EARLIER_MOVES.contains(&it)) {
+                    return reply(Err::<(), _>(kv::Error::TooLarge(NEEDS_UPGRADE.into())));
+                }
                 self.0.cluster.network().sever(caller.node);
                 return Bytes::new();
             };
@@ -201,9 +212,8 @@ impl LeaderService for Services {
                 // These change what the partition's transactions share, in several steps.
                 Request::Inquire(_)
                 | Request::Decide(..)
-                | Request::Relayout(..)
-                | Request::Abandon(_)
-                | Request::AcceptCopy(_) => {
+                | Request::Rebuild(..)
+                | Request::Abandon(_) => {
                     return Box::pin(self.serve(&site, caller, request)).await;
                 }
                 _ => (None, kv::Error::Panicked),
@@ -293,7 +303,11 @@ impl Services {
                 reply(Ok(()))
             }
             Request::CatalogSince(known) => reply(catalog_since(&leader, known).await),
-            Request::Relayout(target, order, insistence) => {
+            Request::Relayout(_, order, _) => {
+                reply(coordinator.refuse_relayout(&leader, order).await)
+            }
+            Request::Build(ask) => Box::pin(ask.answer(coordinator, &site, caller.node)).await,
+            Request::Rebuild(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
@@ -307,42 +321,6 @@ impl Services {
                 reply(leader.await_rows().await.map(|()| leader.state().is_folding()))
             }
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
-            Request::CopyEnd(_)
-            | Request::CopyPieces(..)
-            | Request::Copy(..)
-            | Request::CopyCursor(_)
-            | Request::ShadowsHave(..)
-            | Request::AcceptCopy(_)
-            | Request::Compare(_) => Box::pin(self.serve_copy(&site, caller, request)).await,
-        }
-    }
-
-    async fn serve_copy(
-        &self,
-        site: &Arc<CoordinatorState>,
-        caller: Caller,
-        request: Request,
-    ) -> Bytes {
-        let (coordinator, leader) = (&self.0, &site.leader);
-        match request {
-            // A leader that is handing over needs a lull.
-            Request::AcceptCopy(_) | Request::ShadowsHave(..) | Request::Compare(_)
-                if leader.is_draining() =>
-            {
-                reply(Err::<(), _>(kv::Error::LeaderLost))
-            }
-            Request::CopyEnd(stream) => reply(leader.copy_end(stream).await.map(ByteBuf::from)),
-            Request::CopyPieces(at, keys) => reply(leader.read_pieces_for_copy(at, keys).await),
-            Request::Copy(stream, transition, end) => {
-                reply(Box::pin(coordinator.copy(site, stream, transition, end.into_vec())).await)
-            }
-            Request::Compare(ask) => Box::pin(ask.answer(coordinator, leader)).await,
-            Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
-            Request::ShadowsHave(at, keys) => reply(leader.shadows_have(at, &keys).await),
-            Request::AcceptCopy(batch) => {
-                reply(Box::pin(coordinator.accept_copy(site, batch, caller.node)).await)
-            }
-            _ => unreachable!("it is about a copy"),
         }
     }
 }
@@ -417,6 +395,13 @@ async fn confirm(leader: &Arc<Leader>, asker: NodeId, witness: Option<u64>) -> k
 }
 
 impl Service for Services {
+    fn answer(&self, _: Caller, call: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let Ok(call) = format::decode(&call) else { return Bytes::new() };
+            self.0.answer_node_call(call).await
+        })
+    }
+
     fn receive(&self, from: NodeId, notice: Bytes) {
         match format::decode(&notice) {
             Ok(Notice::GiveWay(owner)) => self.0.nudged(owner),
@@ -439,6 +424,10 @@ impl Service for Services {
                 .sites_of(partition)
                 .iter()
                 .for_each(|it| it.ceilings.maps.note_places(&places)),
+            Ok(Notice::HoldLog(partition, at, after)) => {
+                self.0.cluster.hold_for_move(partition, at, after)
+            }
+            Ok(Notice::Release(pin)) => self.0.pins.release(pin),
             Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
         }
     }

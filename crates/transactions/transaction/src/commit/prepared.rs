@@ -175,7 +175,7 @@ impl LocalTransaction {
         let ranges =
             staged.chain(all.discards.iter().map(|&index| (index, KeyRange::ALL))).collect();
         let commit = all.to_commit(tally);
-        if is_of_a_move {
+        if is_of_a_move && !changes_layout {
             let staged = all.runs.iter().flat_map(|run| run.bounds.keys());
             let mut written = all.memory.keys().chain(staged).chain(&all.discards);
             assert!(!written.any(|it| it.is_content()), "MOVE-4: a move writes the tenant's rows");

@@ -368,7 +368,7 @@ impl Leader {
     }
 }
 
-pub(crate) fn disk_error(error: storage::Error) -> kv::Error {
+pub fn disk_error(error: storage::Error) -> kv::Error {
     match error {
         // The store has raised the alarm, and the node is about to start over.
         storage::Error::Damaged(_) => kv::Error::LeaderLost,

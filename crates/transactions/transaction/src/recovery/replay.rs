@@ -87,13 +87,15 @@ impl LogRecord {
     /// tenant as it was: a prepare, whose decision has its writes again, or a move's, or a restore's own.
     pub fn of(entry: &Entry) -> kv::Result<Option<(LogRecord, Option<Layout>)>> {
         let Some(command) = Command::of(entry).map_err(malformed)? else { return Ok(None) };
-        let writes = Vec::from_iter(command.writes().iter().filter(|it| it.index.is_content()));
+        let mut writes = Vec::from_iter(command.writes().iter().filter(|it| it.index.is_content()));
         let (effect, layout) = match (&command, command.commit()) {
             (Command::Stage { run, .. }, _) => (LogEffect::Stage(*run), None),
             (_, Some(commit)) if commit.writes.iter().all(|it| it.index != RESTORED) => {
                 let discards =
                     Vec::from_iter(commit.discards.iter().copied().filter(|it| it.is_content()));
                 let (runs, layout) = (commit.runs.clone(), layout_written(commit)?);
+                // A small move's rows only change partitions.
+                writes.retain(|_| layout.is_none());
                 if writes.is_empty() && runs.is_empty() && discards.is_empty() && layout.is_none() {
                     return Ok(None);
                 }
@@ -105,6 +107,11 @@ impl LogRecord {
         let record =
             LogRecord { index: entry.index, effect, writes: format::encode(&writes).into() };
         Ok(Some((record, layout.map(Arc::unwrap_or_clone))))
+    }
+
+    /// For writes that were staged in entries which are no longer at hand.
+    pub fn staging(run: RunId, writes: &[Write<'_>]) -> LogRecord {
+        LogRecord { index: 0, effect: LogEffect::Stage(run), writes: format::encode(writes).into() }
     }
 
     /// The [`LogEffect::Outcome`] of an entry, if it has one.

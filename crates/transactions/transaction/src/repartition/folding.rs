@@ -8,11 +8,14 @@ use rookery_runtime::format::{self, Format};
 use rookery_storage::Reach;
 use serde_bytes::Bytes;
 
+use crate::Leader;
 use crate::leader::OnApply;
 use crate::reading::read::disk_error;
-use crate::repartition::shadow_copy::ENTRY_COST_BYTES;
-use crate::{CopyBatch, Leader};
 
+/// Other commits wait behind each entry, in the log and in the store.
+const SLICES_COST_BYTES_MAX: usize = 1 << 20;
+/// What a row costs besides its bytes.
+const ROW_OVERHEAD_BYTES: usize = 128;
 /// So many entries are in the log at once.
 const SLICES_AT_ONCE_MAX: usize = 32;
 
@@ -21,7 +24,7 @@ impl Leader {
     pub async fn fold(&self, (rows_max, cost_bytes_max): (usize, usize)) -> kv::Result<usize> {
         self.await_store().await;
         let view = self.view(&mut *self.lock()?);
-        let cost_bytes_max = cost_bytes_max.min(4 * ENTRY_COST_BYTES);
+        let cost_bytes_max = cost_bytes_max.min(SLICES_COST_BYTES_MAX);
         let slice = move || {
             let (mut slices, mut rows, mut cost_bytes) = (Vec::new(), 0, 0);
             for index in view.state.overlaid().take(SLICES_AT_ONCE_MAX) {
@@ -38,7 +41,7 @@ impl Leader {
                             return ControlFlow::Break(());
                         }
                         (rows, cost_bytes) =
-                            (rows + 1, cost_bytes + CopyBatch::cost_bytes(key, entry));
+                            (rows + 1, cost_bytes + key.len() + entry.len() + ROW_OVERHEAD_BYTES);
                         ControlFlow::Continue(())
                     },
                 )?;

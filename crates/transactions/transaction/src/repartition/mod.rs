@@ -2,8 +2,4 @@
 
 pub mod folding;
 pub mod shadow;
-pub mod shadow_copy;
-pub mod shadow_entry;
-pub mod shadow_hashes;
-pub mod shadow_notes;
 pub mod throttle;

@@ -1,69 +1,143 @@
-//! A partition's part in the transactions that bring its tenant's shadows up to date.
+//! A partition's part in a move: its transactions' steps, and the batches that fill its shadows.
 //!
-//! Each such transaction first *enters* the move, which locks one record here. That lock stands for
-//! all the shadows, so their rows need none. The tenant's own rows are read without locks too: one
-//! that changes afterwards is noted again (SHADOW-1). All rows here are as they are stored (OVERFLOW-5).
+//! Each such transaction first *enters* the move, which locks one record here. All rows are as they are
+//! stored (OVERFLOW-3).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, Access, IndexId, IndexSize, Sees};
-use rookery_layout::Transition;
-use rookery_multiraft::{Lookahead, ShadowStep, Shadowing, Space, View};
+use rookery_kv::{self as kv, Access, IndexId, IndexSize, cells};
+use rookery_multiraft::{Change, Command, Fill, FillPart, ShadowStep, Shadowing, Space, View};
+use rookery_runtime::format::{self, Format};
 use rookery_storage::{self as storage, Reach};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::commit::outcome::decode;
+use crate::leader::OnApply;
 use crate::locks::LockRequest;
-use crate::reading::read::{Reader, disk_error};
-use crate::repartition::shadow_entry::{growth, marked_for};
+use crate::reading::read::disk_error;
 use crate::writing::buffer::Pending;
-use crate::writing::overflow::{has_pointers, piece_keys, whole_bytes};
-use crate::{Leader, LocalTransaction, Presence, mark};
+use crate::writing::overflow::size_of_stored;
+use crate::{Leader, LocalTransaction};
 
-pub(crate) const STEP: &[u8] = b"";
+const STEP: &[u8] = b"";
 const PROGRESS: &[u8] = b"progress";
-/// From format 6, at every partition of a move.
+/// From format 12, at the home, like the next.
+const BUILDER: &[u8] = b"builder";
+const FENCES: &[u8] = b"fences";
+/// Builds of formats 6 to 11 kept it at every partition of a move.
 const TRANSITION: &[u8] = b"transition";
-/// No cursor has this key.
-const COMPARISON: &[u8] = b"";
-
-/// An answer with keys or rows ends once it has this much.
-pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
 const LOOKUP_THREADS_MAX: usize = 8;
-const LOOKUPS_PER_THREAD_MIN: usize = 128;
+const LOOKUPS_PER_THREAD_MIN: usize = 512;
 
 pub type IndexKey = (IndexId, ByteBuf);
 
-/// What a leader has in memory of the move that it takes part in.
-#[derive(Default)]
-pub(crate) struct MoveMemory {
-    transition: Option<(Shadowing, Arc<Transition>)>,
-    /// How much of each index its latest bulk copy has read here.
-    pub read: BTreeMap<IndexId, (Shadowing, IndexSize)>,
-}
-
 impl Leader {
-    /// That of the move which is under way in `view`.
-    pub(crate) async fn transition(&self, view: &Arc<View>) -> kv::Result<Arc<Transition>> {
-        let shadowing = view.state.shadowing.filter(|it| it.is_incremental());
-        let shadowing = shadowing.ok_or(kv::Error::StaleLayout)?;
-        let known = self.shared().moving.transition.clone();
-        if let Some((_, transition)) = known.filter(|it| it.0.is_same_move(shadowing)) {
-            return Ok(transition);
+    /// Takes the next batch of a move, or one that it has taken already (FILL-1). If the batch `has_new_rows`, it
+    /// says how they grow the shadows. Otherwise that is found out here, and what changes nothing is left out.
+    pub async fn fill(&self, mut fill: Fill, has_new_rows: bool) -> kv::Result<()> {
+        let at = fill.at;
+        if !self.state().shadowing.is_some_and(|it| it.is_same_move(at)) {
+            self.await_rows().await?;
         }
-        let row = Reader::committed(self, view).get(Shadowing::RECORDS, TRANSITION).await?;
-        let transition: Arc<Transition> = decode(&row.ok_or(kv::Error::StaleLayout)?)?;
-        self.shared().moving.transition = Some((shadowing, transition.clone()));
-        Ok(transition)
+        self.await_store().await;
+        let view = self.view(&mut *self.lock()?);
+        if view.state.shadowing == Some(at) {
+            if !has_new_rows {
+                fill.parts = self.weigh_all(fill.parts, view).await.map_err(disk_error)?;
+            }
+            let command = format::encode_in(Format::TWELVE, &Command::Fill(fill));
+            let applied = self.propose_locked(&mut *self.lock()?, command, OnApply::Nothing);
+            applied.await.map_err(|_| kv::Error::LeaderLost)?;
+        }
+        match self.state().shadowing.is_some_and(|it| it.is_beyond(at)) {
+            true => Ok(()),
+            false => self.confirm().await.and(Err(kv::Error::StaleLayout)),
+        }
+    }
+
+    /// Each of a few threads takes a share of the keys, since their rows may be on the disk.
+    async fn weigh_all(
+        &self,
+        parts: Vec<FillPart>,
+        view: Arc<View>,
+    ) -> storage::Result<Vec<FillPart>> {
+        let keys: usize = parts.iter().map(|it| it.changes.count()).sum();
+        let (threads, parts) = (
+            keys.div_ceil(LOOKUPS_PER_THREAD_MIN).clamp(1, LOOKUP_THREADS_MAX) as u64,
+            Arc::new(parts),
+        );
+        let weigh_share = |thread| {
+            let (parts, view) = (parts.clone(), view.clone());
+            let is_own = move |key: &[u8]| xxh3_64(key) % threads == thread;
+            self.env.offload(move || parts.iter().map(|it| weigh(it, is_own, &view)).collect())
+        };
+        let emptied = |it: &FillPart| FillPart { discards: it.discards, ..FillPart::new(it.index) };
+        let mut weighed = Vec::from_iter(parts.iter().map(emptied));
+        for share in Vec::from_iter((0..threads).map(weigh_share)) {
+            let share: storage::Result<Vec<FillPart>> = share.await;
+            weighed.iter_mut().zip(share?).for_each(|(all, part)| all.append(&part));
+        }
+        Ok(weighed)
     }
 }
 
-/// Shares of some lookups, one for each thread.
-pub(crate) fn in_parts<T>(keys: &[T]) -> impl Iterator<Item = &[T]> {
-    keys.chunks(keys.len().div_ceil(LOOKUP_THREADS_MAX).max(LOOKUPS_PER_THREAD_MIN))
+/// One change for each key, with their growth. A patch or a delete of a row that is not here is for another
+/// partition. It blocks.
+fn weigh(
+    part: &FillPart,
+    is_own: impl Fn(&[u8]) -> bool,
+    view: &View,
+) -> storage::Result<FillPart> {
+    let mut writes = BTreeMap::<&[u8], Pending>::new();
+    for (key, change) in part.changes.iter().filter(|it| is_own(it.0)) {
+        let write = match (Pending::from_change(change), writes.remove(key)) {
+            (Pending::Patch(_), Some(Pending::Delete)) => Pending::Delete,
+            (write, Some(older)) => write.over(&older),
+            (write, None) => write,
+        };
+        writes.insert(key, write);
+    }
+    let index = part.index;
+    let mut weighed = FillPart::new(index);
+    for (key, write) in writes {
+        let old = match part.discards {
+            true => None,
+            false => view.get(Space::Committed(index.shadow()), key, Reach::Disk)?,
+        };
+        let size = |row: &[u8]| size_of_stored(index, key, row);
+        let after = match (&write, &old) {
+            (Pending::Put(row), _) => size(row),
+            (_, None) => continue,
+            (Pending::Patch(patch), Some(old)) => size(&cells::merge(old, patch)),
+            (Pending::Delete, Some(_)) => IndexSize::default(),
+        };
+        weighed.grow(after);
+        weighed.grow(old.as_deref().map(|old| less(index, size(old))).unwrap_or_default());
+        weighed.changes.push(key, write.as_change());
+    }
+    Ok(weighed)
+}
+
+/// The growth by which a row goes. An overflow index's count only makes it known, and never falls.
+fn less(index: IndexId, IndexSize { rows, bytes }: IndexSize) -> IndexSize {
+    if index.is_overflow() {
+        IndexSize::default()
+    } else {
+        IndexSize { rows: -rows, bytes: -bytes }
+    }
+}
+
+/// Each row of these parts, which have only puts.
+fn rows(parts: &[FillPart]) -> impl Iterator<Item = (IndexId, &[u8], &[u8])> {
+    parts.iter().flat_map(|part| {
+        part.changes.iter().map(|(key, change)| match change {
+            Change::Put(row) => (part.index, key, row),
+            _ => unreachable!("a small move has whole rows"),
+        })
+    })
 }
 
 impl LocalTransaction {
@@ -76,13 +150,23 @@ impl LocalTransaction {
         self.put_record(Shadowing::RECORDS, PROGRESS, progress);
     }
 
-    /// At the home: locks and reads how far the move's shadows have been compared. That ends with the move.
-    pub async fn move_comparison<T: DeserializeOwned>(&mut self) -> kv::Result<Option<T>> {
-        self.lock_record(Shadowing::CURSORS, COMPARISON).await
+    /// At the home: the node that was last told to build a move.
+    pub async fn move_builder(&mut self) -> kv::Result<Option<rookery_runtime::NodeId>> {
+        self.lock_record(Shadowing::RECORDS, BUILDER).await
     }
 
-    pub fn set_move_comparison(&mut self, comparison: &impl Serialize) {
-        self.put_record(Shadowing::CURSORS, COMPARISON, comparison);
+    pub fn set_move_builder(&mut self, node: rookery_runtime::NodeId) {
+        self.put_record(Shadowing::RECORDS, BUILDER, &node);
+    }
+
+    /// At the home: how often the fence has been raised in vain for this order, under any leader.
+    pub async fn move_fences(&mut self, order: u64) -> kv::Result<u32> {
+        let record: Option<(u64, u32)> = self.lock_record(Shadowing::RECORDS, FENCES).await?;
+        Ok(record.filter(|it| it.0 == order).map_or(0, |it| it.1))
+    }
+
+    pub fn set_move_fences(&mut self, order: u64, count: u32) {
+        self.put_record(Shadowing::RECORDS, FENCES, &(order, count));
     }
 
     /// The record is written even for no step, since a new leader takes only write locks again (COMMIT-1).
@@ -95,243 +179,42 @@ impl LocalTransaction {
 
     pub fn set_shadow_step(&mut self, step: &ShadowStep) {
         self.put_record(Shadowing::RECORDS, STEP, step);
-        if matches!(step, ShadowStep::Abandon | ShadowStep::HandOver { .. }) {
+        if *step != ShadowStep::Continue {
             self.buffer.statement().write(Shadowing::RECORDS, TRANSITION.into(), Pending::Delete);
-            self.leader.shared().moving = MoveMemory::default();
         }
     }
 
-    /// It goes with [`ShadowStep::Begin`].
-    pub fn set_transition(&mut self, transition: &Transition) {
-        self.put_record(Shadowing::RECORDS, TRANSITION, transition);
-    }
-
-    /// The rows of the first of `keys`, as many as fit in an answer. One that is larger than an
-    /// answer by itself is read only if it is the first, and that `is_needed`.
-    pub async fn read_rows(
+    /// Under the fence, deletes the rows that are `leaving` and puts those that are `arriving`. If one is not
+    /// as it should be, it writes nothing and names its index.
+    pub async fn exchange_rows(
         &mut self,
-        keys: &[IndexKey],
-        is_needed: bool,
-    ) -> kv::Result<Vec<Option<Vec<u8>>>> {
-        let (mut rows, mut bytes) = (Vec::new(), 0);
-        for row in self.first_rows(keys).await? {
-            let row_bytes = row.as_deref().map_or(0, whole_bytes);
-            if row_bytes >= ANSWER_BYTES_MAX && !(is_needed && rows.is_empty()) {
-                break;
-            }
-            bytes += row_bytes;
-            rows.push(row);
-            if bytes >= ANSWER_BYTES_MAX {
-                break;
-            }
-        }
-        Ok(rows)
-    }
-
-    /// Those of the first key and of some more, within a few MiB.
-    async fn first_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<Vec<u8>>>> {
-        self.look_up(keys, Some, |row| row.as_ref().map_or(0, Vec::len)).await
-    }
-
-    pub async fn read_pieces(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<ByteBuf>>> {
-        let mut pieces = Vec::with_capacity(keys.len());
-        for (index, key) in keys {
-            pieces.push(self.get_unlocked(*index, key).await?.map(ByteBuf::from));
-        }
-        Ok(pieces)
-    }
-
-    /// Which of `keys` have rows.
-    pub async fn has_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<bool>> {
-        self.look_up(keys, |_| true, |_| 0).await
-    }
-
-    /// How each of `keys` stands here, by its shadow and its index.
-    pub async fn presences(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Presence>> {
-        let shadows = Vec::from_iter(keys.iter().map(|(index, key)| (index.shadow(), key.clone())));
-        let of_entry = |entry: Vec<u8>| {
-            Some(if Shadowing::is_mark(&entry) { Presence::Leaves } else { Presence::Arrives })
-        };
-        let entries = self.look_up(&shadows, of_entry, |_| 0).await?;
-        let others = keys.iter().zip(&entries).filter(|it| it.1.is_none());
-        let others = Vec::from_iter(others.map(|it| it.0.clone()));
-        let mut rows = self.look_up(&others, |_| Presence::Stays, |_| 0).await?.into_iter();
-        Ok(entries.into_iter().filter_map(|entry| entry.or_else(|| rows.next())).collect())
-    }
-
-    /// What is kept of the rows of the first of `keys`. If that has no size, they are all.
-    async fn look_up<T: Default + Send + 'static>(
-        &mut self,
-        keys: &[IndexKey],
-        keep: fn(Vec<u8>) -> T,
-        size_bytes: fn(&T) -> usize,
-    ) -> kv::Result<Vec<T>> {
-        let stored = self.look_up_stored(keys, keep, size_bytes).await?;
-        let (mut kept, mut bytes) = (Vec::with_capacity(keys.len()), 0);
-        for ((index, key), found) in keys.iter().zip(stored) {
-            kept.push(match found {
-                Some(found) => found,
-                None => self.get_unlocked(*index, key).await?.map(keep).unwrap_or_default(),
-            });
-            bytes += kept.last().map_or(0, size_bytes);
-            if bytes >= LOOKUP_THREADS_MAX * ANSWER_BYTES_MAX {
-                break;
-            }
-        }
-        Ok(kept)
-    }
-
-    /// Reads the store on other threads, until what is kept of the rows fills an answer. It gives
-    /// `None` for a key that the store cannot answer alone, for this transaction's writes.
-    async fn look_up_stored<T: Default + Send + 'static>(
-        &mut self,
-        keys: &[IndexKey],
-        keep: fn(Vec<u8>) -> T,
-        size_bytes: fn(&T) -> usize,
-    ) -> kv::Result<Vec<Option<T>>> {
+        leaving: Vec<FillPart>,
+        arriving: Vec<FillPart>,
+    ) -> kv::Result<Option<IndexId>> {
         let view = self.peek()?;
-        let reader = self.reader(&view, Sees::Everything);
-        let is_plain =
-            |(index, key): &IndexKey| !reader.layers.iter().any(|it| it.may_write(*index, key));
-        let look = |keys: &[IndexKey]| {
-            let plain = keys.iter().map(|it| is_plain(it).then(|| it.clone()));
-            let (view, keys) = (view.clone(), Vec::from_iter(plain));
-            self.leader.env.offload(move || {
-                let (mut found, mut bytes) = (Vec::new(), 0);
-                let mut entries =
-                    Lookahead::among(&view, keys.iter().flatten().map(|it| &it.1[..]));
-                for key in keys {
-                    let get = |(index, key): IndexKey| match index.is_shadow() {
-                        true => Ok(entries.get(index, &key)?.map(Vec::from)),
-                        false => view.get(Space::Committed(index), &key, Reach::Disk),
-                    };
-                    let kept = key.map(get).transpose()?.map(|it| it.map(keep).unwrap_or_default());
-                    bytes += kept.as_ref().map_or(0, size_bytes);
-                    found.push(kept);
-                    if bytes >= ANSWER_BYTES_MAX {
-                        break;
-                    }
+        let check = move || {
+            let expected = rows(&leaving).map(|(index, key, row)| (index, key, Some(row)));
+            let mut differs = None;
+            for (index, key, row) in expected.chain(rows(&arriving).map(|it| (it.0, it.1, None))) {
+                if view.get(Space::Committed(index), key, Reach::Disk)?.as_deref() != row {
+                    differs = Some(index);
                 }
-                storage::Result::Ok(found)
-            })
+            }
+            Ok((differs, leaving, arriving))
         };
-        let mut all = Vec::with_capacity(keys.len());
-        for (asked, found) in Vec::from_iter(in_parts(keys).map(|part| (part.len(), look(part)))) {
-            let found = found.await.map_err(disk_error)?;
-            let is_cut_short = found.len() < asked;
-            all.extend(found);
-            if is_cut_short {
-                break;
+        let (differs, leaving, arriving) =
+            self.leader.env.offload(check).await.map_err(disk_error)?;
+        if differs.is_none() {
+            let layer = self.buffer.statement();
+            for (index, key, row) in rows(&leaving) {
+                layer.grow(index, less(index, size_of_stored(index, key, row)));
+                layer.write(index, key.into(), Pending::Delete);
+            }
+            for (index, key, row) in rows(&arriving) {
+                layer.grow(index, size_of_stored(index, key, row));
+                layer.write(index, key.into(), Pending::Put(row.into()));
             }
         }
-        Ok(all)
-    }
-
-    async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
-        self.staging.await_index(index).await?;
-        let view = self.acquire(LockRequest::key(index, key, Access::UNLOCKED)).await?;
-        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
-        Ok(row.filter(|row| row != Shadowing::VOID))
-    }
-
-    /// Gives each of some different keys of shadows this entry, or none. It deletes the pieces of the
-    /// former entries. Those of a row that arrives must follow. A mark is made anew from the row here.
-    pub async fn assign(
-        &mut self,
-        keys: &[IndexKey],
-        rows: Vec<Option<ByteBuf>>,
-    ) -> kv::Result<()> {
-        let mut rows = Vec::from_iter(rows.into_iter().map(|row| row.map(ByteBuf::into_vec)));
-        self.fill_in_marks(keys, &mut rows).await?;
-        let (mut rest, mut rows) = (keys, rows.into_iter());
-        while !rest.is_empty() {
-            for old in self.first_rows(rest).await? {
-                let (index, key) = rest.split_off_first().expect("it was asked for");
-                let new = rows.next().expect("each key has one");
-                for (_, piece) in piece_keys(*index, key, old.as_deref().unwrap_or_default()) {
-                    self.write_piece(*index, piece.into_vec(), Pending::Delete).await?;
-                }
-                let marked = new.as_deref().filter(|new| Shadowing::is_mark(new));
-                for (_, piece) in piece_keys(*index, key, marked.unwrap_or_default()) {
-                    let mark = Pending::Put(Shadowing::MARK.into());
-                    self.write_piece(*index, piece.into_vec(), mark).await?;
-                }
-                if old != new {
-                    self.replace(*index, key, old.as_deref(), new).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// ENTRY-2, ENTRY-4.
-    async fn fill_in_marks(
-        &mut self,
-        keys: &[IndexKey],
-        entries: &mut [Option<Vec<u8>>],
-    ) -> kv::Result<()> {
-        let (mut leaving, mut marks) = (Vec::new(), Vec::new());
-        for ((shadow, key), entry) in keys.iter().zip(entries) {
-            if let Some(to) = entry.as_deref().and_then(marked_for) {
-                leaving.push((shadow.live(), key.clone()));
-                marks.push((entry, to));
-            }
-        }
-        let mut done = 0;
-        while done < leaving.len() {
-            for row in self.first_rows(&leaving[done..]).await? {
-                *marks[done].0 = Some(mark(row.as_deref(), marks[done].1));
-                done += 1;
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives shadows these pieces, or deletes them.
-    pub async fn assign_pieces(
-        &mut self,
-        pieces: impl Iterator<Item = (IndexKey, Option<ByteBuf>)>,
-    ) -> kv::Result<()> {
-        for ((index, key), piece) in pieces {
-            let write = piece.map_or(Pending::Delete, |it| Pending::Put(it.into_vec()));
-            self.write_piece(index.shadow(), key.into_vec(), write).await?;
-        }
-        Ok(())
-    }
-
-    /// It leaves alone the pieces that either row points to.
-    pub(crate) async fn replace(
-        &mut self,
-        index: IndexId,
-        key: &[u8],
-        old: Option<&[u8]>,
-        new: Option<Vec<u8>>,
-    ) -> kv::Result<()> {
-        if new.as_deref().is_some_and(has_pointers) {
-            // Their bytes count with the row's. This only makes the overflow index known.
-            self.buffer.statement().grow(index.overflow(), IndexSize { rows: 1, bytes: 0 });
-        }
-        let size = |entry: Option<&[u8]>| entry.map(|it| growth(key, it)).unwrap_or_default();
-        let (before, after) = (size(old), size(new.as_deref()));
-        let growth =
-            IndexSize { rows: after.rows - before.rows, bytes: after.bytes - before.bytes };
-        let (claim, old) =
-            (LockRequest::key(index, key, Access::UNLOCKED), old.unwrap_or_default());
-        let write = match new {
-            Some(new) => Pending::Put(new),
-            None if self.is_in_a_page(index, key).await? => Pending::Put(Shadowing::VOID.into()),
-            None => Pending::Delete,
-        };
-        self.write(claim, (key, old), write, growth).await
-    }
-
-    /// PAGE-3. Its page has just been read, if there is one, so it is mostly in memory.
-    async fn is_in_a_page(&mut self, shadow: IndexId, key: &[u8]) -> kv::Result<bool> {
-        let (view, key) = (self.peek()?, key.to_vec());
-        let look = move |reach| view.is_in_a_page(shadow, &key, reach);
-        match look(Reach::Memory) {
-            Ok(is_there) => Ok(is_there),
-            Err(_) => self.leader.env.offload(move || look(Reach::Disk)).await.map_err(disk_error),
-        }
+        Ok(differs)
     }
 }

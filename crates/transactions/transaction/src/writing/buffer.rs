@@ -109,11 +109,6 @@ impl Layer {
             || self.runs.iter().any(|it| it.bounds.contains_key(&index))
     }
 
-    pub fn may_write(&self, index: IndexId, key: &[u8]) -> bool {
-        self.memory.get(&index).is_some_and(|writes| writes.contains_key(key))
-            || self.runs.iter().filter_map(|it| it.bounds.get(&index)).any(|it| it.contains(key))
-    }
-
     /// Whether memory holds a write for one of `keys`, which all lie in `range`.
     pub fn buffers_any(&self, index: IndexId, keys: &[&[u8]], range: &KeyRange) -> bool {
         self.memory.get(&index).is_some_and(|writes| {

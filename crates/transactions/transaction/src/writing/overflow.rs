@@ -12,19 +12,15 @@
 //! OVERFLOW-3. No statement sees a pointer or a piece. A backup and a move copy both as they are stored.
 //! OVERFLOW-4. Writers of different columns do not wait for each other, but those that make a large row
 //!             larger do, or together they could take it far past its limit.
-//! OVERFLOW-5. A move reads a row and then, a few at a time, the pieces that its pointers name. If the
-//!             row changes meanwhile, its shadow gets pieces that are wrong or missing. But that change
-//!             is noted (SHADOW-1), and no row of a shadow is assembled, so the next round replaces it.
+//! OVERFLOW-5. A move sends a piece wherever it sends its row.
 
 use rookery_kv::{self as kv, Access, ColumnId, IndexId, IndexSize, Sees, cells};
-use rookery_multiraft::{Space, State, View};
-use rookery_storage::{self as storage, Reach};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use rookery_multiraft::State;
 
+use crate::LocalTransaction;
 use crate::locks::LockRequest;
 use crate::reading::read::{Batch, Reader};
 use crate::writing::buffer::{Layer, Pending};
-use crate::{IndexKey, Leader, LocalTransaction};
 
 /// A write that leaves a larger row has its cells put out of line, all but the small ones.
 pub(crate) const INLINE_ROW_BYTES_MAX: usize = 256 << 10;
@@ -32,14 +28,12 @@ const SMALL_CELL_BYTES_MAX: usize = 4 << 10;
 /// This is a disk format.
 const PIECE_BYTES: usize = 128 << 10;
 const PIECES_BETWEEN_YIELDS: usize = 4;
-/// OVERFLOW-5.
-pub const PIECES_AT_ONCE: usize = 8;
 
 fn piece_key(key: &[u8], column: ColumnId, number: usize) -> Vec<u8> {
     [key, &column.0.to_be_bytes(), &(number as u32).to_be_bytes()].concat()
 }
 
-pub(crate) fn row_key_of_piece(piece_key: &[u8]) -> &[u8] {
+pub fn row_key_of_piece(piece_key: &[u8]) -> &[u8] {
     &piece_key[..piece_key.len() - size_of::<ColumnId>() - size_of::<u32>()]
 }
 
@@ -49,51 +43,16 @@ fn has_overflow(state: &State, layers: &[Layer], index: IndexId) -> bool {
     state.sizes.contains_key(&overflow) || layers.iter().any(|layer| layer.writes_to(overflow))
 }
 
-impl Leader {
-    /// Whether a row of `index` may be larger than those that are stored whole.
-    pub fn has_large_rows(&self, index: IndexId) -> bool {
-        has_overflow(&self.state(), &[], index)
-    }
-}
-
-/// The columns of a stored row that are out of line, with their lengths.
-fn pointers(row: &[u8]) -> impl Iterator<Item = (ColumnId, usize)> {
-    let mut last_column = None;
-    cells::iter(row).filter_map(move |(column, bytes)| {
-        let pointer = bytes.filter(|_| last_column == Some(column));
-        last_column = Some(column);
-        Some((column, u64::from_le_bytes(*pointer?.first_chunk()?) as usize))
-    })
-}
-
-pub(crate) fn has_pointers(row: &[u8]) -> bool {
-    pointers(row).next().is_some()
-}
-
-/// A stored row without its cells that are in line.
-pub(crate) fn only_pointers(row: &[u8]) -> Vec<u8> {
-    let mut kept = Vec::new();
-    pointers(row).for_each(|(column, length)| push_pointer(&mut kept, column, length));
-    kept
-}
-
 fn push_pointer(row: &mut Vec<u8>, column: ColumnId, length: usize) {
     cells::push(row, (column, None));
     cells::push(row, (column, Some(&(length as u64).to_le_bytes())));
 }
 
-/// About how large a stored row is once it has been assembled.
-pub fn whole_bytes(row: &[u8]) -> usize {
-    row.len() + pointers(row).map(|(_, length)| length).sum::<usize>()
-}
-
-/// Where the pieces of a stored row are.
-pub fn piece_keys(index: IndexId, key: &[u8], row: &[u8]) -> Vec<IndexKey> {
-    let of_cell = |(column, length): (ColumnId, usize)| {
-        let numbers = 0..length.div_ceil(PIECE_BYTES);
-        numbers.map(move |number| (index.overflow(), piece_key(key, column, number).into()))
-    };
-    pointers(row).flat_map(of_cell).collect()
+/// What a stored row adds to its index's size. A piece's bytes count with its row's, and it only makes the
+/// overflow index known.
+pub fn size_of_stored(index: IndexId, key: &[u8], row: &[u8]) -> IndexSize {
+    let bytes = || key.len() + assembled_bytes(row).unwrap_or(row.len());
+    IndexSize { rows: 1, bytes: if index.is_overflow() { 0 } else { bytes() as i64 } }
 }
 
 /// The bytes in the cells of a row, stored or assembled, that `patch` leaves alone.
@@ -213,34 +172,6 @@ pub(crate) fn assembled_bytes(row: &[u8]) -> Option<usize> {
         has_pointer |= pointer.is_some();
     }
     has_pointer.then_some(bytes)
-}
-
-/// The hash of a stored row as it is once assembled, so whichever of its cells are out of line. It blocks.
-pub(crate) fn hash_assembled(
-    view: &View,
-    (index, key): (IndexId, &[u8]),
-    row: &[u8],
-) -> storage::Result<u64> {
-    if !has_pointers(row) {
-        return Ok(xxh3_64(row));
-    }
-    let (mut hasher, mut header, mut cells) =
-        (Xxh3Default::new(), Vec::new(), cells::iter(row).peekable());
-    while let Some((column, inline)) = cells.next() {
-        let pointer = cells.next_if(|next| next.0 == column).and_then(|next| next.1?.first_chunk());
-        let pointed = pointer.map(|&length| u64::from_le_bytes(length) as usize);
-        header.clear();
-        cells::push_header(&mut header, column, pointed.or(inline.map(<[u8]>::len)));
-        hasher.update(&header);
-        hasher.update(inline.unwrap_or_default());
-        for number in 0..pointed.unwrap_or(0).div_ceil(PIECE_BYTES) {
-            let (space, key) = (Space::Committed(index.overflow()), piece_key(key, column, number));
-            hasher.update(cells::first(
-                &view.get(space, &key, Reach::DiskInPassing)?.unwrap_or_default(),
-            ));
-        }
-    }
-    Ok(hasher.digest())
 }
 
 fn large_cells(row: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {

@@ -222,6 +222,11 @@ impl Stack for KvStack {
         })
     }
 
+    #[cfg(test)]
+    fn limit_move_batches(&self, rows_max: usize) {
+        self.coordinators.lock().values().for_each(|it| it.limit_move_batches(rows_max));
+    }
+
     fn order_split(&self, tenant: usize, cut: Cut) {
         let Tenant { scheme, order, moving, spare } = &mut *self.tenants[tenant].lock();
         if !std::mem::replace(moving, true) {

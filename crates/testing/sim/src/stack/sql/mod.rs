@@ -328,6 +328,7 @@ impl Stack for SqlStack {
             is_tracing: true,
         };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
+        node.coordinator.move_in_any_format();
         if self.moves_in_small_batches {
             node.coordinator.limit_move_batches(super::move_batch_rows(machine));
         }
@@ -464,6 +465,12 @@ impl Stack for SqlStack {
             }
             if fleet.cells().len() > 1 { self.is_at_home(fleet, tenant).await } else { Some(()) }
         })
+    }
+
+    #[cfg(test)]
+    fn limit_move_batches(&self, rows_max: usize) {
+        let nodes = self.listing.nodes.lock();
+        nodes.values().for_each(|it| it.coordinator.limit_move_batches(rows_max));
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {

@@ -1,0 +1,175 @@
+//! Dealing rows and changes out to the partitions that are to have them, in one ordered stream for each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Owners, PartitionId};
+use rookery_transaction::{Change, Fill, FillPart, Shadowing, size_of_stored};
+use tokio::sync::{mpsc, oneshot};
+
+use super::builder::Stretch;
+use super::leaders::BuilderAsk;
+use super::placer::{Place, Placer};
+use crate::Coordinator;
+
+/// What a row costs to copy besides its bytes.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = 64;
+/// A batch takes no more shares once it costs this much. Other commits wait behind it, in the log and in the store.
+pub(crate) const BATCH_BYTES: usize = 256 << 10;
+const QUEUED_SHARES_MAX: usize = 4;
+
+/// What one partition gets of some stretches.
+type Share = BTreeMap<IndexId, FillPart>;
+
+enum Queued {
+    Share {
+        share: Share,
+        has_new_rows: bool,
+    },
+    /// It is told where the partition stands once that has all that came before.
+    Mark(oneshot::Sender<Shadowing>),
+}
+
+pub(crate) struct Shadows(BTreeMap<PartitionId, mpsc::Sender<Queued>>);
+
+pub(crate) fn cost_bytes<'a>(parts: impl IntoIterator<Item = &'a FillPart>) -> usize {
+    let cost = |it: &FillPart| it.changes.size_bytes() + it.changes.count() * ROW_OVERHEAD_BYTES;
+    parts.into_iter().map(cost).sum()
+}
+
+/// It blocks.
+fn deal(
+    placer: &Placer,
+    stretches: &[Stretch],
+    has_new_rows: bool,
+) -> kv::Result<BTreeMap<PartitionId, Share>> {
+    // For each index, its targets and their parts.
+    let mut dealt = BTreeMap::<IndexId, (Owners, Vec<FillPart>)>::new();
+    for &Stretch { source, part: FillPart { index, discards, ref changes, .. } } in stretches {
+        let (targets, parts) = dealt.entry(index).or_insert_with(|| {
+            let targets = placer.transition.targets(index.without_overflow());
+            let parts = vec![FillPart::new(index); targets.len()];
+            (targets, parts)
+        });
+        if discards {
+            parts.fill(FillPart { discards, ..FillPart::new(index) });
+        }
+        for (key, change) in changes.iter().take_while(|_| !targets.is_empty()) {
+            let place = placer.place(index, key, change, source)?;
+            for (&target, part) in targets.iter().zip(&mut *parts) {
+                match (place, change) {
+                    (Place::At(it), _) if it != target => {}
+                    (Place::NowAt(it), _) if it != target && has_new_rows => {}
+                    (Place::NowAt(it), _) if it != target => part.changes.push(key, Change::Delete),
+                    (_, Change::Put(row)) if has_new_rows => {
+                        part.grow(size_of_stored(index, key, row));
+                        part.changes.push(key, change);
+                    }
+                    _ => part.changes.push(key, change),
+                }
+            }
+        }
+    }
+    let mut shares = BTreeMap::<_, Share>::new();
+    for (target, part) in dealt.into_values().flat_map(|it| it.0.into_iter().zip(it.1)) {
+        if part.discards || part.changes.count() > 0 {
+            shares.entry(target).or_default().insert(part.index, part);
+        }
+    }
+    Ok(shares)
+}
+
+impl Shadows {
+    /// The future does the sending, and ends only if that fails.
+    pub fn open<'a>(
+        coordinator: &'a Coordinator,
+        at: Shadowing,
+        targets: &[PartitionId],
+    ) -> (Shadows, impl Future<Output = kv::Result<()>> + use<'a>) {
+        let (mut queues, mut streams) = (BTreeMap::new(), Vec::new());
+        for &target in targets {
+            let (sender, queue) = mpsc::channel(QUEUED_SHARES_MAX);
+            queues.insert(target, sender);
+            streams.push(stream(coordinator, target, at, queue));
+        }
+        (Shadows(queues), async { try_join_all(streams).await.map(drop) })
+    }
+
+    /// It returns once they are queued. `has_new_rows` says that they are all puts, of keys that no shadow has.
+    pub async fn take(
+        &self,
+        coordinator: &Coordinator,
+        placer: &Arc<Placer>,
+        stretches: Vec<Stretch>,
+        has_new_rows: bool,
+    ) -> kv::Result<()> {
+        let placer = placer.clone();
+        let shares = coordinator.env.offload(move || deal(&placer, &stretches, has_new_rows));
+        for (target, share) in shares.await? {
+            let queued = self.0[&target].send(Queued::Share { share, has_new_rows }).await;
+            queued.map_err(|_| kv::Error::Interrupted)?;
+        }
+        Ok(())
+    }
+
+    /// Where each partition stands, once it has all that was queued.
+    pub async fn flush(&self) -> kv::Result<BTreeMap<PartitionId, Shadowing>> {
+        let mut marks = Vec::new();
+        for (&target, queue) in &self.0 {
+            let (sender, mark) = oneshot::channel();
+            queue.send(Queued::Mark(sender)).await.map_err(|_| kv::Error::Interrupted)?;
+            marks.push((target, mark));
+        }
+        let mut filled = BTreeMap::new();
+        for (target, mark) in marks {
+            filled.insert(target, mark.await.map_err(|_| kv::Error::Interrupted)?);
+        }
+        Ok(filled)
+    }
+}
+
+/// What has queued up during one batch makes the next.
+async fn stream(
+    coordinator: &Coordinator,
+    target: PartitionId,
+    mut at: Shadowing,
+    mut queue: mpsc::Receiver<Queued>,
+) -> kv::Result<()> {
+    let mut next = None;
+    loop {
+        let first = if next.is_some() { next.take() } else { queue.recv().await };
+        let (mut batch, has_new_rows) = match first {
+            Some(Queued::Share { share, has_new_rows }) => (share, has_new_rows),
+            Some(Queued::Mark(mark)) => {
+                _ = mark.send(at);
+                continue;
+            }
+            None => return Ok(()),
+        };
+        let rows = |batch: &Share| batch.values().map(|it| it.changes.count()).sum::<usize>();
+        while next.is_none()
+            && cost_bytes(batch.values()) < BATCH_BYTES
+            && rows(&batch) < coordinator.batch_rows_max()
+        {
+            match queue.try_recv() {
+                Ok(Queued::Share { share, has_new_rows: own }) if own == has_new_rows => {
+                    share.into_values().for_each(|part| add(&mut batch, part));
+                }
+                Ok(other) => next = Some(other),
+                Err(_) => break,
+            }
+        }
+        let fill = Fill { at, parts: batch.into_values().collect() };
+        coordinator.ask_patiently::<()>(target, BuilderAsk::Fill { fill, has_new_rows }).await?;
+        at = at.next();
+    }
+}
+
+fn add(batch: &mut Share, part: FillPart) {
+    match batch.get_mut(&part.index).filter(|_| !part.discards) {
+        Some(earlier) => earlier.append(&part),
+        None => drop(batch.insert(part.index, part)),
+    }
+}

@@ -75,7 +75,7 @@ impl Applier<'_> {
             }
             Command::Checksum(_) | Command::Remark(_) => {}
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
-            Command::Fill(fill) => self.fill(&fill),
+            Command::Fill(fill) => self.fill(&fill)?,
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();

@@ -41,8 +41,9 @@ pub enum Command<'a> {
     Fill(Fill),
 }
 
-/// What an encoded [`Command::Fold`] starts with.
+/// What an encoded [`Command::Fold`] starts with, and a [`Command::Fill`].
 const FOLD_VARIANT: u32 = 4;
+const FILL_VARIANT: u32 = 6;
 
 impl<'a> Command<'a> {
     pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
@@ -87,10 +88,11 @@ impl<'a> Command<'a> {
         }
     }
 
-    /// Whether an encoded command publishes staged runs or folds, which may take long however small it is.
+    /// Whether an encoded command publishes staged runs, folds or fills, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
-            || format::decode::<u32>(bytes).is_ok_and(|variant| variant == FOLD_VARIANT)
+            || format::decode::<u32>(bytes)
+                .is_ok_and(|it| [FOLD_VARIANT, FILL_VARIANT].contains(&it))
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -271,6 +273,12 @@ mod tests {
             index: IndexId(16),
             end: None
         })));
+    }
+
+    #[test]
+    fn a_fill_is_known_by_its_start() {
+        let fill = Fill { at: crate::Shadowing::new(1), parts: Vec::new() };
+        assert!(Command::publishes(&format::encode(&Command::Fill(fill))));
     }
 
     #[test]

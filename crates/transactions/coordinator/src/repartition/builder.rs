@@ -303,8 +303,7 @@ impl Build {
                 ended => return ended,
             }
         }
-        let (shadows, sending) =
-            Shadows::open(coordinator, self.at, &self.transition.to.partitions);
+        let (shadows, sending) = Shadows::open(coordinator, self.at, &self.transition);
         let sink = Sink::Shadows(shadows);
         tokio::select! {
             biased;

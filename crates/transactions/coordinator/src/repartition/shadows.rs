@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, IndexId};
-use rookery_layout::{Owners, PartitionId};
-use rookery_transaction::{Change, Fill, FillPart, Shadowing, size_of_stored};
+use rookery_layout::{Owners, PartitionId, Transition};
+use rookery_transaction::{Change, Fill, FillPart, Paging, Shadowing, size_of_stored};
 use tokio::sync::{mpsc, oneshot};
 
 use super::builder::Stretch;
@@ -19,6 +19,10 @@ pub(crate) const ROW_OVERHEAD_BYTES: usize = 64;
 /// A batch takes no more shares once it costs this much. Other commits wait behind it, in the log and in the store.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
 const QUEUED_SHARES_MAX: usize = 4;
+/// FILL-3. Pages that cost this much make a file. A replica has them all in memory for that.
+const FILE_BYTES: usize = 24 << 20;
+/// Under a limit for tests, so many batches' rows do.
+const BATCHES_PER_FILE: usize = 3;
 
 /// What one partition gets of some stretches.
 type Share = BTreeMap<IndexId, FillPart>;
@@ -86,13 +90,15 @@ impl Shadows {
     pub fn open<'a>(
         coordinator: &'a Coordinator,
         at: Shadowing,
-        targets: &[PartitionId],
+        transition: &Transition,
     ) -> (Shadows, impl Future<Output = kv::Result<()>> + use<'a>) {
         let (mut queues, mut streams) = (BTreeMap::new(), Vec::new());
-        for &target in targets {
+        for &target in &transition.to.partitions {
             let (sender, queue) = mpsc::channel(QUEUED_SHARES_MAX);
             queues.insert(target, sender);
-            streams.push(stream(coordinator, target, at, queue));
+            let is_new = !transition.from.partitions.contains(&target);
+            let stream = Stream { coordinator, target, at, paged: is_new.then(BTreeMap::new) };
+            streams.push(stream.run(queue));
         }
         (Shadows(queues), async { try_join_all(streams).await.map(drop) })
     }
@@ -130,40 +136,79 @@ impl Shadows {
     }
 }
 
-/// What has queued up during one batch makes the next.
-async fn stream(
-    coordinator: &Coordinator,
+struct Stream<'a> {
+    coordinator: &'a Coordinator,
     target: PartitionId,
-    mut at: Shadowing,
-    mut queue: mpsc::Receiver<Queued>,
-) -> kv::Result<()> {
-    let mut next = None;
-    loop {
-        let first = if next.is_some() { next.take() } else { queue.recv().await };
-        let (mut batch, has_new_rows) = match first {
-            Some(Queued::Share { share, has_new_rows }) => (share, has_new_rows),
-            Some(Queued::Mark(mark)) => {
-                _ = mark.send(at);
-                continue;
-            }
-            None => return Ok(()),
-        };
-        let rows = |batch: &Share| batch.values().map(|it| it.changes.count()).sum::<usize>();
-        while next.is_none()
-            && cost_bytes(batch.values()) < BATCH_BYTES
-            && rows(&batch) < coordinator.batch_rows_max()
-        {
-            match queue.try_recv() {
-                Ok(Queued::Share { share, has_new_rows: own }) if own == has_new_rows => {
-                    share.into_values().for_each(|part| add(&mut batch, part));
+    at: Shadowing,
+    /// The cost and the rows of each index's pages. Only a partition that serves nobody yet has any.
+    paged: Option<BTreeMap<IndexId, (usize, usize)>>,
+}
+
+impl Stream<'_> {
+    /// What has queued up during one batch makes the next.
+    async fn run(mut self, mut queue: mpsc::Receiver<Queued>) -> kv::Result<()> {
+        let mut next = None;
+        loop {
+            let first = if next.is_some() { next.take() } else { queue.recv().await };
+            if !matches!(first, Some(Queued::Share { has_new_rows: true, .. })) {
+                for index in self.paged.take().into_iter().flat_map(BTreeMap::into_keys) {
+                    self.send(
+                        vec![FillPart { paging: Paging::LastPage, ..FillPart::new(index) }],
+                        true,
+                    )
+                    .await?;
                 }
-                Ok(other) => next = Some(other),
-                Err(_) => break,
+            }
+            let (mut batch, has_new_rows) = match first {
+                Some(Queued::Share { share, has_new_rows }) => (share, has_new_rows),
+                Some(Queued::Mark(mark)) => {
+                    _ = mark.send(self.at);
+                    continue;
+                }
+                None => return Ok(()),
+            };
+            let rows = |batch: &Share| batch.values().map(|it| it.changes.count()).sum::<usize>();
+            while next.is_none()
+                && cost_bytes(batch.values()) < BATCH_BYTES
+                && rows(&batch) < self.coordinator.batch_rows_max()
+            {
+                match queue.try_recv() {
+                    Ok(Queued::Share { share, has_new_rows: own }) if own == has_new_rows => {
+                        share.into_values().for_each(|part| add(&mut batch, part));
+                    }
+                    Ok(other) => next = Some(other),
+                    Err(_) => break,
+                }
+            }
+            let mut parts = Vec::from_iter(batch.into_values());
+            parts.iter_mut().for_each(|part| self.page(part));
+            for last in Vec::from_iter(parts.extract_if(.., |it| it.paging == Paging::LastPage)) {
+                self.send(vec![last], has_new_rows).await?;
+            }
+            if !parts.is_empty() {
+                self.send(parts, has_new_rows).await?;
             }
         }
-        let fill = Fill { at, parts: batch.into_values().collect() };
-        coordinator.ask_patiently::<()>(target, BuilderAsk::Fill { fill, has_new_rows }).await?;
-        at = at.next();
+    }
+
+    fn page(&mut self, part: &mut FillPart) {
+        let Some(paged) = &mut self.paged else { return };
+        let (bytes, rows) = paged.remove(&part.index).unwrap_or_default();
+        let (bytes, rows) = (bytes + cost_bytes([&*part]), rows + part.changes.count());
+        let rows_max = self.coordinator.batch_rows_max().saturating_mul(BATCHES_PER_FILE);
+        part.paging = if bytes < FILE_BYTES && rows < rows_max {
+            paged.insert(part.index, (bytes, rows));
+            Paging::Page
+        } else {
+            Paging::LastPage
+        };
+    }
+
+    async fn send(&mut self, parts: Vec<FillPart>, has_new_rows: bool) -> kv::Result<()> {
+        let ask = BuilderAsk::Fill { fill: Fill { at: self.at, parts }, has_new_rows };
+        self.coordinator.ask_patiently::<()>(self.target, ask).await?;
+        self.at = self.at.next();
+        Ok(())
     }
 }
 

@@ -193,7 +193,7 @@ fn a_builder_reads_large_rows_no_faster_than_its_slowest_target_takes_them() {
             let mut others = leaders.filter(|it| it.partition() != home.partition());
             let target = others.find(|it| it.state().shadowing.is_some()).unwrap();
             let lull = target.drain();
-            fleet.outside.sleep(Duration::from_secs(1)).await;
+            fleet.outside.sleep(Duration::from_secs(5)).await;
             let held_up = [&home, &target].map(|it| pieces(it));
             fleet.outside.sleep(Duration::from_secs(1)).await;
             assert_eq!([&home, &target].map(|it| pieces(it)), held_up);

@@ -71,7 +71,9 @@ pub(crate) struct Status {
     pub stage: Stage,
     pub rows_seen: u64,
     pub rows: u64,
-    /// All that it has read of the logs, and has replayed of that.
+    /// Of the sources, at the cut.
+    pub bytes: u64,
+    /// All the commits that it has read of the logs, and has replayed of those.
     pub spooled_bytes: u64,
     pub replayed_bytes: u64,
 }
@@ -128,6 +130,7 @@ pub(crate) struct Build {
     polled_at: Mutex<Moment>,
     rows_seen: AtomicU64,
     rows: AtomicU64,
+    bytes: AtomicU64,
     spooled_bytes: Arc<AtomicU64>,
     pub replayed_bytes: AtomicU64,
     finishes: mpsc::Sender<Finish>,
@@ -165,9 +168,16 @@ impl From<MissingRun> for Failure {
 }
 
 impl BuildCall {
-    pub async fn answer(self, coordinator: &Arc<Coordinator>, at: Shadowing) -> Bytes {
+    pub async fn answer(
+        self,
+        coordinator: &Arc<Coordinator>,
+        home: PartitionId,
+        at: Shadowing,
+    ) -> Bytes {
         let env = &coordinator.env;
-        let build = coordinator.builds.running.lock().iter().find(|it| it.at == at).cloned();
+        // Another tenant's move may have the same id.
+        let is_meant = |it: &&Arc<Build>| (it.home(), it.at) == (home, at);
+        let build = coordinator.builds.running.lock().iter().find(is_meant).cloned();
         match (self, build) {
             (BuildCall::Begin(transition), None) => {
                 coordinator.start_building(at, transition);
@@ -201,7 +211,8 @@ impl BuildCall {
 impl Coordinator {
     fn start_building(self: &Arc<Self>, at: Shadowing, transition: Arc<Transition>) {
         let (finishes, asked) = mpsc::channel(1);
-        let (changed, heard, rows_seen, rows, spooled_bytes, replayed_bytes) = Default::default();
+        let (changed, heard, rows_seen, rows, bytes, spooled_bytes, replayed_bytes) =
+            Default::default();
         let (stage, polled_at) = (Mutex::new(Stage::Copying), Mutex::new(self.env.now()));
         let build = Arc::new(Build {
             at,
@@ -212,6 +223,7 @@ impl Coordinator {
             polled_at,
             rows_seen,
             rows,
+            bytes,
             spooled_bytes,
             replayed_bytes,
             finishes,
@@ -224,7 +236,7 @@ impl Coordinator {
                 lapsed = build.await_lapse(&coordinator) => lapsed,
                 ended = Box::pin(build.run(&coordinator, asked)) => ended,
             };
-            let home = build.transition.from.partitions[0];
+            let home = build.home();
             tracing::info!(%home, ?failure, "a move's builder ends");
             let verdict = match failure {
                 Failure::Differs(index) => Some(Stage::Differs(index)),
@@ -238,7 +250,7 @@ impl Coordinator {
                 build.enter(verdict);
                 _ = coordinator.env.timeout(LEASE, build.heard.notified()).await;
             }
-            coordinator.builds.running.lock().retain(|it| it.at != at);
+            coordinator.builds.running.lock().retain(|it| !Arc::ptr_eq(it, &build));
             build.changed.notify_waiters();
         });
     }
@@ -262,16 +274,27 @@ impl Coordinator {
 }
 
 impl Build {
+    fn home(&self) -> PartitionId {
+        self.transition.from.partitions[0]
+    }
+
     fn status(&self) -> Status {
-        let [rows_seen, rows, spooled_bytes, replayed_bytes] =
-            [&self.rows_seen, &self.rows, &self.spooled_bytes, &self.replayed_bytes]
+        let [rows_seen, rows, bytes, spooled_bytes, replayed_bytes] =
+            [&self.rows_seen, &self.rows, &self.bytes, &self.spooled_bytes, &self.replayed_bytes]
                 .map(|it| it.load(Relaxed));
-        Status { stage: self.stage.lock().clone(), rows_seen, rows, spooled_bytes, replayed_bytes }
+        Status {
+            stage: self.stage.lock().clone(),
+            rows_seen,
+            rows,
+            bytes,
+            spooled_bytes,
+            replayed_bytes,
+        }
     }
 
     fn enter(&self, stage: Stage) {
         if std::mem::replace(&mut *self.stage.lock(), stage.clone()) != stage {
-            let home = self.transition.from.partitions[0];
+            let home = self.home();
             match stage {
                 Stage::Copying => tracing::info!(%home, "a move copies anew"),
                 Stage::CatchingUp => tracing::info!(%home, "a move catches up"),
@@ -332,6 +355,8 @@ impl Build {
             rows +=
                 moved_shelves(&self.transition, source).map(|it| rows_of(source, it)).sum::<u64>();
         }
+        let sizes = sources.iter().flat_map(|it| it.contents.sizes.values());
+        self.bytes.store(sizes.map(|it| it.bytes.max(0) as u64).sum(), Relaxed);
         self.rows.store(rows, Relaxed);
         self.rows_seen.store(0, Relaxed);
         let memory_bytes = coordinator.builds.memory_bytes.clone();
@@ -358,8 +383,7 @@ impl Build {
         coordinator: &Arc<Coordinator>,
         shunned: &BTreeMap<PartitionId, NodeId>,
     ) -> kv::Result<Vec<Pinned>> {
-        let (env, home, mut closure) =
-            (&coordinator.env, self.transition.from.partitions[0], CLOSURE_MIN);
+        let (env, home, mut closure) = (&coordinator.env, self.home(), CLOSURE_MIN);
         loop {
             let began = env.now();
             match coordinator

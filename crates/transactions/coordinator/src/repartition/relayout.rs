@@ -85,6 +85,9 @@ const STALLS_AT_DELAY_MAX: u32 = 6;
 /// The replay is judged no more often than this, or than a delay needs to show.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_DELAYS: u32 = 2;
+/// It is judged this often once it has more left to do than the tenant has, and than this.
+const SWAMPED_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const SWAMPED_BYTES_MIN: u64 = 32 << 20;
 /// A builder that has not answered for this long is given up.
 const BUILDER_SILENCE_MAX: Duration = Duration::from_secs(3);
 const POLL_RETRY: Duration = Duration::from_millis(100);
@@ -370,6 +373,30 @@ impl Coordinator {
     }
 }
 
+impl Builder {
+    /// MOVE-8. It is a stall if the tenant writes about as fast as that is replayed. A replay that stands still
+    /// waits for something else.
+    fn is_outrun(&mut self, status: &Status, delay: Duration) -> bool {
+        let (now, spooled, replayed) = (self.heard_at, status.spooled_bytes, status.replayed_bytes);
+        // A tenant that rewrites all it has, again and again, would leave ever more to replay.
+        let is_swamped = spooled.saturating_sub(replayed) > status.bytes.max(SWAMPED_BYTES_MIN);
+        let least = if is_swamped { SWAMPED_INTERVAL_MIN } else { SAMPLE_INTERVAL_MIN };
+        match self.sample {
+            _ if status.stage != Stage::CatchingUp => self.sample = None,
+            Some((then, ..)) if now - then < least.max(delay * SAMPLE_INTERVAL_DELAYS) => {}
+            last => {
+                self.sample = Some((now, spooled, replayed));
+                let since = last.map(|last| (spooled - last.1, replayed - last.2));
+                let (written, replayed) = since.unwrap_or_default();
+                // Then it is not enough to gain a little.
+                let fifths = if is_swamped { 2 } else { 4 };
+                return replayed > 0 && written * 5 >= replayed * fifths;
+            }
+        }
+        false
+    }
+}
+
 impl Mover {
     fn new(
         coordinator: Arc<Coordinator>,
@@ -436,7 +463,8 @@ impl Mover {
             Then::Watch(at, node) => (at, node),
             Then::Build(at, node, transition) => {
                 site.leader.await_rows().await?;
-                let begin = NodeCall::Build(at, BuildCall::Begin(transition));
+                let begin =
+                    NodeCall::Build(self.target.partitions[0], at, BuildCall::Begin(transition));
                 // If that fails, so does the next poll.
                 _ = coordinator.call_node::<()>(node, &begin).await;
                 (at, node)
@@ -458,7 +486,7 @@ impl Mover {
     /// The builder's stage, unless there is none any longer.
     async fn poll(&mut self) -> Option<Stage> {
         let (builder, env) = (self.builder.as_mut()?, &self.coordinator.env);
-        let poll = NodeCall::Build(builder.at, BuildCall::Poll);
+        let poll = NodeCall::Build(self.target.partitions[0], builder.at, BuildCall::Poll);
         let status = match self.coordinator.call_node::<Status>(builder.node, &poll).await {
             Ok(status) => status,
             Err(error) => {
@@ -472,27 +500,13 @@ impl Mover {
                 return None;
             }
         };
-        let Status { stage, rows_seen, rows, spooled_bytes, replayed_bytes } = status;
+        let Status { rows_seen, rows, .. } = status;
         self.site.pursuit.lock().progress = Progress { rows_seen, rows, ..Progress::default() };
-        (builder.heard_at, builder.stage) = (env.now(), stage.clone());
-        // MOVE-8. It is a stall if the tenant writes about as fast as that is replayed. A replay that stands
-        // still waits for something else.
-        let interval = SAMPLE_INTERVAL_MIN.max(self.delay * SAMPLE_INTERVAL_DELAYS);
-        let now = (env.now(), spooled_bytes, replayed_bytes);
-        match builder.sample {
-            _ if stage != Stage::CatchingUp => builder.sample = None,
-            Some((then, ..)) if now.0 - then < interval => {}
-            last => {
-                builder.sample = Some(now);
-                let since = last.map(|last| (now.1 - last.1, now.2 - last.2));
-                if since
-                    .is_some_and(|(written, replayed)| replayed > 0 && written * 5 >= replayed * 4)
-                {
-                    self.stall(OUTRUN);
-                }
-            }
+        (builder.heard_at, builder.stage) = (env.now(), status.stage.clone());
+        if builder.is_outrun(&status, self.delay) {
+            self.stall(OUTRUN);
         }
-        Some(stage)
+        Some(status.stage)
     }
 
     async fn take_turn(&mut self) -> kv::Result<Then> {
@@ -635,7 +649,8 @@ impl Mover {
             true => (usize::MAX, FORCED_CATCH_UP_MAX),
             false => (LAST_ROUND_BYTES_MAX, LAST_CATCH_UP_MAX),
         };
-        let finish = NodeCall::Build(at, BuildCall::Finish { ends, bytes_max });
+        let finish =
+            NodeCall::Build(self.target.partitions[0], at, BuildCall::Finish { ends, bytes_max });
         match env.timeout(patience, self.coordinator.call_node(node, &finish)).await {
             Ok(Ok(Some(handovers))) => return Ok(Some(handovers)),
             Ok(Err(_)) => {}

@@ -69,7 +69,8 @@ pub(crate) enum NodeCall {
         after: u64,
         through: Option<u64>,
     },
-    Build(Shadowing, BuildCall),
+    /// With the tenant's home.
+    Build(PartitionId, Shadowing, BuildCall),
     /// Only shows that the node answers.
     Ping,
 }
@@ -242,7 +243,7 @@ impl Coordinator {
             NodeCall::Log { at, partition, after, through } => {
                 reply(self.read_log(partition, at, after, through).await)
             }
-            NodeCall::Build(at, call) => call.answer(self, at).await,
+            NodeCall::Build(home, at, call) => call.answer(self, home, at).await,
             NodeCall::Ping => reply(Ok(())),
         }
     }

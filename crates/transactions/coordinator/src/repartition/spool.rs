@@ -43,7 +43,7 @@ pub(crate) struct Spool {
     space: Arc<SpillSpace>,
     runs: BTreeMap<RunId, Vec<Block>>,
     commits: Vec<Commits>,
-    /// Counts what the move's spools have taken.
+    /// Counts the commits that the move's spools have taken.
     spooled_bytes: Arc<AtomicU64>,
 }
 
@@ -199,7 +199,9 @@ impl Spool {
         }
         if let Some(latest) = commits.iter().map(LogRecord::timestamp).max() {
             let own = self.store(commits).await?;
-            self.commits.push(Commits { own, runs: published, latest, given: None });
+            let commits = Commits { own, runs: published, latest, given: None };
+            self.spooled_bytes.fetch_add(commits.blocks().map(|it| it.bytes as u64).sum(), Relaxed);
+            self.commits.push(commits);
         }
         Ok(())
     }
@@ -209,7 +211,6 @@ impl Spool {
         let (space, store) = (self.space.clone(), self.coordinator.cluster.store());
         let write = move || space.write(&*store, &format::encode(&list), u64::MAX);
         let stored = self.coordinator.env.offload(write).await.map_err(disk_error)?;
-        self.spooled_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(Block { stored, records, bytes })
     }
 }

@@ -184,3 +184,17 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
         );
     }
 }
+
+#[test]
+fn the_last_releases_databases_are_split_and_merged_only_after_the_upgrade() {
+    let cluster = start_on_sample(Format::BASE);
+    let logins = fs::read_to_string(cluster.dir.path().join("logins")).unwrap();
+    let address = text(&cluster.json("local status")["address"]);
+    let answers = fs::read_to_string(pinned(Format::BASE, "answers.txt")).unwrap();
+    cluster.refuses("db split whole --partitions 2 --by hash", "rookery fleet upgrade");
+    cluster.run("fleet upgrade");
+    for ((login, name), partitions) in logins.lines().zip(DATABASES).zip([2, 1]) {
+        cluster.run(&format!("db split {name} --partitions {partitions} --by hash --wait"));
+        assert_eq!(ask(&format!("{login}@{address}/{name}")), answers.trim_end());
+    }
+}

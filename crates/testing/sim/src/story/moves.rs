@@ -509,3 +509,42 @@ fn updates_of_different_columns_do_not_take_a_row_past_its_limit() {
         assert!(matches!((grown, committed), (Err(kv::Error::TooLarge(_)), Ok(()))));
     });
 }
+
+/// MOVE-2, BUILD-3. Only the builder's own failure makes a move begin again, though rows are written all along.
+#[test]
+fn a_move_goes_on_from_where_it_was_unless_its_builder_fails() {
+    const EVENTS: &str = "CREATE TABLE events (id serial PRIMARY KEY);
+        INSERT INTO events SELECT FROM generate_series(1, 2000)";
+    let mut restarts = 0;
+    for victim in 0..3 {
+        let has_restarted = Arc::new(AtomicUsize::new(0));
+        let noted = has_restarted.clone();
+        once((Workload::Sql, 0), async move |fleet| {
+            let (mut session, home) = (connect(&fleet, 3, EVENTS).await, leader(&fleet, 0).await);
+            let machine = fleet.machine_of(home.voters()[victim]).unwrap();
+            slow_moves(&fleet);
+            let moving = split(&fleet, Cut::by_row(vec![0, 1])).shared();
+            let failing = async {
+                await_that(&fleet, || filled(&home).rows > 100).await;
+                let (began, mut rows) = (home.state().shadowing.unwrap(), 2000);
+                fleet.crash(machine);
+                fleet.outside.sleep(Duration::from_secs(2)).await;
+                while moving.peek().is_none() {
+                    let now = fleet.leader_of(home.partition()).and_then(|it| it.1.state().shadowing);
+                    noted.fetch_or(now.is_some_and(|it| !it.is_same_move(began)).into(), Relaxed);
+                    match session.query("INSERT INTO events DEFAULT VALUES", false).await {
+                        Ok(_) => rows += 1,
+                        Err(failure) => assert!(matches!(failure, Failure::Refused(_))),
+                    }
+                }
+                fleet.start(machine);
+                rows
+            };
+            let ((), rows) = join(moving.clone(), failing).await;
+            assert_eq!(session.count("events").await, Some(rows));
+            session.run_script("DROP TABLE events").await.unwrap();
+        });
+        restarts += has_restarted.load(Relaxed);
+    }
+    assert_eq!(restarts, 1);
+}

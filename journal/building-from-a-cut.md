@@ -28,7 +28,7 @@ All but the last two were weighed on paper.
   With more left than the tenant has, it now doubles five times a second.
 
 ## Figures
-@FIGURES@
+To be measured.
 
 ## What it costs
 - **Whatever changes is written in full.** Four partitions to five used to write a fifth of the rows. A family of over 1 MB costs every index that goes by family, at every partition. The next step is to spare

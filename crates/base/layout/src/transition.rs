@@ -1,14 +1,12 @@
 //! What it takes to get from one scheme to another: which rows change partitions, and in which order.
 //!
-//! An index that changes gets a *shadow* at each of its *sources* and *targets*, with only the rows that
-//! leave or arrive there. A floating row whose placement is as before moves only when its parent does.
+//! An index that changes is read at its *sources*, and built anew in a *shadow* at each of its *targets*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_kv::IndexId;
 use serde::{Deserialize, Serialize};
 
-use crate::placement::family_of_key;
 use crate::{Destination, Owners, PartitionId, Placement, Scheme};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,7 +15,7 @@ pub struct Transition {
     pub to: Scheme,
     /// See [`Transition::rank`].
     ranks: BTreeMap<IndexId, usize>,
-    /// A child must hear of its parent's changes, so floating indexes have shadows all or none.
+    /// A child goes where its parent has been sent, so floating indexes have shadows all or none.
     rebuilds_floating: bool,
 }
 
@@ -49,24 +47,9 @@ impl Transition {
         is_alike || [&self.from, &self.to].iter().all(|it| holds_all(it, partition, index))
     }
 
-    /// Whether the partition may have rows of the index: before, and after.
-    pub fn holds(&self, partition: PartitionId, index: IndexId) -> [bool; 2] {
-        [&self.from, &self.to].map(|scheme| holders(scheme, index).any(|it| it == partition))
-    }
-
     /// Whether every partition has all of the index: before, and after.
     pub fn is_copied(&self, index: IndexId) -> [bool; 2] {
         [&self.from, &self.to].map(|scheme| *scheme.placement(index) == Placement::Copied)
-    }
-
-    /// Whether the partition has a row that was found at `source`.
-    pub fn has_row(&self, partition: PartitionId, index: IndexId, source: PartitionId) -> bool {
-        partition == source || self.is_copied(index)[0] && self.from.partitions.contains(&partition)
-    }
-
-    /// The index's sources and targets.
-    pub fn shadowed_at(&self, index: IndexId) -> Owners {
-        sorted(self.sources(index).into_iter().chain(self.targets(index)))
     }
 
     /// The partitions that are to have rows of the index, and not just those that they have now.
@@ -80,55 +63,17 @@ impl Transition {
         sorted(holders(&self.from, index).take(copies))
     }
 
-    /// Those of them that may have this key.
-    pub fn sources_of_key(&self, index: IndexId, key: &[u8]) -> Owners {
-        self.from.owner_of_key(index, key).map_or_else(|| self.sources(index), |it| [it][..].into())
-    }
-
-    /// Whether a key can go from one source to another, and so be read at both.
-    pub fn may_repeat_keys(&self, index: IndexId) -> bool {
-        self.from.placement(index).floats() && self.from.partitions.len() > 1
-    }
-
     /// Rows go beside those of indexes with a lower rank, which therefore move first.
     pub fn rank(&self, index: IndexId) -> usize {
         self.ranks.get(&index).copied().unwrap_or(0)
     }
 
-    /// These indexes, and all whose rows go beside theirs.
-    pub fn with_followers(&self, mut indexes: BTreeSet<IndexId>) -> BTreeSet<IndexId> {
-        let mut placed = Vec::from_iter(&self.to.placements);
-        placed.sort_by_key(|it| self.to.depth(*it.0));
-        for (&index, placement) in placed {
-            let is_moved = |it| indexes.contains(&it) && self.to.placement(it).floats();
-            if placement.follows().is_some_and(is_moved) {
-                indexes.insert(index);
-            }
-        }
-        indexes
-    }
-
     /// Whether the index's rows at `source` follow the same parents as before, and may stay there.
-    pub fn floats_as_before(&self, index: IndexId, source: PartitionId) -> bool {
+    fn floats_as_before(&self, index: IndexId, source: PartitionId) -> bool {
         let placement = self.to.placement(index);
         placement.follows().is_some_and(|parent| self.is_copied(parent) == [false; 2])
             && placement == self.from.placement(index)
             && self.to.partitions.contains(&source)
-    }
-
-    /// Whether the index's rows at `source` are taken to have their parents there, without a look.
-    pub fn is_beside_parents(&self, index: IndexId, source: PartitionId) -> bool {
-        self.from.partitions.len() == 1 || self.floats_as_before(index, source)
-    }
-
-    /// How many of its bytes a key has in common with others that surely go where it goes.
-    pub fn family_bytes(&self, index: IndexId, key: &[u8]) -> Option<usize> {
-        match self.to.placement(index) {
-            _ if self.to.partitions.len() == 1 => Some(0),
-            Placement::Whole(_) => Some(0),
-            Placement::ByKey { fields, family, .. } => Some(family_of_key(fields, family, key)?.1),
-            placement => Some(placement.parent_of_key(key)?.1.len()),
-        }
     }
 
     /// Where a row of `source` goes. It is [`Destination::Beside`] only a floating row of a lower rank.

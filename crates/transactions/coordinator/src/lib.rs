@@ -48,7 +48,7 @@ use serde::de::DeserializeOwned;
 
 pub use contention::{SerialLock, SerialReach};
 pub use export::{Export, Inventory};
-pub use repartition::leaders::NEEDS_UPGRADE;
+pub use repartition::leader_asks::NEEDS_UPGRADE;
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
 pub use route::made_rows::{MadeRows, Superseding};

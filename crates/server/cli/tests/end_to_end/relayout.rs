@@ -213,7 +213,7 @@ fn a_split_holds_no_large_row_in_memory() {
     assert!(peak() <= MEMORY_MIB.min(loaded + ROW_MIB), "from {loaded} MiB to {}", peak());
 }
 
-/// OVERFLOW-5, CATCH-UP-1.
+/// OVERFLOW-5, PLACE-2.
 #[test]
 fn large_rows_that_change_or_follow_their_parents_during_moves_arrive_whole() {
     const SHELVES: &str = "

@@ -346,7 +346,7 @@ fn a_large_family_that_keeps_changing_hardly_slows_its_writers() {
     });
 }
 
-/// CATCH-UP-5.
+/// PLACE-1.
 #[test]
 fn a_move_ends_soon_though_a_large_family_changes_in_every_round() {
     // Enough to make a round long.
@@ -530,7 +530,8 @@ fn a_move_goes_on_from_where_it_was_unless_its_builder_fails() {
                 fleet.crash(machine);
                 fleet.outside.sleep(Duration::from_secs(2)).await;
                 while moving.peek().is_none() {
-                    let now = fleet.leader_of(home.partition()).and_then(|it| it.1.state().shadowing);
+                    let now =
+                        fleet.leader_of(home.partition()).and_then(|it| it.1.state().shadowing);
                     noted.fetch_or(now.is_some_and(|it| !it.is_same_move(began)).into(), Relaxed);
                     match session.query("INSERT INTO events DEFAULT VALUES", false).await {
                         Ok(_) => rows += 1,

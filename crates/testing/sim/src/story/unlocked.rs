@@ -112,7 +112,7 @@ fn skip_locked_skips_no_row_for_being_moved() {
     });
 }
 
-/// MOVE-7. The one table that moves has been drained, so there is nothing to copy before the fence.
+/// The one table that moves has been drained, so there is nothing to copy before the fence.
 #[test]
 fn a_merge_keeps_the_first_rows_of_a_table_that_was_empty_when_it_began() {
     const JOBS: &str = "DROP TABLE IF EXISTS others; CREATE TABLE jobs (id int PRIMARY KEY);

@@ -33,7 +33,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::copy::{moved_shelves, rows_of};
 use super::exchange::Exchange;
 use super::first_places::Room;
-use super::leaders::{BuilderAsk, Handover, PinEntry};
+use super::leader_asks::{BuilderAsk, Handover, PinEntry};
 use super::placer::Placer;
 use super::replay::{Ends, Length, read_through};
 use super::replicas::{Pinned, Shelf, is_placed};

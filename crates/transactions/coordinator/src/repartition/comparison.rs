@@ -19,7 +19,7 @@ use rookery_transaction::Timestamp;
 use super::builder::{Attempt, Failure, Sink};
 use super::copy::{STREAMS_AT_ONCE, moved_shelves};
 use super::exchange::Exchange;
-use super::leaders::BuilderAsk;
+use super::leader_asks::BuilderAsk;
 use super::replay::read_through;
 use super::replicas::{Pinned, Shelf, Sum};
 use super::spool::Round;

@@ -11,7 +11,7 @@ use rookery_layout::{PartitionId, Placement, Transition};
 use rookery_transaction::{Change, FillPart};
 
 use super::builder::{Failure, Stretch};
-use super::leaders::Handover;
+use super::leader_asks::Handover;
 use super::placer::{Place, Placer};
 
 const BYTES_MAX: usize = 1 << 20;

@@ -6,7 +6,7 @@ mod copy;
 mod exchange;
 mod first_places;
 pub mod folding;
-pub mod leaders;
+pub mod leader_asks;
 mod placer;
 pub mod relayout;
 mod replay;

@@ -54,7 +54,7 @@ use rookery_transaction::{Difference, Leader, MovePriority, ShadowStep, Shadowin
 use serde::{Deserialize, Serialize};
 
 use super::builder::{BuildCall, Handovers, Stage, Status};
-use super::leaders::{Ask, NEEDS_UPGRADE, Reply};
+use super::leader_asks::{Ask, NEEDS_UPGRADE, Reply};
 use super::replicas::NodeCall;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Mark, Op};

@@ -11,7 +11,7 @@ use rookery_layout::{Layout, PartitionId};
 use rookery_transaction::{FillPart, Timestamp, Write};
 
 use super::builder::{Attempt, Failure, Stretch};
-use super::leaders::BuilderAsk;
+use super::leader_asks::BuilderAsk;
 use super::replicas::is_placed;
 use super::shadows::{BATCH_BYTES, ROW_OVERHEAD_BYTES};
 use super::spool::{Round, Spool};

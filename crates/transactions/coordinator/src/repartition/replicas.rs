@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::builder::BuildCall;
-use super::leaders::PinEntry;
+use super::leader_asks::PinEntry;
 use super::shadows::ROW_OVERHEAD_BYTES;
 use crate::Coordinator;
 use crate::two_phase::participant::{Notice, reply};

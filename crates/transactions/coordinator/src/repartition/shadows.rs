@@ -10,7 +10,7 @@ use rookery_transaction::{Change, Fill, FillPart, Paging, Shadowing, size_of_sto
 use tokio::sync::{mpsc, oneshot};
 
 use super::builder::Stretch;
-use super::leaders::BuilderAsk;
+use super::leader_asks::BuilderAsk;
 use super::placer::{Place, Placer};
 use crate::Coordinator;
 

@@ -21,7 +21,7 @@ use rookery_transaction::{LogEffect, LogRecord, RunId, Shadowing, Timestamp, Wri
 use serde_bytes::ByteBuf;
 
 use super::builder::Failure;
-use super::leaders::BuilderAsk;
+use super::leader_asks::BuilderAsk;
 use super::replicas::{Excerpt, NodeCall, Pinned, Shelf};
 use crate::Coordinator;
 use crate::two_phase::participant::{Notice, Request};

@@ -16,7 +16,7 @@ use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
 use crate::export::{Ask, Inventory};
-use crate::repartition::leaders;
+use crate::repartition::leader_asks;
 use crate::route::fresh::{self, Ceilings};
 use crate::route::prefetch::{self, Sighting};
 use crate::route::prefetch_scans::{self, Follow, ScanStart};
@@ -90,7 +90,7 @@ pub(crate) enum Op {
     OpenView,
     ReopenGate,
     KeepView,
-    Move(Box<leaders::Ask>),
+    Move(Box<leader_asks::Ask>),
     RaiseFence {
         patience: Duration,
         force: bool,
@@ -144,7 +144,7 @@ pub(crate) enum Answer {
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
     Inventory(Box<Inventory>),
-    Move(Box<leaders::Reply>),
+    Move(Box<leader_asks::Reply>),
     Ranges(Vec<(KeyRange, Access)>),
     /// In bytes.
     Growth(i64),

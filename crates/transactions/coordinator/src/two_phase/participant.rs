@@ -20,7 +20,7 @@ use rookery_transaction::{
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::repartition::leaders::{BuilderAsk, NEEDS_UPGRADE};
+use crate::repartition::leader_asks::{BuilderAsk, NEEDS_UPGRADE};
 use crate::repartition::replicas::PinId;
 use crate::route::fresh::Survey;
 use crate::route::glance;

@@ -26,6 +26,8 @@ const REGRET_WITHIN: Duration = Duration::from_secs(900);
 const REGRETS_FREE: u32 = 2;
 const CALM_MAX: Duration = Duration::from_secs(3600);
 const NEXT_STEP_WITHIN: Duration = Duration::from_secs(60);
+/// Overloaded nodes tell little of what is asked of them, so no more than this many times as many are wanted at once.
+const GROWTH_MAX: usize = 2;
 const STEP_DIVISOR: usize = 4;
 /// Long enough for tenants to show what a step has cost them.
 const STEP_PAUSE: Duration = Duration::from_secs(12);
@@ -293,12 +295,13 @@ impl Planner {
         serving: &mut BTreeSet<usize>,
     ) -> usize {
         let nodes = &board.fleet.nodes;
+        let running = nodes.iter().filter(|it| it.ceilings.is_some()).count();
         let is_short = sizing.shortfall(serving, expected, 1.0).is_some();
         let (mut chosen, least) =
             (serving.clone(), if now < self.wanted.1 { self.wanted.0 } else { 0 });
         while chosen.len() < least
             || is_short
-                && chosen.len() < 4 * nodes.len()
+                && chosen.len() < GROWTH_MAX * running
                 && sizing.shortfall(&chosen, expected, FILL).is_some()
         {
             let in_zone = |zone| {

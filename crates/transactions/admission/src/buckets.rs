@@ -5,6 +5,7 @@ use std::time::Duration;
 use rookery_runtime::Moment;
 
 use crate::budget::Resource;
+use crate::ration::MULTIPLE_MIN;
 
 /// A credit buys a transaction that holds one of its leader's threads for this long,
 pub const CREDIT_CPU: Duration = Duration::from_millis(5);
@@ -19,7 +20,10 @@ const SAVINGS_MIN: f64 = 8.0;
 /// Long statements get a third of a thread however low the ration. Turns keep that from doing
 /// harm, and a strain that has some other cause must not stop them.
 const LONG_CREDITS_PER_SECOND_MIN: f64 = 67.0;
-/// And a MiB of log a second, as far as the node's budget goes. They hold locks meanwhile, for which the
+/// A short processor holds no tenant below this, if it has declared as much. Those that send so little are
+/// many, and wake with no recent use, so to cut them would make most tenants late and free little.
+const SMALL_CREDITS_PER_SECOND: f64 = 50.0;
+/// Long statements also get a MiB of log a second, as far as the node's budget goes. They hold locks meanwhile, for which the
 /// whole tenant may be waiting.
 const LOG_CREDITS_PER_SECOND_MIN: f64 = 128.0;
 /// Transactions still begin while the log of so many seconds is owed, and long statements wait for all
@@ -116,6 +120,8 @@ impl TokenBuckets {
             let due = grant.levels[resource as usize].map(|level| resource.multiple(level, recent));
             tps * due.or(grant.multiple).unwrap_or(UNRATIONED_MULTIPLE)
         });
+        let unshort = tps * grant.multiple.unwrap_or(UNRATIONED_MULTIPLE).min(MULTIPLE_MIN);
+        let rate = rate.max(unshort.min(SMALL_CREDITS_PER_SECOND));
         let log_level = grant.levels[Resource::Log as usize].unwrap_or(1.0);
         let log_rate = log_rate.max(LOG_CREDITS_PER_SECOND_MIN * log_level);
         self.log_debt_max = LOG_DEBT_SECONDS * log_rate.min(LOG_CREDITS_PER_SECOND_MIN);
@@ -194,6 +200,25 @@ mod tests {
     #[test]
     fn large_writes_cannot_hide_behind_a_small_rate() {
         assert!((200..250).contains(&begun(10 * CREDIT_LOG_BYTES as u64, None)));
+    }
+
+    #[test]
+    fn a_short_processor_spares_a_small_tenant_that_has_no_recent_use() {
+        let begun = |declared_tps: f64, tps: u64| {
+            let mut buckets = TokenBuckets::new(Moment::default(), 0);
+            let grant = Grant { multiple: None, levels: [Some(0.001), None] };
+            let begins = |&at: &u64| {
+                buckets.fill(
+                    Moment(Duration::from_micros(at * 1_000_000 / tps)),
+                    declared_tps,
+                    grant,
+                );
+                buckets.buy(Purchase::Beginning(1.0))
+            };
+            (0..100 * tps).filter(begins).count() as u64 / 100
+        };
+        assert_eq!([begun(50.0, 40), begun(20.0, 100)], [40, 30]);
+        assert!((50..70).contains(&begun(1000.0, 500)));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use rookery_runtime::{Moment, NodeId};
 use super::Replica;
 use crate::messaging::message::{Message, ReplicaMessage};
 use crate::outside::ReplicaContext;
-use crate::recovery::rejoin::PeerReports;
+use crate::recovery::rejoin::{PeerReports, TERM_JUMP};
 use crate::{Effect, Position};
 
 /// How long one request for a leader keeps a replica trying.
@@ -127,7 +127,9 @@ impl Replica {
     }
 
     fn back_off(&mut self, out: &mut ReplicaContext) {
-        let barren_terms = self.term().saturating_sub(self.last().term).min(BACKOFF_DOUBLINGS_MAX);
+        // Nobody has campaigned in the terms that were leapt over.
+        let barren_terms =
+            (self.term().saturating_sub(self.last().term) % TERM_JUMP).min(BACKOFF_DOUBLINGS_MAX);
         self.election.campaign_after = out.now + out.jitter(BACKOFF_MIN * (1 << barren_terms));
     }
 

@@ -20,7 +20,7 @@ use crate::error::KvResult;
 use crate::execute::{EarlierRows, Footprint, Frame};
 use crate::explain::Explain;
 use crate::expr::Expr;
-use crate::plan::{Doubts, Evidence, Feedback, Output, Query, Step};
+use crate::plan::{Doubts, Evidence, Feedback, Output, Query};
 use crate::system::{Field, Names, is_named};
 use crate::variants::Variants;
 use crate::write::{self, Write};
@@ -296,13 +296,7 @@ impl Prepared {
     /// If it only selects one value, which is computed from its parameters without waiting.
     pub(crate) fn as_expression(&self) -> Option<&Expr> {
         let Action::Query(query) = &self.action else { return None };
-        let is_bare = matches!(&query.plan.step, Step::Values(values) if values.rows.len() == 1)
-            && self.bound.shape.slots == 0
-            && self.bound.literals.is_empty();
-        match &query.outputs[..] {
-            [only] if is_bare && only.expr.is_pure() => Some(&only.expr),
-            _ => None,
-        }
+        query.as_expression(&self.bound)
     }
 
     /// What a read-only transaction calls it, if it writes or locks rows.

@@ -13,10 +13,12 @@ use rookery_value::Value;
 use smallvec::SmallVec;
 
 use crate::expr::Expr;
-use crate::plan::{Evidence, Question, Subject};
+use crate::plan::{Doubts, Evidence, Question, Subject};
 use crate::{Context, Prepared};
 
 const VARIANTS_MAX: usize = 16;
+/// An answer may leave a condition of which more can be asked.
+const TRUTH_ROUNDS_MAX: usize = 3;
 /// Numbers of rows below this are all alike, and others if they lie between two powers of four.
 const FEW_ROWS: u64 = 4;
 
@@ -44,27 +46,36 @@ impl Context<'_> {
         general: &Prepared,
         parameters: &[Value],
     ) -> Option<Arc<Prepared>> {
-        let tests = &general.doubts().truths;
-        if tests.is_empty() {
-            return self.variant_by_sizes(general, parameters).await;
+        let mut special: Option<Arc<Prepared>> = None;
+        for _ in 0..TRUTH_ROUNDS_MAX {
+            let plan = special.as_deref().unwrap_or(general);
+            if plan.doubts().truths.is_empty() {
+                break;
+            }
+            let Some(next) = self.variant_by_truths(plan, parameters) else { return special };
+            if !next.doubts().may_matter(next.feedback()) {
+                return Some(next);
+            }
+            special = Some(next);
         }
+        self.variant_by_sizes(special.as_deref().unwrap_or(general), parameters).await.or(special)
+    }
+
+    fn variant_by_truths(
+        &mut self,
+        general: &Prepared,
+        parameters: &[Value],
+    ) -> Option<Arc<Prepared>> {
+        let Doubts { truths: tests, assumed, .. } = general.doubts();
         // An error is left for the run to meet.
         let holds =
             |test: &Expr| Some(test.eval_given(self, parameters).ok()?.as_bool() == Some(true));
         let truths: SmallVec<[_; 16]> = tests.iter().map(holds).collect();
         let sizes = truths.iter().map(|truth| truth.map_or(u8::MAX, u8::from)).collect();
-        let special = general.variants.get(&sizes).or_else(|| {
-            let truths = tests.iter().zip(truths).filter_map(|it| Some((it.0.clone(), it.1?)));
-            self.add_variant(
-                general,
-                sizes,
-                Evidence { truths: Some(truths.collect()), ..Evidence::default() },
-            )
-        })?;
-        if !special.doubts().may_matter(special.feedback()) {
-            return Some(special);
-        }
-        self.variant_by_sizes(&special, parameters).await.or(Some(special))
+        general.variants.get(&sizes).or_else(|| {
+            let truths = assumed.iter().cloned().chain(tests.iter().cloned().zip(truths)).collect();
+            self.add_variant(general, sizes, Evidence { truths, ..Evidence::default() })
+        })
     }
 
     async fn variant_by_sizes(

@@ -127,7 +127,7 @@ struct Span<'a> {
 impl<'a> Span<'a> {
     fn next(tokens: &mut Lexer<'a>, script_length: usize) -> Option<Span<'a>> {
         let first = tokens.find(|token| token.kind != Kind::Semicolon)?;
-        let verbs = ["select", "insert", "update", "delete", "with"];
+        let verbs = ["select", "insert", "update", "delete", "with", "explain"];
         let literals = verbs.iter().any(|verb| first.is_word(verb)).then(Vec::new);
         let mut span = Span { start: first.start, end: script_length, literals };
         let mut brackets = usize::from(first.kind == Kind::Open);

@@ -22,6 +22,7 @@ mod expression;
 mod from;
 mod grouping;
 mod grouping_sets;
+mod inline;
 mod literal;
 mod locking;
 mod mention;
@@ -134,6 +135,9 @@ pub struct Binder<'a> {
     has_volatile_with: bool,
     /// A WITH query that writes is mentioned in another, or in a subquery.
     has_nested_mention: bool,
+    /// It binds the body of a function, for another binder.
+    is_inlining: bool,
+    inlines_left: usize,
     depth: usize,
     deepest: usize,
     joins: usize,
@@ -286,6 +290,8 @@ impl<'a> Binder<'a> {
             volatiles: 0,
             has_volatile_with: false,
             has_nested_mention: false,
+            is_inlining: false,
+            inlines_left: inline::INLINED_MAX,
             depth: 0,
             deepest: 0,
             joins: 0,

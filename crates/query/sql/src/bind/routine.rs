@@ -123,13 +123,17 @@ impl Binder<'_> {
             self.note_usage(node.location, || Usage::ConvertedDefaults(omitted));
         }
         self.rely_on(routine.uses());
+        let call = self.invocation(routine, &choice, arguments, !node.func_variadic)?;
+        if let Some(body) = self.inlined(&call) {
+            return Ok(Some(body));
+        }
         let is_volatile = routine.volatility == Volatility::Volatile;
         self.effects |= is_volatile;
         self.volatiles += usize::from(is_volatile);
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;
         self.nests.not_volatile.extend((!is_volatile).then_some(routine.oid));
-        self.invocation(routine, &choice, arguments, !node.func_variadic).map(Some)
+        Ok(Some(call))
     }
 
     /// `value.name` is another way to write `name(value)`, if the value has no such field.

@@ -33,6 +33,8 @@ pub struct Variable {
 }
 
 impl Variables {
+    /// [`Variables::of_parameters`] has each by its number, by its name, and by its function's name too.
+    pub const PER_PARAMETER: usize = 3;
     /// What the WHEN of a trigger sees.
     pub const OF_CONDITION: [&str; 2] = ["old", "new"];
 

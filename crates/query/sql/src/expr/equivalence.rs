@@ -13,6 +13,16 @@ impl Expr {
         self.ty == other.ty && normal(self) == normal(other)
     }
 
+    /// The form in which equivalent ones are equal.
+    pub fn normal(&self) -> Expr {
+        normal(self)
+    }
+
+    /// Those of an array that is written out.
+    pub fn items(&self) -> Option<Vec<Expr>> {
+        items(self)
+    }
+
     /// Its negation, with the NOT moved inward.
     pub fn opposite(&self) -> Expr {
         negated(self)
@@ -88,7 +98,6 @@ fn membership(tested: Expr, items: Vec<Expr>) -> Expr {
     Expr::apply(Op::In, operands, Type::Bool)
 }
 
-/// Those of an array that is written out.
 fn items(array: &Expr) -> Option<Vec<Expr>> {
     match (&array.kind, array.as_apply()) {
         (Kind::Constant(value), _) => {

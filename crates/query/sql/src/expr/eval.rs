@@ -196,6 +196,10 @@ impl Op {
                 let mut holds = |item: &Value| test.apply(&[left.clone(), item.clone()], context);
                 decide(!all, array.items.iter().map(|item| Ok(holds(item)?.as_bool())))?
             }
+            (Op::Identical, [one, other]) => super::is_identical(one, other).into(),
+            (Op::Among, [Value::Array(array), allowed @ ..]) => {
+                array.items.iter().all(|it| it.is_null() || allowed.contains(it)).into()
+            }
             (Op::InSorted { row }, [value, Value::Array(set)]) => contains(&set.items, value, *row),
             _ if values.iter().any(Value::is_null) => Value::Null,
             _ => self.apply_strictly(values, context)?,

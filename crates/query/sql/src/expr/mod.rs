@@ -309,6 +309,14 @@ impl Expr {
         })
     }
 
+    /// Whether it uses `subject` only in [tests](Op::is_test), and so cannot tell 1.0 from 1.00.
+    pub fn only_tests(&self, subject: &Expr) -> bool {
+        self != subject
+            && self.as_apply().is_none_or(|(op, operands)| {
+                operands.iter().all(|it| op.is_test() && it == subject || it.only_tests(subject))
+            })
+    }
+
     fn cannot_fail(&self) -> bool {
         self.as_apply().is_none_or(|(op, operands)| {
             (op.is_leakproof() || op.only_chooses()) && operands.iter().all(Expr::cannot_fail)

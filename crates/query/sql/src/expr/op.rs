@@ -101,6 +101,12 @@ pub enum Op {
     /// Passes a value unless one of these is false of it. They have it in the first slot of a frame of their own.
     #[serde(skip)]
     Domain(Arc<[(Expr, rookery_value::Error)]>),
+    /// The planner asks these two of parameters. Whether two values are the same, and are also shown alike.
+    #[serde(skip)]
+    Identical,
+    /// Whether each item of an array that is not NULL is one of the other operands.
+    #[serde(skip)]
+    Among,
 }
 
 pub struct Subquery {
@@ -150,6 +156,15 @@ impl Op {
             Op::InSorted { row } => !row,
             Op::Quantified { test, all } => !all && **test == Op::Compare(Comparison::Equal),
             _ => false,
+        }
+    }
+
+    /// Whether it only compares its operands, and so gives the same for others that are equal.
+    pub fn is_test(&self) -> bool {
+        match self {
+            Op::Quantified { test, .. } => matches!(**test, Op::Compare(_)),
+            Op::InSorted { row } => !row,
+            _ => matches!(self, Op::Compare(_) | Op::In | Op::IsNull | Op::IsNotNull),
         }
     }
 

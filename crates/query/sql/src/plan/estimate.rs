@@ -379,7 +379,7 @@ impl Planner<'_> {
         let (early, late): (Vec<_>, Vec<_>) = conditions
             .iter()
             .map(|test| stage.expose_indexed(test, input))
-            .partition(|test| stage.lets_through(test, &defined));
+            .partition(|test| self.crosses(stage, (input, &defined), test));
         let (wish_below, keeps_order) = self.wish_below(input, stage, &early, wish);
         let below = self.estimate(input, &early, wish_below);
         let rows = stage.rows_from(below.planned_rows(), self.rows_left(input, stage));

@@ -32,7 +32,7 @@ pub type Overruns = BTreeMap<PathId, u64>;
 /// What is known of the runs that a plan is made for.
 #[derive(Default)]
 pub struct Evidence {
-    pub truths: Option<Vec<(Expr, bool)>>,
+    pub truths: Vec<(Expr, Option<bool>)>,
     pub answers: Vec<(Question, f64)>,
     pub overruns: Overruns,
 }

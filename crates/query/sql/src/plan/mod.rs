@@ -21,6 +21,7 @@ mod dice;
 mod eager;
 mod estimate;
 mod feedback;
+mod implication;
 mod join;
 mod join_order;
 mod order;
@@ -47,6 +48,7 @@ pub use pattern::Pattern;
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
 pub use selectivity::{Doubts, Question, Subject};
+pub(crate) use simplify::is_null;
 pub use stage::{
     AggregateCall, Claim, Contention, Exclusion, Expansion, FrameEdge, FrameUnit, Grouping, Limit,
     SetCall, SortKey, Stage, Window, WindowCall, WindowFunction,

@@ -5,6 +5,7 @@
 use rookery_kv::Direction;
 use rookery_value::{Date, Timestamp, Type, Value, key};
 
+use super::implication::all_asked;
 use super::{IndexShape, Pattern, SortKey, TableSource};
 use crate::catalog::{Index, IndexPart};
 use crate::expr::{Comparison, Expr, Kind, MICROS_PER_DAY, Op, SlotSet};
@@ -273,7 +274,7 @@ pub(super) fn candidates(
     all.extend(by_ctid(source, conditions, order));
     let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
     for shape in &source.indexes {
-        if !shape.predicate.iter().all(&follows) {
+        if !all_asked(&shape.predicate, &follows) {
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
@@ -405,13 +406,6 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
         Comparison::NotEqual => &[],
     };
     bounds.iter().map(bound).collect()
-}
-
-pub(super) fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
-    conditions.iter().any(|condition| match (term.as_apply(), condition.as_apply()) {
-        (Some((Op::IsNotNull, [tested])), Some((Op::Compare(_), sides))) => sides.contains(tested),
-        _ => term == condition || term.is_equivalent(condition),
-    })
 }
 
 struct Matcher<'a> {

@@ -101,7 +101,7 @@ impl<'a> Planner<'a> {
     }
 
     pub fn given(self, mut evidence: Evidence, dice: Dice) -> Planner<'a> {
-        self.doubts.borrow_mut().assumed = evidence.truths.take();
+        self.doubts.borrow_mut().assumed = std::mem::take(&mut evidence.truths);
         Planner { feedback: Arc::new(Feedback::after(&evidence.overruns)), evidence, dice, ..self }
     }
 
@@ -189,7 +189,7 @@ impl<'a> Planner<'a> {
             .conditions
             .iter()
             .map(|test| stage.expose_indexed(test, &input))
-            .partition(|test| stage.lets_through(test, &defined));
+            .partition(|test| self.crosses(&stage, (&input, &defined), test));
         early.extend(late.iter().find_map(|test| self.refutation(&stage, test)));
         let mut needed = above.needed;
         late.iter().for_each(|condition| condition.add_slots(&mut needed));

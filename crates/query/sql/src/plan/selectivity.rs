@@ -61,8 +61,8 @@ pub struct Doubts {
     pub questions: Vec<Question>,
     /// Conditions on parameters alone, of which it would help to know whether they hold.
     pub truths: Vec<Expr>,
-    /// In place of those, the answers. The plan is right only for runs that have the same.
-    pub assumed: Option<Vec<(Expr, bool)>>,
+    /// Those that were asked before, with the answers, or none where that failed. The plan is right only for runs that have the same.
+    pub assumed: Vec<(Expr, Option<bool>)>,
     /// Whether some scan does more than look up whole keys, and whether one reads a whole index.
     pub reads_range: bool,
     pub reads_everything: bool,

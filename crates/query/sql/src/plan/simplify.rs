@@ -7,9 +7,10 @@
 //!
 //! Among conditions NULL is as good as false, so a NOT is moved inward, and none of this is done beneath one.
 
-use rookery_value::{Type, Value, key};
+use rookery_value::{Type, Value};
 
-use super::path::{Choice, Restriction, is_implied, restriction};
+use super::implication::formulas_of;
+use super::path::{Restriction, restriction};
 use super::ranking::limited_by_rank;
 use super::{Grouping, JoinKind, Plan, Planner, Relation, Stage, Step};
 use crate::expr::{Comparison, Expr, Kind, Op, SlotSet, Subquery, Volatility, Yield};
@@ -30,8 +31,8 @@ impl Planner<'_> {
             return None;
         }
         let doubts = &mut *self.doubts.borrow_mut();
-        if let Some(assumed) = &doubts.assumed {
-            return assumed.iter().find(|it| it.0 == *test).map(|it| it.1);
+        if let Some((_, truth)) = doubts.assumed.iter().find(|it| it.0 == *test) {
+            return *truth;
         }
         if doubts.truths.len() < TRUTHS_MAX && !doubts.truths.contains(test) {
             doubts.truths.push(test.clone());
@@ -39,44 +40,24 @@ impl Planner<'_> {
         None
     }
 
-    /// Whether a term of a partial index's predicate follows from `conditions`, which have been rewritten.
-    pub(super) fn follows(&self, term: &Expr, conditions: &[Expr]) -> bool {
-        let is_within =
-            |term: &Expr| conditions.iter().any(|it| self.is_tighter(it, term) == Some(true));
-        let holds = |term: &Expr| {
-            is_implied(term, conditions)
-                || self.follows_from_value(term, conditions)
-                || is_within(term)
-        };
-        is_implied(term, conditions) || self.terms(term).iter().all(holds)
-    }
-
-    /// Whether `term` holds for the value that one of `conditions` gives its only column.
-    fn follows_from_value(&self, term: &Expr, conditions: &[Expr]) -> bool {
-        let own = term.slots();
-        let holds = |condition: &Expr| {
-            let is_column = |it: &&Expr| it.as_slot().is_some_and(|slot| own.contains(&slot));
-            let column = condition.as_apply()?.1.iter().find(is_column)?;
-            match restriction(condition, column, &own)? {
-                Restriction::Equal(Choice::One(value)) if key::is_lossless(column.ty) => {
-                    self.truth(&term.replacing(&[(column.clone(), value)]))
-                }
-                _ => None,
-            }
-        };
-        conditions.iter().any(|condition| holds(condition) == Some(true))
-    }
-
     pub(super) fn simplified(&self, relation: Relation) -> Relation {
         let within = |input: Box<Relation>| Box::new(self.simplified(*input));
         match relation {
             Relation::Table(_) | Relation::Source(_) => relation,
             Relation::Stage(input, Stage::Sort(mut keys)) => {
+                let formulas = formulas_of(&[&input]);
+                keys.iter_mut().for_each(|key| key.expr = self.as_indexed(&key.expr, &formulas));
+                let input = within(input);
                 if let Relation::Stage(beneath, stage) = &*input {
                     keys.iter_mut()
                         .for_each(|key| key.expr = stage.expose_indexed(&key.expr, beneath));
                 }
-                Relation::Stage(within(input), Stage::Sort(keys))
+                Relation::Stage(input, Stage::Sort(keys))
+            }
+            Relation::Stage(input, Stage::Compute(mut values)) => {
+                let formulas = formulas_of(&[&input]);
+                values.iter_mut().for_each(|it| it.1 = self.as_indexed(&it.1, &formulas));
+                Relation::Stage(within(input), Stage::Compute(values))
             }
             Relation::Stage(input, stage) => Relation::Stage(within(input), stage),
             Relation::Join { kind, left, right, on } => {
@@ -99,7 +80,9 @@ impl Planner<'_> {
     }
 
     fn conditions(&self, conditions: &[Expr], inputs: &[&Relation]) -> Vec<Expr> {
-        let mut terms = Vec::from_iter(conditions.iter().flat_map(|it| self.terms(it)));
+        let (terms, formulas) =
+            (conditions.iter().flat_map(|it| self.terms(it)), formulas_of(inputs));
+        let mut terms = Vec::from_iter(terms.map(|it| self.as_indexed(&it, &formulas)));
         // The others might fail on a row, which PostgreSQL never shows them.
         if terms.iter().any(is_never) {
             return vec![never()];
@@ -127,7 +110,7 @@ impl Planner<'_> {
     }
 
     /// What must all be true for `condition` to be.
-    fn terms(&self, condition: &Expr) -> Vec<Expr> {
+    pub(super) fn terms(&self, condition: &Expr) -> Vec<Expr> {
         match (self.truth(condition), condition.as_apply()) {
             (Some(true), _) => Vec::new(),
             (Some(false), _) => vec![never()],
@@ -214,7 +197,7 @@ impl Stage {
 }
 
 /// Whether it depends on parameters alone.
-fn is_fixed(expr: &Expr) -> bool {
+pub(super) fn is_fixed(expr: &Expr) -> bool {
     expr.is_pure() && expr.volatility() == Volatility::Immutable && expr.slots().is_empty()
 }
 
@@ -343,7 +326,7 @@ pub(super) fn rejects_padding(conditions: &[Expr], side: &Relation) -> bool {
     conditions.iter().any(|condition| fails(condition, &nulls))
 }
 
-fn fails(condition: &Expr, nulls: &SlotSet) -> bool {
+pub(super) fn fails(condition: &Expr, nulls: &SlotSet) -> bool {
     match condition.as_apply() {
         Some((Op::And, terms)) => terms.iter().any(|term| fails(term, nulls)),
         Some((Op::Or, arms)) => arms.iter().all(|arm| fails(arm, nulls)),
@@ -354,7 +337,8 @@ fn fails(condition: &Expr, nulls: &SlotSet) -> bool {
     }
 }
 
-fn is_null(expr: &Expr, nulls: &SlotSet) -> bool {
+/// Whether it is NULL whenever the slots of `nulls` are.
+pub(crate) fn is_null(expr: &Expr, nulls: &SlotSet) -> bool {
     let strict_in = match expr.as_apply() {
         None if matches!(expr.kind, Kind::Constant(Value::Null)) => return true,
         None => return expr.as_slot().is_some_and(|slot| nulls.contains(&slot)),

@@ -44,6 +44,8 @@ impl Found {
                 self.all(&delete.using_clause);
                 self.one(&delete.where_clause);
             }
+            // It must show the plan that the statement would get.
+            NodeEnum::ExplainStmt(explain) => self.one(&explain.query),
             NodeEnum::CommonTableExpr(table) => self.one(&table.ctequery),
             NodeEnum::RangeSubselect(table) => self.one(&table.subquery),
             NodeEnum::JoinExpr(join) => {

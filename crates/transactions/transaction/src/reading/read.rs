@@ -10,7 +10,7 @@ use rookery_storage::{self as storage, Reach};
 use crate::Leader;
 use crate::locks::{Key, LockRequest};
 use crate::transfer::venue::Venue;
-use crate::writing::buffer::{Layer, Pending};
+use crate::writing::buffer::{Layer, Pending, runs_near};
 
 /// The most rows that one step of a scan reads.
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
@@ -75,9 +75,8 @@ impl<'a> Reader<'a> {
             if layer.memory.get(&index).and_then(|writes| writes.get(key)).is_some_and(&mut add) {
                 break;
             }
-            for run in layer.runs.iter().rev() {
-                if run.bounds.get(&index).is_some_and(|bounds| bounds.contains(key))
-                    && let Some(value) = self.get_stored(Space::Staged(run.id, index), key).await?
+            for run in Vec::from_iter(runs_near(layer.runs.iter().rev(), index, key)) {
+                if let Some(value) = self.get_stored(Space::Staged(run, index), key).await?
                     && add(&Pending::from_change(Change::from_staged(&value)))
                 {
                     break 'layers;

@@ -432,7 +432,7 @@ impl StandIn {
         }
         for (id, bounds) in commit.runs.into_iter().zip(bounds) {
             assert!(self.runs.remove(&id), "CARRY-3: a run was not carried");
-            layer.runs.push(Run { id, bounds: bounds.iter().cloned().collect() });
+            layer.runs.push(Run { id, bounds: bounds.iter().cloned().collect(), keys: None });
         }
         (layer.growth, layer.discards) = (commit.growth, commit.discards);
         layer.changes_schema = commit.changes_schema;

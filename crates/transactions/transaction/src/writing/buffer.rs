@@ -4,13 +4,21 @@
 //! the running statement. Rolling back drops layers, and releasing folds them down. Within a layer,
 //! older writes may have been *staged* in the store to keep memory bounded; layers are staged from
 //! the bottom up, so a staged write is never newer than one of the same key in memory.
+//!
+//! Some drivers make a savepoint for each statement, and release none. So all but the last layers are *sealed*:
+//! they are set aside, and one layer that sums them up takes their place, until a rollback or a release reaches them.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use rookery_kv::{IndexId, IndexSize, KeyRange, Savepoint, Sees, cells};
 use rookery_multiraft::{Change, Commit, RunId, Tally, Write};
 
+use super::staged_keys::StagedKeys;
+
+/// So many layers stay as they are when the others are sealed, which is when there are twice as many.
+const UNSEALED_LAYERS: usize = 12;
 /// What a write costs in memory beyond its key and its row.
 const OVERHEAD_BYTES: usize = 96;
 
@@ -58,20 +66,46 @@ impl Pending {
 }
 
 /// Writes that are staged in the store.
+#[derive(Clone)]
 pub(crate) struct Run {
     pub id: RunId,
     /// The keys of each index lie within these, which spares most reads a look.
     pub bounds: BTreeMap<IndexId, KeyRange>,
+    /// And pass this. A transaction's first run, which is often its only one, has none.
+    pub keys: Option<Arc<StagedKeys>>,
+}
+
+/// Those of `runs` that may have a write for the key.
+pub(crate) fn runs_near<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+    index: IndexId,
+    key: &[u8],
+) -> impl Iterator<Item = RunId> {
+    let mut last: Option<(&Arc<StagedKeys>, bool)> = None;
+    let is_near = move |run: &&'a Run| {
+        let may_have = run.keys.as_ref().is_none_or(|keys| {
+            last = last.filter(|it| Arc::ptr_eq(it.0, keys));
+            last.get_or_insert_with(|| (keys, keys.may_have(index, key))).1
+        });
+        may_have && run.bounds.get(&index).is_some_and(|bounds| bounds.contains(key))
+    };
+    runs.filter(is_near).map(|run| run.id)
 }
 
 impl Run {
+    pub fn note<'a>(&self, index: IndexId, keys: impl Iterator<Item = &'a [u8]>) {
+        if let Some(filter) = &self.keys {
+            keys.for_each(|key| filter.add(index, key));
+        }
+    }
+
     pub fn cover(&mut self, index: IndexId, new: KeyRange) {
         let KeyRange { start, end } = self.bounds.remove(&index).unwrap_or_else(|| new.clone());
         self.bounds.insert(index, KeyRange { start: start.min(new.start), end: end.max(new.end) });
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Layer {
     /// Oldest first.
     pub runs: Vec<Run>,
@@ -144,14 +178,6 @@ impl Layer {
         }
     }
 
-    /// The run that the writes in memory go to next.
-    pub fn staging_run(&mut self, new_id: RunId) -> RunId {
-        if self.runs.is_empty() {
-            self.runs.push(Run { id: new_id, bounds: BTreeMap::new() });
-        }
-        self.runs[self.runs.len() - 1].id
-    }
-
     /// Forgets the writes in memory, now that the last run has them.
     pub fn staged(&mut self) {
         let run = self.runs.last_mut().expect("they were staged in it");
@@ -161,6 +187,7 @@ impl Layer {
             else {
                 continue;
             };
+            run.note(index, writes.keys().map(Vec::as_slice));
             run.cover(
                 index,
                 KeyRange { start: first.clone(), end: Some(KeyRange::successor(last)) },
@@ -211,14 +238,16 @@ impl Layer {
     }
 }
 
-/// Savepoint `n` is the floor of `layers[n]`, and the last layer is the statement's.
+/// While none is sealed, savepoint `n` is the floor of `layers[n]`. The last layer is the statement's.
 pub(crate) struct Buffer {
     pub layers: Vec<Layer>,
+    /// If there are any, the first of `layers` stands for them.
+    sealed: Vec<Layer>,
 }
 
 impl Default for Buffer {
     fn default() -> Buffer {
-        Buffer { layers: vec![Layer::default(), Layer::default()] }
+        Buffer { layers: vec![Layer::default(), Layer::default()], sealed: Vec::new() }
     }
 }
 
@@ -234,18 +263,50 @@ impl Buffer {
 
     pub fn begin_statement(&mut self) {
         if !self.statement().is_empty() {
-            self.release(Savepoint(self.layers.len() - 1));
+            self.fold(self.layers.len() - 1);
         }
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
         self.begin_statement();
+        if self.layers.len() > 2 * UNSEALED_LAYERS {
+            self.seal();
+        }
         self.layers.push(Layer::default());
-        Savepoint(self.layers.len() - 2)
+        Savepoint(self.hidden() + self.layers.len() - 2)
+    }
+
+    fn seal(&mut self) {
+        if self.sealed.is_empty() {
+            self.sealed.push(self.layers[0].clone());
+        }
+        for layer in Vec::from_iter(self.layers.drain(1..self.layers.len() - UNSEALED_LAYERS)) {
+            self.layers[0].absorb(layer.clone());
+            self.sealed.push(layer);
+        }
+    }
+
+    pub fn unseal(&mut self) {
+        if self.has_sealed() {
+            self.layers.splice(..1, self.sealed.drain(..));
+        }
+    }
+
+    pub fn has_sealed(&self) -> bool {
+        !self.sealed.is_empty()
+    }
+
+    /// How many more layers there would be if none were sealed.
+    fn hidden(&self) -> usize {
+        self.sealed.len().saturating_sub(1)
     }
 
     /// Returns the runs that are no longer wanted.
     pub fn rollback_to(&mut self, Savepoint(floor): Savepoint) -> Vec<RunId> {
+        if floor < self.sealed.len() {
+            self.unseal();
+        }
+        let floor = floor - self.hidden();
         let dropped = self.layers.drain(floor.min(self.layers.len())..);
         let runs = dropped.flat_map(|layer| layer.runs).map(|run| run.id).collect();
         self.layers.resize_with(floor + 2, Layer::default);
@@ -253,6 +314,16 @@ impl Buffer {
     }
 
     pub fn release(&mut self, Savepoint(floor): Savepoint) {
+        if floor <= 1 {
+            self.sealed.clear();
+        } else if floor <= self.sealed.len() {
+            self.unseal();
+        }
+        self.fold(floor - self.hidden());
+    }
+
+    /// Has the layer beneath `floor` take in those above it.
+    fn fold(&mut self, floor: usize) {
         let floor = floor.clamp(1, self.layers.len());
         let (kept, released) = self.layers.split_at_mut(floor);
         released.iter_mut().for_each(|upper| kept[floor - 1].absorb(std::mem::take(upper)));
@@ -315,6 +386,52 @@ mod tests {
             assert_eq!(format!("{:?}", folded.memory), format!("{:?}", flat.memory));
             assert_eq!(folded.memory_bytes, flat.memory_bytes);
         }
+    }
+
+    #[test]
+    fn thousands_of_savepoints_leave_few_layers_to_read_and_each_can_be_returned_to() {
+        let visible = |buffer: &Buffer| {
+            let mut all = Layer::default();
+            buffer.layers.iter().for_each(|layer| all.absorb(layer.clone()));
+            format!("{:?}", all.memory)
+        };
+        let (mut buffer, mut savepoints) = (Buffer::default(), Vec::new());
+        for step in 0..3000_usize {
+            let write = [Pending::Put(cell(0, step as u8)), Pending::Patch(cell(1, step as u8))];
+            buffer.statement().write(INDEX, vec![(step % 23) as u8], write[step % 2].clone());
+            savepoints.push((buffer.savepoint(), visible(&buffer)));
+            assert_eq!(savepoints.last().unwrap().0, Savepoint(savepoints.len()));
+            assert!(buffer.layers.len() <= 2 * UNSEALED_LAYERS + 1);
+            let kept = savepoints.len().saturating_sub(step % 41);
+            if step % 53 == 0 && kept < savepoints.len() {
+                savepoints.truncate(kept + 1);
+                buffer.rollback_to(savepoints[kept].0);
+                assert_eq!(visible(&buffer), savepoints[kept].1);
+            } else if step % 59 == 0 && kept < savepoints.len() {
+                let before = visible(&buffer);
+                buffer.release(savepoints.split_off(kept)[0].0);
+                assert_eq!(visible(&buffer), before);
+            }
+        }
+        assert!(savepoints.len() > 500);
+        let before = visible(&buffer);
+        assert_eq!(format!("{:?}", buffer.flatten().memory), before);
+    }
+
+    #[test]
+    fn a_new_key_is_seldom_looked_for_in_the_runs_of_earlier_statements() {
+        let key = |number: u64| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()).to_be_bytes();
+        let (keys, mut all) = (StagedKeys::after(None).map(Arc::new), Layer::default());
+        for id in 0..100 {
+            let run = Run { id: RunId(id), bounds: BTreeMap::new(), keys: keys.clone() };
+            let mut layer = Layer { runs: vec![run], ..Layer::default() };
+            (0..100).for_each(|at| layer.write(INDEX, key(id * 100 + at).into(), Pending::Delete));
+            layer.staged();
+            all.absorb(layer);
+        }
+        let near = |number| Vec::from_iter(runs_near(all.runs.iter(), INDEX, &key(number)));
+        assert!((0..10_000).all(|number| near(number).contains(&RunId(number / 100))));
+        assert!((10_000..20_000).filter(|&number| !near(number).is_empty()).count() < 100);
     }
 
     /// A write that is moved to another map changes its address.

@@ -3,4 +3,5 @@
 pub mod buffer;
 pub mod disks;
 pub mod overflow;
+pub mod staged_keys;
 pub mod staging;

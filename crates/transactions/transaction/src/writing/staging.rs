@@ -9,9 +9,10 @@
 //! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
 //!          has overwritten since. So a partition's open transactions may stage only so much between
 //!          them.
+//! STAGE-6. While others commit, one batch of rows at a time is on its way, since each of their entries is applied after it.
 
 use std::borrow::Borrow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,21 +21,25 @@ use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, T
 use rookery_layout::Account;
 use rookery_memory::{Holding, STEP_BYTES};
 use rookery_multiraft::{Change, Command, Commit, RunId, Space, Write};
-use rookery_runtime::format;
+use rookery_runtime::{Moment, format};
 use tokio::sync::oneshot;
 
 use crate::leader::OnApply;
 use crate::locks::LockRequest;
 use crate::reading::read::Reader;
 use crate::transfer::venue::Venue;
-use crate::writing::buffer::Pending;
+use crate::writing::buffer::{Pending, Run, runs_near};
 use crate::writing::overflow::INLINE_ROW_BYTES_MAX;
+use crate::writing::staged_keys::StagedKeys;
 use crate::{GlobalTxnId, Leader, LocalTransaction};
 
 /// Writes beyond this are staged in the store, and no more than this is on its way there.
 const MEMORY_BYTES_MAX: usize = 8 << 20;
-/// Less among other tenants, whose commits would wait behind so large a write to the log.
+/// Less among other tenants, or beside its own tenant's commits, which would wait behind so large a write to the log.
 const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
+/// It has company for so long after others have committed twice within a shorter time.
+const COMPANY_LASTS: Duration = Duration::from_secs(2);
+const COMPANY_PERIOD: Duration = Duration::from_millis(100);
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
 /// STAGE-5. So many times the tenant's size, which lets a migration rewrite all of it several times.
 const STAGED_SIZES_MAX: u64 = 4;
@@ -53,6 +58,10 @@ pub(crate) struct Staging {
     /// Covers the buffer and those entries, once they are large enough to matter.
     holding: Option<Holding>,
     charges: BTreeMap<RunId, Charge>,
+    keys: Option<Arc<StagedKeys>>,
+    /// When it last counted the leader's commits, and their number then.
+    counted: Option<(Moment, u64)>,
+    has_company_until: Option<Moment>,
 }
 
 /// One run's part of [`Leader::staged_bytes`], which it gives back when it is dropped.
@@ -84,6 +93,27 @@ impl Staging {
 
     pub fn delete_bytes(&self) -> u64 {
         self.charges.values().map(|charge| charge.bytes - charge.put_bytes).sum()
+    }
+
+    fn new_run(&mut self, id: RunId) -> Run {
+        if !self.charges.is_empty()
+            && let Some(larger) = StagedKeys::after(self.keys.as_deref())
+        {
+            self.keys = Some(Arc::new(larger));
+        }
+        Run { id, bounds: BTreeMap::new(), keys: self.keys.clone() }
+    }
+
+    fn has_company(&mut self, leader: &Leader) -> bool {
+        let (now, (here, elsewhere)) = (leader.env.now(), leader.meter().entered());
+        let (since, earlier) = *self.counted.get_or_insert((now, here + elsewhere));
+        let periods = (now - since).as_micros() / COMPANY_PERIOD.as_micros();
+        if u128::from((here + elsewhere).saturating_sub(earlier)) >= 2 * periods.max(1) {
+            (self.counted, self.has_company_until) = (None, Some(now + COMPANY_LASTS));
+        } else if periods > 0 {
+            self.counted = None;
+        }
+        self.has_company_until.is_some_and(|until| now < until)
     }
 
     /// Comes before any of the writes that were measured is sent.
@@ -194,7 +224,11 @@ impl LocalTransaction {
         let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
         let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
         let near = runs.filter(|run| run.bounds.get(&index).is_some_and(|it| it.overlaps(&range)));
-        let near: Vec<_> = near.map(|run| run.id).collect();
+        let near: BTreeSet<_> = near.map(|run| run.id).collect();
+        if self.staging.has_company(&self.leader) {
+            // STAGE-6.
+            while self.staging.await_oldest().await? {}
+        }
         if !self.claim_absent(index, &keys, &range, &near).await? {
             return Ok(false);
         }
@@ -208,6 +242,7 @@ impl LocalTransaction {
         layer.grow(index, rows.size());
         if let Some(run) = layer.runs.last_mut().filter(|_| near.is_empty()) {
             run.cover(index, range); // STAGE-3
+            run.note(index, keys.iter().copied());
             let put = |(key, row)| Write { index, key, change: Change::Put(row) };
             let writes = sorted.into_iter().map(put).collect();
             self.staging.send(&self.leader, (owner, self.account), run.id, writes)?;
@@ -226,7 +261,7 @@ impl LocalTransaction {
         index: IndexId,
         keys: &[&[u8]],
         range: &KeyRange,
-        near: &[RunId],
+        near: &BTreeSet<RunId>,
     ) -> kv::Result<bool> {
         self.intend_to_write().await?;
         self.repay_before(&LockRequest::range(index, range.clone(), Access::EXCLUSIVE)).await?;
@@ -245,9 +280,18 @@ impl LocalTransaction {
         let view = self.peek()?;
         let reader = Reader::committed(&self.leader, &view);
         let has_rows = !reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty();
-        let staged = near.iter().map(|&run| Space::Staged(run, index));
-        let spaces = staged.chain(has_rows.then_some(Space::Committed(index))).collect();
-        Ok(!reader.finds_any(spaces, keys).await?)
+        let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+        let (filtered, others): (Vec<_>, Vec<_>) =
+            runs.filter(|run| near.contains(&run.id)).partition(|run| run.keys.is_some());
+        let staged =
+            |runs: &[&Run]| Vec::from_iter(runs.iter().map(|it| Space::Staged(it.id, index)));
+        let mut spaces = staged(&others);
+        spaces.extend(has_rows.then_some(Space::Committed(index)));
+        let is_doubtful =
+            |key: &&[u8]| runs_near(filtered.iter().copied(), index, key).next().is_some();
+        let doubtful = Vec::from_iter(keys.iter().copied().filter(is_doubtful));
+        Ok(!reader.finds_any(spaces, keys).await?
+            && (doubtful.is_empty() || !reader.finds_any(staged(&filtered), &doubtful).await?))
     }
 
     pub(crate) async fn lock_ascending(
@@ -272,7 +316,10 @@ impl LocalTransaction {
             return Ok(());
         }
         let allowance = self.leader.allowance.get().cloned();
-        let is_crowded = allowance.as_ref().is_some_and(|it| it.is_crowded());
+        let is_crowded = allowance.as_ref().is_some_and(|it| it.is_crowded())
+            || self.staging.has_company(&self.leader);
+        // Each sealed layer would be an entry and a run of its own.
+        let is_crowded = is_crowded && !self.buffer.has_sealed();
         let bytes_max = if is_crowded { CROWDED_MEMORY_BYTES_MAX } else { MEMORY_BYTES_MAX };
         loop {
             let buffered_bytes = self.buffer.memory_bytes();
@@ -293,6 +340,7 @@ impl LocalTransaction {
 
     /// Sends layers from memory to the store, from the bottom up, until little is left.
     fn stage(&mut self) -> kv::Result<()> {
+        self.buffer.unseal();
         let mut left_bytes = self.buffer.memory_bytes();
         let (owner, little_bytes) = (self.owner(), left_bytes / 4);
         for level in 0..self.buffer.layers.len() {
@@ -304,7 +352,10 @@ impl LocalTransaction {
                 continue;
             }
             Staging::admit(&self.leader, self.account, measure(layer.writes()))?;
-            let run = layer.staging_run(RunId(self.leader.unique_id()?));
+            if layer.runs.is_empty() {
+                layer.runs.push(self.staging.new_run(RunId(self.leader.unique_id()?)));
+            }
+            let run = layer.runs[layer.runs.len() - 1].id;
             let mut rest = layer.writes().peekable();
             while rest.peek().is_some() {
                 let mut bytes = 0;

@@ -188,6 +188,10 @@ bench-load: build
 bench-queries: build
 	@scripts/bench-queries $(BENCH)
 
+# 1,000 orders a second beside each migration of 20 million rows, whole and split. Shorter: BENCH="--rows 1000000"
+bench-migrations: build
+	@WORKLOAD=migrations scripts/bench-queries $(BENCH)
+
 # A tenant of 1.5 GB is split in four and then in five, under load. Larger: BENCH=15000
 bench-split: build
 	@scripts/repartition $(BENCH)

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 
 use crate::bind::Binder;
 use crate::cache::Generation;
-use crate::catalog::{Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, is_temporary};
+use crate::catalog::{Catalog, Entry, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, is_temporary};
 use crate::error::KvResult;
 use crate::execute::{Era, Searches, Snapshots};
 use crate::routine::Nesting;
@@ -335,10 +335,13 @@ impl Context<'_> {
         self.rely_on_both(entries, &Reads::default()).await
     }
 
-    /// Afterwards, whatever has that name keeps it, and nothing else gets it.
-    pub(crate) async fn rely_on_name(&mut self, name: Name) -> Result<()> {
+    /// Afterwards, whatever has those names keeps them, and nothing else gets them.
+    pub(crate) async fn rely_on_names(
+        &mut self,
+        names: impl IntoIterator<Item = Name>,
+    ) -> Result<()> {
         let mut reads = Reads::default();
-        reads.missed.insert(name);
+        reads.missed.extend(names);
         self.rely_on_both(&[], &reads).await
     }
 
@@ -377,6 +380,20 @@ impl Context<'_> {
             self.state.locked.insert(place, oid);
         }
         Ok(())
+    }
+
+    /// False does not prove that it has no lock there.
+    pub(crate) fn has_locked(&self, oid: Oid) -> bool {
+        self.state.locked.contains(&oid)
+            || self.state.private.as_ref().is_some_and(|it| it.edits.contains(&oid))
+    }
+
+    /// Whether it has neither written nor used a table.
+    pub(crate) fn has_done_nothing(&self) -> bool {
+        let is_table = |&oid: &Oid| matches!(self.catalog().entry(oid), Some(Entry::Table(_)));
+        self.state.private.is_none()
+            && !self.state.has_written
+            && !self.state.locked.iter().any(is_table)
     }
 
     fn holds_head(&self) -> bool {

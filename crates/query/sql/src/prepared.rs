@@ -464,8 +464,7 @@ impl Context<'_> {
         for &rows in &prepared.bound.searched {
             Box::pin(self.prepare_search(rows)).await?;
         }
-        // A query of the catalog may show sizes.
-        if prepared.bound.relations.contains(&Oid::HEAD)
+        if prepared.bound.shows_sizes
             && prepared.is_pure_read()
             && let Some(spread) = self.kv.spread()
         {

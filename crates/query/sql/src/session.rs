@@ -103,6 +103,9 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// Has the statement go on, in another transaction, once this one has committed.
     fn leave(&mut self, sequel: DdlContinuation);
 
+    /// Takes a step in a transaction of its own, which has committed if this succeeds. `failures` counts the attempts at it.
+    fn run_apart(&self, step: DdlContinuation, failures: u32) -> BoxFuture<'static, Result<()>>;
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
     /// Starts a job on another thread.

@@ -1,5 +1,5 @@
 //! Work on a tenant's schema that no client waits for: giving entries to GIN indexes from before format 6, and verifying
-//! older indexes, foreign keys and generated columns.
+//! older indexes, foreign keys and generated columns, and removing a change log that is left over.
 //!
 //! Planning a statement comes across it, so an idle tenant costs nothing (R8), and a new leader takes it up again.
 //! But not soon after a crash, or one that had ended the last leader would end each in turn.
@@ -8,8 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use rookery_kv as kv;
 use rookery_layout::Account;
+use rookery_sql::kv_error;
 use rookery_transaction::Leader;
+use rookery_value::Result;
+use tokio::sync::oneshot;
 
 use crate::Backend;
 use crate::leftovers::is_passing;
@@ -38,6 +43,7 @@ impl Backend {
         match first {
             // It adds nothing, and must end however full the tenant is.
             DdlContinuation::Verify(_)
+            | DdlContinuation::Log(_)
             | DdlContinuation::FindOrphans(_)
             | DdlContinuation::CompareColumns(_) => account.quota.size_bytes = u64::MAX / 4,
             // It must leave the tenant room for its own writes.
@@ -48,6 +54,26 @@ impl Backend {
             let has_failed = Box::pin(backend.do_chore(&leader, account, first)).await;
             attachment.has_chore.store(has_failed, Relaxed);
         });
+    }
+
+    /// See [`rookery_sql::Session::run_apart`]. It goes on if its statement is cancelled, as a commit must.
+    pub(crate) fn run_apart(
+        &self,
+        leader: &Arc<Leader>,
+        account: Account,
+        part: DdlContinuation,
+        failures: u32,
+    ) -> BoxFuture<'static, Result<()>> {
+        let ((sender, outcome), leader) = (oneshot::channel(), leader.clone());
+        if let Some(backend) = self.me.upgrade() {
+            self.env.spawn(async move {
+                let step = backend.own_step(None, Work::DdlContinuation(Box::new(part), failures));
+                let reply =
+                    backend.take_own_step(&leader, &backend.own_gateway, account, &step).await;
+                drop(sender.send(reply.result.map(drop)));
+            });
+        }
+        Box::pin(async { outcome.await.unwrap_or_else(|_| Err(kv_error(kv::Error::LeaderLost))) })
     }
 
     /// Says whether it has failed for good.

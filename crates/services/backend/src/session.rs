@@ -10,7 +10,7 @@ use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::format;
 use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
-use rookery_sql::{AdvisoryLock, Drawn};
+use rookery_sql::{AdvisoryLock, DdlContinuation, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, Severity, SqlState, Timestamp};
 
 use crate::advisory::{AdvisoryLocks, Prolonged};
@@ -391,7 +391,7 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.drawn.get_or_insert_with(|| self.view.drawn.clone())
     }
 
-    fn leave(&mut self, sequel: rookery_sql::DdlContinuation) {
+    fn leave(&mut self, sequel: DdlContinuation) {
         self.effects.sequel = Some(Box::new(sequel));
     }
 
@@ -401,6 +401,11 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn spill(&self, bytes: Vec<u8>) -> BoxFuture<'static, kv::Result<Arc<dyn Spilled>>> {
         Box::pin(self.advisory_locks.leader.spill(self.advisory_locks.account, bytes))
+    }
+
+    fn run_apart(&self, step: DdlContinuation, failures: u32) -> BoxFuture<'static, Result<()>> {
+        let AdvisoryLocks { backend, leader, account, .. } = &*self.advisory_locks;
+        backend.run_apart(leader, *account, step, failures)
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

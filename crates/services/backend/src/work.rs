@@ -42,7 +42,7 @@ impl Worker<'_, '_, '_> {
         let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
         let commits = matches!(then, Then::Commit(_));
         // The gateway times such a step's waits, and would miss one that ends at once.
-        let is_timed_here = !matches!(work, Work::DdlContinuation(..));
+        let is_timed_here = !matches!(work, Work::DdlContinuation(it, _) if !it.times_its_waits());
         let lock_timeout = self.session.undoable.summary.lock_timeout;
         self.open.kv.set_lock_timeout(lock_timeout.filter(|_| is_timed_here));
         self.open.kv.open_statement().await.map_err(kv_error)?;

@@ -26,6 +26,7 @@ pub mod handovers;
 pub mod laps;
 pub mod latency;
 pub mod local;
+pub mod migrations;
 pub mod moves;
 pub mod pgbench;
 pub mod postgres;

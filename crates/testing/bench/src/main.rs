@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, copies, cuts, failover, fleet, fuzz, handovers, moves, pgbench,
+    cells, chaos, commits, compare, copies, cuts, failover, fleet, fuzz, handovers, migrations, moves, pgbench,
     queries, race, regress, scatter, shops, siege, split, tenants, tpcc, trips,
 };
 
@@ -32,6 +32,8 @@ enum Command {
     Load(race::load::Options),
     /// Everyday operations on grown tables, beside PostgreSQL. See `make bench-queries`.
     Queries(queries::Options),
+    /// Orders beside each migration, and the same on PostgreSQL. See `make bench-migrations`.
+    Migrations(migrations::Options),
     /// A tenant with many times its nodes' memory: stalls, memory and disk under a skewed load.
     Overflow(race::overflow::Options),
     /// Checkouts in real shops, on whole and split tenants and on PostgreSQL. See `make shops`.
@@ -96,6 +98,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Race(options) => format.publish(&race::run(options).await?),
         Command::Load(options) => format.publish(&race::load::run(options).await?),
         Command::Queries(options) => format.publish(&queries::run(options).await?),
+        Command::Migrations(options) => format.publish(&migrations::run(options).await?),
         Command::Overflow(options) => format.publish(&race::overflow::run(options).await?),
         Command::Shops(options) => format.publish(&shops::run(options).await?),
         Command::Scatter(options) => format.publish(&scatter::run(options).await?),

@@ -632,6 +632,10 @@ impl LocalTransaction {
         self.leader.end(&mut shared, hold);
     }
 
+    pub(crate) fn intends_to_write(&self) -> bool {
+        matches!(self.mode, Mode::Writing)
+    }
+
     fn mark_locks(&mut self, savepoint: Savepoint) {
         self.savepoints = savepoint.0;
         let mut shared = self.leader.shared();

@@ -189,6 +189,8 @@ pub struct Bound {
     pub moves_sequences: bool,
     /// Those that the defaults of serial and identity columns draw from.
     pub default_sequences: Vec<Oid>,
+    /// Whether it may show how large relations are.
+    pub shows_sizes: bool,
     /// Whether it reads or writes the rows of any.
     pub uses_tables: bool,
     pub doubts: crate::plan::Doubts,
@@ -447,6 +449,7 @@ impl<'a> Binder<'a> {
             BTreeMap::from_iter(self.literals.into_iter().map(|(it, place)| (place, it)));
         Ok(Bound {
             denial: self.authority.denial,
+            shows_sizes: self.planner.describes_relations || self.relations.contains(&Oid::HEAD),
             filtered: self.authority.filtered,
             uses_tables: !(self.nests.tables_read.is_empty() && self.shape.targets.is_empty()),
             tables_read: self.nests.tables_read,

@@ -335,7 +335,7 @@ impl<'a> Binder<'a> {
             expr: Expr::null(ty),
             origin: None,
         });
-        let step = |slots| Step::Computed(Arc::new(Computed { rows, slots, name: None }));
+        let step = |slots| Step::Computed(Arc::new(Computed { rows, slots, key: None }));
         self.source(columns.collect(), COMPUTED_ROWS, Default::default(), false, step)
     }
 }

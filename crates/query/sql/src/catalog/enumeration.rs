@@ -2,7 +2,7 @@
 //!
 //! A value holds its label and a *rank*, so that it can be compared, indexed and shown anywhere
 //! without the catalog, which is needed only to read one in. Ranks are spaced, and a new label takes
-//! one from a gap: no row changes. Renaming a label rewrites the tables that hold the type.
+//! one from a gap: no row changes. For a label that is renamed, see `labels`.
 
 use rookery_value::{Error, Result, SqlState, Text, Type, Value};
 use serde::{Deserialize, Serialize};

@@ -1,14 +1,15 @@
-//! Releases before format 8 renamed an enum's label everywhere but within composite values. Its rank is still right there, so
-//! such a value gets the present labels as it is read.
+//! Stored values whose enum labels may have been renamed since. Their ranks are still right, so they get the present labels as they are read.
+//!
+//! A large table is not written again for a rename. And releases before format 8 left out the labels within composite values.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_value::{Type, Value};
 
-use super::{Catalog, Entry, Enumeration, Oid, Table};
+use super::{Catalog, Column, Entry, Enumeration, Oid, Table};
 
-/// The enums within the rows that a column holds. They are derived from the catalog, so no two tables differ by them.
+/// The enums of such a column. They are derived from the catalog, so no two tables differ by them.
 #[derive(Clone, Debug, Default, Eq)]
 pub struct InnerEnums(Vec<Arc<Enumeration>>);
 
@@ -59,8 +60,9 @@ impl Catalog {
 
     /// Call it before rows are read by this catalog.
     pub(crate) fn derive_inner_enums(&mut self) {
-        let inner_enums = |ty: Type| {
-            let types = ty.relation().map(|_| self.types_within(ty)).into_iter().flatten();
+        let inner_enums = |&Column { ty, has_former_labels, .. }: &Column| {
+            let may_differ = has_former_labels || ty.relation().is_some();
+            let types = may_differ.then(|| self.types_within(ty)).into_iter().flatten();
             Vec::from_iter(types.filter_map(|oid| match self.entry(oid)? {
                 Entry::Enumeration(own) => Some(own.clone()),
                 _ => None,
@@ -68,10 +70,10 @@ impl Catalog {
         };
         let outdated = self
             .tables()
-            .filter(|table| table.columns.iter().any(|it| it.inner_enums.0 != inner_enums(it.ty)));
+            .filter(|table| table.columns.iter().any(|it| it.inner_enums.0 != inner_enums(it)));
         let mut tables = Vec::from_iter(outdated.map(|table| Table::clone(table)));
         for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
-            column.inner_enums = InnerEnums(inner_enums(column.ty));
+            column.inner_enums = InnerEnums(inner_enums(column));
         }
         tables.into_iter().for_each(|table| self.put(Entry::Table(Arc::new(table))));
     }

@@ -46,6 +46,19 @@ impl Name {
         Name::new(Oid(u32::MAX), name)
     }
 
+    /// What the catalog shows of the relations with this name: see `crate::system::by_name`.
+    pub fn description(name: &str) -> Name {
+        Name::new(Oid(u32::MAX - 1), name)
+    }
+
+    pub fn description_by_oid(oid: Oid) -> Name {
+        Name::new(Oid(u32::MAX - 2), &oid.0.to_string())
+    }
+
+    pub fn all_descriptions() -> Name {
+        Name::new(Oid(u32::MAX - 2), "")
+    }
+
     /// Its key in [`rookery_kv::IndexId::NAMES`].
     pub fn key(&self) -> Vec<u8> {
         [&self.0.key(), self.1.as_bytes()].concat()
@@ -121,6 +134,11 @@ impl Catalog {
         let found = self.names.get(&schema).and_then(|names| names.get(name)).copied();
         lookups.note(self, (schema, name), found);
         self.entries.get(&found?)?.relations().find(|relation| relation.name() == name)
+    }
+
+    /// Those that have a relation of this name, in any schema. The caller sees to the lock.
+    pub fn entries_named(&self, name: &str) -> BTreeSet<Oid> {
+        self.names.values().filter_map(|names| names.get(name).copied()).collect()
     }
 
     pub fn type_in(&self, schema: Oid, name: &str, lookups: &Lookups) -> Option<Type> {

@@ -53,6 +53,8 @@ enum Extension {
     /// Since format 12.
     Compared(super::ComparedColumns),
     PresentFormulas,
+    Log(super::ChangeLog),
+    FormerLabels(ColumnId),
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -100,6 +102,8 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                 Extension::CheckedKeys => table.has_checked_keys = true,
                 Extension::Compared(compared) => table.compared = Some(compared),
                 Extension::PresentFormulas => table.has_present_formulas = true,
+                Extension::Log(log) => table.logging.0 = Some(log),
+                Extension::FormerLabels(id) => table.column_mut(id).has_former_labels = true,
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
@@ -157,7 +161,7 @@ impl Extension {
             VerifiedIndex(_) | BoundBody(_) => Format::EIGHT,
             Clauses(_) | VerifiedZones(_) => Format::NINE,
             CheckedKeys => Format::TEN,
-            Compared(_) | PresentFormulas => Format::TWELVE,
+            Compared(_) | PresentFormulas | Log(_) | FormerLabels(_) => Format::TWELVE,
             Settings(_) => Format::TWELVE,
         }
     }
@@ -167,6 +171,7 @@ impl Extension {
 fn extensions_of(table: &Table) -> Vec<Extension> {
     let abandoned = table.indexes.iter().filter(|index| index.is_abandoned);
     let tuned = table.columns.iter().filter(|column| column.tuning != Tuning::default());
+    let relabeled = table.columns.iter().filter(|column| column.has_former_labels);
     let verified = table.indexes.iter().filter(|index| index.is_verified);
     let inverted = table.indexes.iter().filter(|index| index.has_terms);
     (abandoned.map(|index| Extension::AbandonedIndex(index.oid)))
@@ -194,6 +199,8 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
         .chain(table.compared.clone().map(Extension::Compared))
         .chain(table.has_present_formulas.then_some(Extension::PresentFormulas))
+        .chain(table.logging.0.map(Extension::Log))
+        .chain(relabeled.map(|column| Extension::FormerLabels(column.id)))
         .chain(table.has_row_security.then_some(Extension::RowSecurity))
         .chain(table.forces_row_security.then_some(Extension::ForcedRowSecurity))
         .chain(table.policies.iter().map(|policy| Extension::Policy(Box::new(policy.clone()))))
@@ -215,6 +222,7 @@ mod tests {
             let entry = Entry::Table(Arc::new(Table {
                 forces_row_security: false,
                 clauses: Default::default(),
+                logging: Default::default(),
                 policies: Vec::new(),
                 oid: Oid::FIRST_USER,
                 schema: Oid::PUBLIC,

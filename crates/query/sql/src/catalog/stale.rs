@@ -127,7 +127,7 @@ impl Index {
     }
 
     pub(crate) fn calls_routine(&self) -> bool {
-        self.formulas().any(|formula| formula.sql.contains(Routine::PINNED_SCHEMA))
+        self.formulas().any(Formula::calls_routine)
     }
 
     pub(super) fn names_zone(&self) -> bool {

@@ -51,6 +51,8 @@ pub struct Table {
     pub policies: Vec<super::RowPolicy>,
     #[serde(skip)]
     pub clauses: InertClauses,
+    #[serde(skip)]
+    pub logging: super::Logging,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +115,9 @@ pub struct Column {
     /// `ty` and `typmod` are then those beneath it.
     #[serde(skip)]
     pub domain: Option<Oid>,
+    /// From format 12. Some of its rows may have a label of an enum that has been renamed since.
+    #[serde(skip)]
+    pub has_former_labels: bool,
     #[serde(skip)]
     pub inner_enums: super::labels::InnerEnums,
 }
@@ -173,7 +178,7 @@ pub struct Index {
     /// It was built, or has been compared with its table, by a build that computes it as this one does.
     #[serde(skip)]
     pub is_verified: bool,
-    /// A concurrent build of it has failed. It is not valid, has no entries, and writers ignore it.
+    /// A concurrent build of it has failed, or is passing over the rows (`crate::ddl::online`). It is not valid, has no entries, and writers ignore it.
     /// PostgreSQL calls that "not ready".
     #[serde(skip)]
     pub is_abandoned: bool,
@@ -359,6 +364,7 @@ impl Table {
             has_row_security: false,
             forces_row_security: false,
             clauses: InertClauses::default(),
+            logging: super::Logging::default(),
             policies,
         }
     }
@@ -388,6 +394,10 @@ impl Table {
     pub(crate) fn column_mut(&mut self, id: ColumnId) -> &mut Column {
         let position = self.position(id);
         &mut self.columns[position]
+    }
+
+    pub(crate) fn index(&self, oid: Oid) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.oid == oid)
     }
 
     pub(crate) fn index_mut(&mut self, oid: Oid) -> &mut Index {
@@ -642,6 +652,11 @@ impl Index {
 impl Formula {
     pub fn enumerations(&self) -> impl Iterator<Item = Oid> {
         super::enumeration::named_in(&self.sql)
+    }
+
+    /// Whether it calls a function of the tenant's own, or of an extension's.
+    pub fn calls_routine(&self) -> bool {
+        self.sql.contains(super::Routine::PINNED_SCHEMA)
     }
 
     /// As an index's definition shows it: in parentheses, unless it is a call.

@@ -3,7 +3,7 @@
 
 use rookery_function::Volatility;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
-use rookery_value::{Error, Result, SqlState, cell};
+use rookery_value::{Error, Result, SqlState, Type, cell};
 use std::collections::BTreeSet;
 
 use super::column::{admit_column_name, admit_compression, admit_storage};
@@ -17,8 +17,9 @@ use super::storage_options::{
     admit_column_options, admit_reset, admit_storage_options, replace_options,
 };
 use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Oid, Relation, Table, Tuning};
+use crate::catalog::{ColumnDefault, Oid, Relation, Table, Tuning, privilege};
 use crate::execute::Frame;
+use crate::expr::{Expr, Op};
 use crate::tree::{self, each};
 use crate::write::default_of;
 
@@ -43,6 +44,7 @@ impl Editor<'_, '_> {
         }
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
+        self.foreseen = commands.iter().flat_map(|it| self.parents_named_in(it)).collect();
         let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {
             [a.subtype(), b.subtype()] == [Kind::AtAlterColumnType; 2]
         };
@@ -73,6 +75,20 @@ impl Editor<'_, '_> {
             self.save_and_go_on(oid).await?;
         }
         Ok(())
+    }
+
+    /// Those that it may refer to. An error is left for the command to meet.
+    fn parents_named_in(&self, command: &ast::AlterTableCmd) -> Vec<Oid> {
+        let constraints = match tree::inner(&command.def) {
+            Some(NodeEnum::ColumnDef(it)) => each!(Constraint in it.constraints).collect(),
+            Some(NodeEnum::Constraint(it)) => vec![it],
+            _ => Vec::new(),
+        };
+        let parents =
+            constraints.into_iter().filter_map(|it| self.find_table(it.pktable.as_ref()?).ok());
+        let may_refer =
+            |&oid: &Oid| self.catalog.allows(self.role, oid, None, privilege::REFERENCES);
+        parents.map(|it| it.oid).filter(may_refer).collect()
     }
 
     /// Does a command if it is one of those that change no answer, and says whether it was.
@@ -211,7 +227,7 @@ impl Editor<'_, '_> {
                 shape: binder.finish()?.shape,
             }
         };
-        let expr = &fill.values[0].1;
+        let (expr, mut is_null) = (&fill.values[0].1, false);
         if column.generation().is_some()
             || column.domain.is_some()
             || expr.volatility() == Volatility::Volatile
@@ -220,7 +236,8 @@ impl Editor<'_, '_> {
             self.rewrite(oid, Some(Box::new(fill)))?;
         } else {
             let value = expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
-            if !value.is_null() {
+            is_null = value.is_null();
+            if !is_null {
                 let mut missing = Vec::new();
                 cell::encode(&value, &mut missing);
                 self.change_table(oid, |table| table.columns[position].missing = Some(missing));
@@ -231,6 +248,8 @@ impl Editor<'_, '_> {
         for constraint in &rest.constraints {
             self.save_and_go_on(oid).await?;
             self.add_constraint(oid, constraint)?;
+            // A null needs no parent.
+            self.jobs.retain(|job| !(is_null && matches!(job.task, Task::ForeignKey(_))));
         }
         Ok(())
     }
@@ -266,11 +285,24 @@ impl Editor<'_, '_> {
             let message = format!("column \"{}\" is in a primary key", column.name);
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
-        if not_null && !column.not_null {
+        if not_null && !column.not_null && !self.is_proven_not_null(table.oid, position) {
             self.jobs.push(Job { table: table.oid, task: Task::NotNull(column.id) });
         }
         self.change_table(table.oid, |table| table.columns[position].not_null = not_null);
         Ok(())
+    }
+
+    /// Whether a valid check says so.
+    pub(super) fn is_proven_not_null(&self, table: Oid, position: usize) -> bool {
+        let table = self.catalog.table(table);
+        table.checks.iter().filter(|check| check.validated).any(|check| {
+            let mut binder = self.binder();
+            let row = binder.add_table(table, None);
+            let column = Expr::slot(row.slot(position), table.columns[position].ty);
+            let is_present = Expr::apply(Op::IsNotNull, vec![column], Type::Bool);
+            let condition = binder.formula(&check.condition.sql, &row, Clause::Check);
+            condition.is_ok_and(|it| it.normal().conjuncts().contains(&is_present))
+        })
     }
 
     async fn alter_identity(

@@ -1,6 +1,9 @@
-//! CREATE INDEX CONCURRENTLY: many short transactions, none of which keeps a writer waiting long.
+//! CREATE INDEX CONCURRENTLY, which takes several transactions, none of which keeps a writer waiting long.
 //!
-//! 1. One adds the index, as not valid. From then on writers keep it up, and queries ignore it.
+//! The first adds the index, as not valid. On a large table the second builds it, in one pass (`online`).
+//! Where that cannot be, as for an index that calls a function of the tenant's own:
+//!
+//! 1. From the first on, writers keep the index up, and queries ignore it.
 //! 2. Each of the next reads a batch of rows under locks, and adds the entries that are missing.
 //!    A row that is written later, ahead of the batch or behind it, gets its entry from its writer.
 //! 3. The last makes it valid.
@@ -15,7 +18,7 @@
 
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{BoxFuture, Either, pending, select};
 use rookery_kv::{Access, Direction, KeyRange, Read, Scan, Sees, cells};
 use rookery_syntax::Statement;
 use rookery_value::{Error, Result, SqlState, Value};
@@ -26,6 +29,7 @@ use super::generated::ColumnComparison;
 use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
+use super::online::LogStep;
 use super::orphans::OrphanSearch;
 use super::verification::Verification;
 use super::{Arguments, change_schema};
@@ -60,6 +64,10 @@ pub enum DdlContinuation {
     FindOrphans(OrphanSearch),
     /// From format 12.
     CompareColumns(ColumnComparison),
+    Log(LogStep),
+    Build {
+        index: Oid,
+    },
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -85,10 +93,18 @@ impl DdlContinuation {
         }
     }
 
+    /// Whether it sees to its own waits, so that its 55P03 means that `lock_timeout` has passed.
+    pub fn times_its_waits(&self) -> bool {
+        matches!(self, DdlContinuation::Build { .. })
+    }
+
     /// Takes one step, in a transaction of its own. `failures` counts the attempts at this one.
     pub async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
         context.kv.begin_statement();
-        let patience = context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures);
+        let patience: BoxFuture<()> = match self {
+            DdlContinuation::Log(_) | DdlContinuation::Build { .. } => Box::pin(pending()),
+            _ => context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures),
+        };
         let step = Box::pin(async move {
             match self {
                 DdlContinuation::Define { text } => define(context, &text).await,
@@ -97,6 +113,8 @@ impl DdlContinuation {
                 DdlContinuation::FindOrphans(step) => step.run(context, failures).await,
                 DdlContinuation::CompareColumns(step) => step.run(context, failures).await,
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
+                DdlContinuation::Log(step) => step.run(context, failures).await,
+                DdlContinuation::Build { index } => build(context, index).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,
             }
@@ -121,6 +139,18 @@ async fn define(context: &mut Context<'_>, text: &str) -> Result<()> {
     );
     let editor = Editor::open(context, "CREATE INDEX").await?;
     change_schema(editor, &statement, arguments).await.map(drop)
+}
+
+async fn build(context: &mut Context<'_>, index: Oid) -> Result<()> {
+    let mut editor = Editor::open(context, "CREATE INDEX").await?;
+    let table = table_of(editor.context, index)?;
+    // Another session may have built it meanwhile.
+    if editor.table(table).index(index).is_some_and(|it| it.is_valid) {
+        return Ok(());
+    }
+    editor.may_go_online = true;
+    editor.rebuild(table, index)?;
+    editor.save().await
 }
 
 async fn fill(context: &mut Context<'_>, index: Oid, rest: KeyRange, failures: u32) -> Result<()> {

@@ -214,6 +214,7 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
         comment,
         collation,
         tuning: Default::default(),
+        has_former_labels: false,
         inner_enums: Default::default(),
         domain: None,
     });

@@ -1,6 +1,7 @@
 //! Adding, validating and changing constraints.
 
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
@@ -85,7 +86,11 @@ impl Editor<'_, '_> {
         let key = Some(KeyConstraint { oid: Oid::HEAD, primary, timing, comment: None });
         if !constraint.indexname.is_empty() {
             let index = self.take_index(&table, constraint)?;
-            return self.add_index(oid, Index { constraint: key, ..index });
+            let index = Index { constraint: key, ..index };
+            return match !primary && timing == Timing::NotDeferrable && index.is_readable() {
+                true => self.keep_index(oid, index),
+                false => self.add_index(oid, index),
+            };
         }
         let columns = columns_named(&table, &constraint.keys, "named in key")?;
         if let Some(id) = repeated(&columns) {
@@ -189,6 +194,18 @@ impl Editor<'_, '_> {
         Ok(Index { name: name.clone(), ..index.clone() })
     }
 
+    /// Its entries are those that its new constraint needs.
+    fn keep_index(&mut self, oid: Oid, mut index: Index) -> Result<()> {
+        let table = self.table(oid);
+        self.admit_relation_name(table.schema, &index.name)?;
+        super::naming::admit_constraint_name(&table, &index.name)?;
+        if let Some(constraint) = &mut index.constraint {
+            constraint.oid = self.catalog.new_oid()?;
+        }
+        self.change_table(oid, |table| table.indexes.push(index));
+        Ok(())
+    }
+
     fn add_foreign_key(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
         const ROLE: &str = "referenced in foreign key constraint";
         let table = self.table(oid);
@@ -233,16 +250,14 @@ impl Editor<'_, '_> {
     }
 
     pub fn validate_constraint(&mut self, oid: Oid, name: &str) -> Result<()> {
-        let task = self.change_table(oid, |table| {
+        let (task, was_valid) = self.change_table(oid, |table| {
             if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
-                check.validated = true;
-                return Ok(Task::Check(check.oid));
+                return Ok((Task::Check(check.oid), replace(&mut check.validated, true)));
             }
             let key = foreign_key_named(table, name, "a foreign key or check constraint")?;
-            key.validated = true;
-            Ok::<_, Error>(Task::ForeignKey(key.oid))
+            Ok::<_, Error>((Task::ForeignKey(key.oid), replace(&mut key.validated, true)))
         })?;
-        self.jobs.push(Job { table: oid, task });
+        self.jobs.extend((!was_valid).then_some(Job { table: oid, task }));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use rookery_syntax::ast;
 use rookery_value::{Error, ErrorKind, Notice, Result, SqlState};
 
 use super::dependency::computing_with;
-use super::job::Job;
+use super::job::{Job, Pass};
 use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Table};
@@ -47,7 +47,7 @@ const ID_RULE: SequenceRule = SequenceRule {
 pub struct Editor<'a, 'c> {
     pub context: &'a mut Context<'c>,
     /// The catalog that the unsaved changes were made to.
-    base: Arc<Catalog>,
+    pub(super) base: Arc<Catalog>,
     pub catalog: Catalog,
     /// The entries that it reads, besides those that the changed ones rest on.
     pub sources: Vec<Oid>,
@@ -63,7 +63,11 @@ pub struct Editor<'a, 'c> {
     pub is_cosmetic: bool,
     /// A new index must be built while writers go on.
     pub is_concurrent: bool,
-    has_written: bool,
+    /// It holds no lock yet, and its jobs may be done before it takes any: see `super::online`.
+    pub may_go_online: bool,
+    /// The tables that later parts of its statement will lock.
+    pub foreseen: BTreeSet<Oid>,
+    pub(super) has_written: bool,
 }
 
 impl<'a, 'c> Editor<'a, 'c> {
@@ -79,6 +83,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         let mut editor = Editor {
             context,
             is_concurrent: false,
+            may_go_online: false,
+            foreseen: BTreeSet::new(),
             conformed: BTreeSet::new(),
             role,
             permitted,
@@ -140,12 +146,26 @@ impl<'a, 'c> Editor<'a, 'c> {
         Ok(())
     }
 
-    /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them.
-    async fn secure(&mut self, changed: &BTreeSet<Oid>) -> Result<()> {
+    /// The entries that it must lock in order to change these.
+    pub(super) fn held_for(&self, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
         let (base, edited) = (&*self.base, &self.catalog);
         let neighbours = changed.iter().flat_map(|&oid| neighbours(base, edited, oid));
-        let mut held: BTreeSet<Oid> = neighbours.chain(changed.iter().copied()).collect();
-        held.extend(computing_with(base, edited, changed));
+        let computing = computing_with(base, edited, changed);
+        neighbours.chain(changed.iter().copied()).chain(computing).collect()
+    }
+
+    /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them.
+    async fn secure(&mut self, changed: &BTreeSet<Oid>) -> Result<()> {
+        let mut held = self.held_for(changed);
+        if !held.is_empty() {
+            let wanted = &held | &std::mem::take(&mut self.foreseen);
+            if Box::pin(self.claim_large(&wanted)).await? && self.may_go_online && !self.has_written
+            {
+                Box::pin(self.lock_patiently(wanted)).await?;
+            }
+            self.may_go_online = false;
+        }
+        let (base, edited) = (&*self.base, &self.catalog);
         let entries = || changed.iter().filter_map(|&oid| edited.entry(oid));
         let had = |entry: &Entry| base.entry(entry.oid()).map(Entry::names).unwrap_or_default();
         let old_names: BTreeSet<_> = entries().flat_map(had).collect();
@@ -211,8 +231,10 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.authorize(&before, &changed)?;
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));
+        let discarded = Box::pin(self.pass_online(&changed)).await?;
         self.secure(&changed).await?;
         self.has_written = true;
+        self.end_logs(&changed);
         for &oid in &changed {
             write(self.context, &mut self.catalog, oid).await?;
         }
@@ -225,10 +247,12 @@ impl<'a, 'c> Editor<'a, 'c> {
         }
         // Old rows can be read until the commit, and no longer count against the tenant's size.
         for &oid in &changed {
-            discard_unused(self.context, before.entry(oid), self.catalog.entry(oid)).await?;
+            let (old, new) = (before.entry(oid), self.catalog.entry(oid));
+            discard_unused(self.context, old, new, &discarded).await?;
         }
         for job in std::mem::take(&mut self.jobs) {
-            job.run(self.context).await?;
+            let writer = self.context.generation().writer(job.table)?;
+            job.run(self.context, &writer, &mut Pass::default()).await?;
         }
         for &oid in &changed {
             let Some((old, new)) = table_in(&before, oid).zip(table_in(&self.catalog, oid)) else {
@@ -436,7 +460,11 @@ pub async fn write_head(context: &mut Context<'_>, has_narrowed: bool) -> Result
     write(context, &mut catalog, Oid::HEAD).await
 }
 
-async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Result<()> {
+pub(super) async fn write(
+    context: &mut Context<'_>,
+    catalog: &mut Catalog,
+    oid: Oid,
+) -> Result<()> {
     let (kv, key) = (&mut *context.kv, oid.key());
     let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
     let new = catalog.encode(oid);
@@ -462,7 +490,7 @@ pub async fn lock(context: &mut Context<'_>, entry: Oid) -> Result<()> {
     Box::pin(context.conclude_searches_of(entry)).await
 }
 
-fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {
+pub(super) fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {
     match catalog.entry(oid)? {
         Entry::Table(table) => Some(table),
         _ => None,
@@ -483,10 +511,18 @@ fn only_loses_parents(before: &Catalog, after: &Catalog, oid: Oid) -> bool {
     rest == *new
 }
 
-/// C3: the tables whose foreign keys are affected by what became of `oid`. Or the object whose grants it has.
+/// C3: the tables whose foreign keys are affected by what became of `oid`. Or the object whose grants it has,
+/// or the tables whose values it describes.
 fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
     if after.domain(oid).is_some() {
         return before.columns_of_domain(oid).map(|it| it.0.oid).collect();
+    }
+    if let (Some(Entry::Enumeration(old)), Some(Entry::Enumeration(new))) =
+        (before.entry(oid), after.entry(oid))
+        && old.labels.iter().any(|label| !new.labels.contains(label))
+    {
+        let holds = |table: &&Arc<Table>| table.columns.iter().any(|it| before.holds(it.ty, oid));
+        return before.tables().filter(holds).map(|table| table.oid).collect();
     }
     if let Some(Entry::Security(own)) = after.entry(oid) {
         return vec![if own.object == Oid::DATABASE {
@@ -512,11 +548,13 @@ async fn discard_unused(
     context: &mut Context<'_>,
     old: Option<&Entry>,
     new: Option<&Entry>,
+    discarded: &[IndexId],
 ) -> Result<()> {
     match (old, new) {
         (Some(Entry::Table(old)), new) => {
             let kept = if let Some(Entry::Table(new)) = new { new.stores() } else { Vec::new() };
-            let unused = old.stores().into_iter().filter(|store| !kept.contains(store));
+            let unused =
+                old.stores().into_iter().filter(|it| !kept.contains(it) && !discarded.contains(it));
             unused.for_each(|store| context.kv.discard(store));
         }
         (Some(Entry::Sequence(old)), Some(Entry::Sequence(new))) if old.counter == new.counter => {}

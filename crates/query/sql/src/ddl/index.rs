@@ -175,9 +175,11 @@ impl Editor<'_, '_> {
             constraint.oid = self.catalog.new_oid()?;
         }
         if !index.is_valid {
-            self.context
-                .session
-                .leave(DdlContinuation::Fill { index: index.oid, rest: KeyRange::ALL });
+            index.is_abandoned = self.can_build_online(&table, &index);
+            self.context.session.leave(match index.is_abandoned {
+                true => DdlContinuation::Build { index: index.oid },
+                false => DdlContinuation::Fill { index: index.oid, rest: KeyRange::ALL },
+            });
             self.change_table(oid, |table| table.indexes.push(index));
             return Ok(());
         }

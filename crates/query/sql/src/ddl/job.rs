@@ -1,26 +1,27 @@
 //! The passes over a table's rows that a change of its schema calls for.
 //!
-//! The table is locked through the catalog, and a new index is
-//! locked whole, so no row needs a lock of its own.
+//! The table is locked through the catalog, or else its changes are logged (`online`). A new index is
+//! locked whole. So no row needs a lock of its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::{
-    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, PackedRows, Pair, Read, Scan, Sees,
-    cells,
-};
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, PackedRows, Read, Sees, cells};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::former_table::FormerTable;
+use super::reading::{ParentSearch, Rows};
 use crate::Context;
 use crate::bind::Clause;
-use crate::catalog::{Oid, Table, row};
+use crate::catalog::{Check, Oid, Table, row};
 use crate::error::KvResult;
 use crate::execute::{ByteSorter, Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{IndexWriter, TableWriter, Uniqueness, WRITE_STEPS, describe_key, on_table};
+use crate::write::{IndexWriter, TableWriter, Uniqueness, describe_key, on_table};
 
+/// A duplicate that a later change resolves has an entry in the log. So many more than it has are real.
+const DOUBTFUL_DUPLICATES_MAX: usize = 10_000;
 /// Fewer rows than this are not worth a log entry of their own.
 const ASCENDING_ROWS_MIN: i64 = 16;
 
@@ -51,93 +52,234 @@ pub struct Fill {
     pub shape: Shape,
 }
 
+/// What the jobs of one statement share. By default their table is locked.
+#[derive(Default)]
+pub struct Pass {
+    /// The rows that writers go on changing, and the log in which they note that.
+    beside: Option<(IndexId, IndexId)>,
+    /// If such rows are copied under other keys: the new key of each, by its old one.
+    pub places: Option<IndexId>,
+    /// The old keys of the rows that were not copied, since their new keys were taken.
+    pub unplaced: BTreeSet<Vec<u8>>,
+    /// The keys of the rows that lack an entry, since another row had it.
+    pub unentered: BTreeSet<Vec<u8>>,
+}
+
+impl Pass {
+    /// One beside the writers of the table that was `old`. `spare` is an index that it may use.
+    pub fn beside(
+        old: &Table,
+        writer: &TableWriter,
+        jobs: &[Job],
+        log: IndexId,
+        spare: IndexId,
+    ) -> Pass {
+        let new = &*writer.table;
+        let parts = |table: &Table| table.clustered().map(|it| it.parts.clone());
+        let moves = |job: &Job| match &job.task {
+            Task::Rewrite { fill, .. } => {
+                let mut filled = fill.iter().flat_map(|it| it.positions());
+                let is_in_key = |at: usize| {
+                    new.clustered().is_some_and(|it| it.inputs().any(|id| id == new.columns[at].id))
+                };
+                parts(old) != parts(new)
+                    || filled.any(is_in_key)
+                    || old.clustered().is_some_and(|it| it.is_stale)
+            }
+            _ => false,
+        };
+        let places = jobs.iter().any(moves).then_some(spare);
+        Pass { beside: Some((old.rows, log)), places, ..Pass::default() }
+    }
+
+    pub fn source(&self) -> IndexId {
+        self.beside.expect("it is beside writers").0
+    }
+
+    fn rows<'a>(&self, table: &'a Table, index: IndexId, wanted: ColumnSet) -> Rows<'a> {
+        let is_shared = self.beside.is_some_and(|it| it.0 == index);
+        let access = if is_shared { Access::UNLOCKED } else { Access::read(ColumnSet::ALL) };
+        Rows::of(table, index, wanted, access)
+    }
+
+    /// Whether one more duplicate may yet prove to be none.
+    async fn doubts_duplicate(&self, context: &mut Context<'_>) -> bool {
+        let Some((_, log)) = self.beside else { return false };
+        let count = self.unplaced.len() + self.unentered.len();
+        if count == 0 || !count.is_multiple_of(DOUBTFUL_DUPLICATES_MAX) {
+            return true;
+        }
+        if let Some(spread) = context.kv.spread() {
+            spread.recount().await;
+        }
+        count < DOUBTFUL_DUPLICATES_MAX + 2 * context.kv.size(log).rows.max(0) as usize
+    }
+}
+
+impl Fill {
+    fn positions(&self) -> impl Iterator<Item = usize> {
+        self.values.iter().map(|it| it.0).chain(self.conformed.iter().copied())
+    }
+}
+
 impl Job {
-    pub async fn run(self, context: &mut Context<'_>) -> Result<()> {
-        let writer = &*context.generation().writer(self.table)?;
+    /// `writer` is that of its table, as that is to be.
+    pub async fn run(
+        &self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        pass: &mut Pass,
+    ) -> Result<()> {
         let table = &writer.table;
-        match self.task {
+        match &self.task {
             Task::Rewrite { from, fill } => {
                 let calling = fill
                     .as_ref()
                     .filter(|it| it.values.iter().any(|it| !it.1.routines().is_empty()));
                 let former = calling.map(|fill| FormerTable::show(context, &fill.row.table));
-                rewrite(context, writer, from, fill.as_deref()).await?;
+                rewrite(context, Conversion::new(writer, fill.as_deref()), *from, pass).await?;
                 former.map_or(Ok(()), |former| former.withdraw(context))?;
                 for index in &writer.secondary {
-                    build(context, table, index).await?;
+                    build(context, table, index, pass).await?;
                 }
             }
             Task::Build(oid) => {
-                for index in writer.secondary.iter().filter(|index| index.index.oid == oid) {
-                    build(context, table, index).await?;
+                for index in writer.secondary.iter().filter(|index| index.index.oid == *oid) {
+                    build(context, table, index, pass).await?;
                 }
             }
-            Task::NotNull(id) => {
-                let mut rows = Rows::of(table, table.rows, ColumnSet::of(id));
+            task @ (Task::NotNull(_) | Task::Check(_)) => {
+                let Some(test) = RowTest::of(context, table, task)? else { return Ok(()) };
+                let mut rows = pass.rows(table, table.rows, test.inputs);
                 while rows.next(context).await?.is_some() {
-                    refuse_null(context, table, table.position(id), &rows.values)?;
+                    test.require(context, table, &rows.values)?;
                 }
             }
-            Task::Check(oid) => verify_check(context, table, oid).await?,
             Task::ForeignKey(oid) => {
-                for link in writer.parents.iter().filter(|link| link.key.oid == oid) {
-                    link.verify(context).await?;
+                let Some(link) = writer.parents.iter().find(|it| it.key.oid == *oid) else {
+                    return Ok(());
+                };
+                if pass.beside.is_none() {
+                    return link.verify(context).await;
                 }
+                let mut rows = pass.rows(table, table.rows, link.child_columns);
+                let mut search = ParentSearch::new(context, table, link);
+                while let Some((key, _)) = rows.next(context).await? {
+                    search.add(context, &key, &rows.values).await?;
+                }
+                search.finish(context).await?;
             }
         }
         Ok(())
     }
 }
 
-/// Every row of a table, with some of its columns decoded.
-struct Rows<'a> {
-    table: &'a Table,
-    wanted: ColumnSet,
-    scan: Scan,
-    batch: std::vec::IntoIter<Pair>,
-    values: Vec<Value>,
+/// What each row must pass by itself.
+pub struct RowTest {
+    pub inputs: ColumnSet,
+    rule: Rule,
 }
 
-impl<'a> Rows<'a> {
-    fn of(table: &'a Table, index: IndexId, wanted: ColumnSet) -> Rows<'a> {
-        let scan = Scan {
-            index,
-            range: KeyRange::ALL,
-            direction: Direction::Forward,
-            access: Access::read(ColumnSet::ALL),
-            sees: Sees::Everything,
-            limit: None,
+enum Rule {
+    NotNull(usize),
+    Check(Check, Expr),
+}
+
+impl RowTest {
+    /// If the task is such a test.
+    pub fn of(context: &Context<'_>, table: &Arc<Table>, task: &Task) -> Result<Option<RowTest>> {
+        Ok(match *task {
+            Task::NotNull(id) => {
+                Some(RowTest { inputs: ColumnSet::of(id), rule: Rule::NotNull(table.position(id)) })
+            }
+            Task::Check(oid) if let Some(check) = table.checks.iter().find(|it| it.oid == oid) => {
+                let mut binder = context.formula_binder();
+                let row = binder.add_table(table, None);
+                let condition =
+                    binder.guarded(|it| it.formula(&check.condition.sql, &row, Clause::Check))?;
+                let inputs = check.condition.columns.iter().copied().collect();
+                Some(RowTest { inputs, rule: Rule::Check(check.clone(), condition) })
+            }
+            _ => None,
+        })
+    }
+
+    pub fn require(
+        &self,
+        context: &mut Context<'_>,
+        table: &Table,
+        values: &[Value],
+    ) -> Result<()> {
+        let (check, condition) = match &self.rule {
+            Rule::NotNull(position) => return refuse_null(context, table, *position, values),
+            Rule::Check(check, condition) => (check, condition),
         };
-        let values = vec![Value::Null; table.columns.len()];
-        Rows { table, wanted, scan, batch: Default::default(), values }
+        if condition.eval_row(context, values)?.as_bool() != Some(false) {
+            return Ok(());
+        }
+        let message = format!(
+            "check constraint \"{}\" of relation \"{}\" is violated by some row",
+            check.name, table.name
+        );
+        let error = Error::new(SqlState::CHECK_VIOLATION, message).with_constraint(&check.name);
+        Err(on_table(error, context, table))
+    }
+}
+
+/// Makes the rows of a table that is rewritten.
+pub struct Conversion<'a> {
+    writer: &'a TableWriter,
+    filling: Option<(&'a Fill, Frame)>,
+    /// The positions of the values that are new, or newly in the key, and may not be NULL.
+    required: Vec<usize>,
+    encoder: row::Encoder,
+}
+
+impl<'a> Conversion<'a> {
+    pub fn new(writer: &'a TableWriter, fill: Option<&'a Fill>) -> Conversion<'a> {
+        let table = &*writer.table;
+        let key_columns = writer.clustered.iter().flat_map(|key| key.index.inputs());
+        let positions = key_columns
+            .map(|id| table.position(id))
+            .chain(fill.into_iter().flat_map(Fill::positions));
+        let required = positions.filter(|&at| table.columns[at].not_null).collect();
+        let filling = fill.map(|fill| (fill, Frame::new(&fill.shape, Vec::new())));
+        Conversion { writer, filling, required, encoder: row::Encoder::default() }
     }
 
-    async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
-        self.next_with(context, |_, _| None).await
+    /// The table by which the old rows are decoded.
+    pub fn source(&self) -> &'a Table {
+        self.filling.as_ref().map_or(&self.writer.table, |it| &it.0.row.table)
     }
 
-    /// `read_for` says what will be read for a row, so that it can be announced a batch at a time.
-    async fn next_with(
+    pub fn inputs(&self) -> ColumnSet {
+        match (&self.filling, &self.writer.clustered) {
+            (Some(_), _) => ColumnSet::ALL,
+            (None, key) => key.as_ref().map_or(ColumnSet::NONE, |key| key.inputs),
+        }
+    }
+
+    /// Turns an old row, and its values, into the new.
+    pub async fn apply(
         &mut self,
         context: &mut Context<'_>,
-        mut read_for: impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read>,
-    ) -> Result<Option<Pair>> {
-        context.take_turns(WRITE_STEPS).await;
-        if self.batch.len() == 0 {
-            self.batch = context.kv.scan(&mut self.scan).await.sql()?.into_iter();
-            if context.kv.spread().is_some() {
-                let mut reads = Vec::new();
-                for (_, stored) in self.batch.as_slice() {
-                    context.take_turns(0).await;
-                    row::decode(self.table, stored, self.wanted, &mut self.values)?;
-                    reads.extend(read_for(context, &self.values));
-                }
-                context.prefetch_reads(reads).await?;
+        values: &mut [Value],
+        stored: &mut Vec<u8>,
+    ) -> Result<()> {
+        let table = &*self.writer.table;
+        if let Some((fill, frame)) = &mut self.filling {
+            frame.row_mut(&fill.row).clone_from_slice(values);
+            for (position, expr) in &fill.values {
+                values[*position] = expr.value(context, frame).await?;
             }
+            for &position in &fill.conformed {
+                values[position] =
+                    context.catalog().conform(&values[position], table.columns[position].ty)?;
+            }
+            let cells = fill.positions().map(|at| (&table.columns[at], &values[at]));
+            *stored = cells::merge(stored, self.encoder.cells(cells));
         }
-        let Some(pair) = self.batch.next() else { return Ok(None) };
-        row::decode(self.table, &pair.1, self.wanted, &mut self.values)?;
-        Ok(Some(pair))
+        self.required.iter().try_for_each(|&at| refuse_null(context, table, at, values))
     }
 }
 
@@ -189,12 +331,10 @@ impl Fresh {
 }
 
 /// What [`Fresh::repeats`] will read for each row in turn, if they get entries in `index`.
-fn repeat_checks(
-    index: Option<&IndexWriter>,
-) -> impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read> {
+fn repeat_checks(index: &IndexWriter) -> impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read> {
     let mut greatest = Vec::new();
     move |context, values| {
-        let read = index?.claim_for(context, values)?;
+        let read = index.claim_for(context, values)?;
         if read.key > greatest {
             greatest = read.key;
             return None;
@@ -205,59 +345,59 @@ fn repeat_checks(
 
 async fn rewrite(
     context: &mut Context<'_>,
-    writer: &TableWriter,
+    mut conversion: Conversion<'_>,
     from: IndexId,
-    fill: Option<&Fill>,
+    pass: &mut Pass,
 ) -> Result<()> {
+    let writer = conversion.writer;
     let table = &*writer.table;
-    let key_columns = writer.clustered.iter().flat_map(|key| key.index.inputs());
-    let filled = || {
-        fill.iter().flat_map(|fill| {
-            fill.values.iter().map(|it| it.0).chain(fill.conformed.iter().copied())
-        })
-    };
-    let positions = key_columns.map(|id| table.position(id)).chain(filled());
-    let required: Vec<usize> = positions.filter(|&at| table.columns[at].not_null).collect();
-    let mut rows = match (fill, &writer.clustered) {
-        (Some(fill), _) => Rows::of(&fill.row.table, from, ColumnSet::ALL),
-        (None, key) => {
-            Rows::of(table, from, key.as_ref().map_or(ColumnSet::NONE, |key| key.inputs))
-        }
-    };
-    let mut filling = fill.map(|fill| (fill, Frame::new(&fill.shape, Vec::new())));
+    let mut rows = pass.rows(conversion.source(), from, conversion.inputs());
     let mut fresh = Fresh::open(context, table.rows).await?;
-    let (mut key, mut encoder) = (Vec::new(), row::Encoder::default());
-    let mut checks = repeat_checks(writer.clustered.as_ref().filter(|_| fill.is_none()));
-    while let Some((_, mut stored)) = rows.next_with(context, &mut checks).await? {
+    let mut places = match pass.places {
+        Some(places) => Some(Fresh::open(context, places).await?),
+        None => None,
+    };
+    let keeps_keys = pass.beside.is_some() && places.is_none();
+    let mut checks =
+        writer.clustered.as_ref().filter(|_| conversion.filling.is_none()).map(repeat_checks);
+    let mut key = Vec::new();
+    while let Some((old_key, mut stored)) = rows.next_with(context, checks.as_mut()).await? {
         let values = &mut rows.values;
-        if let Some((fill, frame)) = &mut filling {
-            frame.row_mut(&fill.row).clone_from_slice(values);
-            for (position, expr) in &fill.values {
-                values[*position] = expr.value(context, frame).await?;
-            }
-            for &position in &fill.conformed {
-                values[position] =
-                    context.catalog().conform(&values[position], table.columns[position].ty)?;
-            }
-            let cells = filled().map(|position| (&table.columns[position], &values[position]));
-            stored = cells::merge(&stored, encoder.cells(cells));
+        conversion.apply(context, values, &mut stored).await?;
+        if keeps_keys {
+            fresh.add(context, &old_key, &stored).await?;
+            continue;
         }
-        required.iter().try_for_each(|&position| refuse_null(context, table, position, values))?;
         writer.place(context, values, &mut key)?;
         if let Some(clustered) = &writer.clustered
             && fresh.repeats(context, &key).await?
         {
-            return Err(duplicated(context, table, clustered, values)?);
+            if !pass.doubts_duplicate(context).await {
+                return Err(duplicated(context, table, clustered, values)?);
+            }
+            pass.unplaced.insert(old_key);
+            continue;
         }
         fresh.add(context, &key, &stored).await?;
+        if let Some(places) = &mut places {
+            places.add(context, &old_key, &cells::single(&key)).await?;
+        }
+    }
+    if let Some(places) = &mut places {
+        places.flush(context).await?;
     }
     fresh.flush(context).await
 }
 
 /// The index's functions are its owner's to choose, so they do not run with the privileges of whoever rebuilds it.
-async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
+async fn build(
+    context: &mut Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    pass: &mut Pass,
+) -> Result<()> {
     let owner = context.catalog().owner(table.oid);
-    fill_index(context.restricted_to(owner).context, table, index).await?;
+    fill_index(context.restricted_to(owner).context, table, index, pass).await?;
     if index.index.exclusion.is_some() {
         index.verify_exclusion(context, table).await
     } else {
@@ -265,14 +405,17 @@ async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) ->
     }
 }
 
-/// In a whole tenant the entries are sorted first, so that they go in together. In a split one each goes
-/// beside its row, whose partition is known only while the scan is at it.
-async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
-    let mut rows = Rows::of(table, table.rows, index.inputs);
+/// The entries are sorted first, so that they go in together, and so that a duplicate follows its twin.
+async fn fill_index(
+    context: &mut Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    pass: &mut Pass,
+) -> Result<()> {
+    let mut rows = pass.rows(table, table.rows, index.inputs);
     let mut fresh = Fresh::open(context, index.index.entries).await?;
-    let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));
-    let mut sorter = context.kv.spread().is_none().then(|| ByteSorter::new(context));
-    while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
+    let (mut key, mut sorter) = (Vec::new(), ByteSorter::new(context));
+    while let Some((row_key, _)) = rows.next(context).await? {
         index.require_executable(context, &rows.values)?;
         let terms = index.term_entries(context, &rows.values, &row_key)?;
         let unique_bytes = index.entry(context, &rows.values, &row_key, &mut key)?.map(|entry| {
@@ -285,16 +428,25 @@ async fn fill_index(context: &mut Context<'_>, table: &Table, index: &IndexWrite
         for key in terms.iter().chain(unique_bytes.is_some().then_some(&key)) {
             let entry =
                 NewEntry { key, row_key: &row_key, unique_bytes: unique_bytes.unwrap_or(0) };
-            match &mut sorter {
-                Some(sorter) => sorter.push(&[key, &row_key, &entry.lengths()], context).await?,
-                None => entry.add(context, table, index, &mut fresh).await?,
-            }
+            sorter.push(&[key, &row_key, &entry.lengths()], context).await?;
         }
     }
-    while let Some(sorter) = &mut sorter
-        && let Some(record) = sorter.pop(context).await?
-    {
-        NewEntry::of(record).add(context, table, index, &mut fresh).await?;
+    let mut pointer = Vec::new();
+    while let Some(record) = sorter.pop(context).await? {
+        let NewEntry { key, row_key, unique_bytes } = NewEntry::of(record);
+        if unique_bytes == 0 || !fresh.greatest.starts_with(&key[..unique_bytes]) {
+            pointer.clear();
+            cells::push(&mut pointer, (ColumnId(0), Some(row_key)));
+            fresh.add(context, key, &pointer).await?;
+        } else if pass.doubts_duplicate(context).await {
+            pass.unentered.insert(row_key.to_vec());
+        } else {
+            let stored =
+                context.kv.get(table.rows, row_key, Access::read(index.inputs), Sees::Everything);
+            let stored = stored.await.sql()?.unwrap_or_default();
+            row::decode(table, &stored, index.inputs, &mut rows.values)?;
+            return Err(duplicated(context, table, index, &rows.values)?);
+        }
     }
     fresh.flush(context).await
 }
@@ -318,61 +470,6 @@ impl NewEntry<'_> {
         let (key, row_key) = keys.split_at((lengths >> 32) as usize);
         NewEntry { key, row_key, unique_bytes: lengths as u32 as usize }
     }
-
-    async fn add(
-        &self,
-        context: &mut Context<'_>,
-        table: &Table,
-        index: &IndexWriter,
-        fresh: &mut Fresh,
-    ) -> Result<()> {
-        let repeats = match self.unique_bytes {
-            0 => false,
-            bytes if bytes == self.key.len() => fresh.repeats(context, self.key).await?,
-            bytes => {
-                fresh.flush(context).await?;
-                index.count(context, &self.key[..bytes], 1).await? > 0
-            }
-        };
-        if repeats {
-            let stored = context.kv.get(
-                table.rows,
-                self.row_key,
-                Access::read(index.inputs),
-                Sees::Everything,
-            );
-            let mut values = vec![Value::Null; table.columns.len()];
-            row::decode(
-                table,
-                &stored.await.sql()?.unwrap_or_default(),
-                index.inputs,
-                &mut values,
-            )?;
-            return Err(duplicated(context, table, index, &values)?);
-        }
-        fresh.add(context, self.key, &cells::single(self.row_key)).await
-    }
-}
-
-async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -> Result<()> {
-    let Some(check) = table.checks.iter().find(|check| check.oid == oid) else { return Ok(()) };
-    let condition = {
-        let mut binder = context.formula_binder();
-        let row = binder.add_table(table, None);
-        binder.guarded(|it| it.formula(&check.condition.sql, &row, Clause::Check))?
-    };
-    let mut rows = Rows::of(table, table.rows, check.condition.columns.iter().copied().collect());
-    while rows.next(context).await?.is_some() {
-        if condition.eval_row(context, &rows.values)?.as_bool() == Some(false) {
-            let message = format!(
-                "check constraint \"{}\" of relation \"{}\" is violated by some row",
-                check.name, table.name
-            );
-            let error = Error::new(SqlState::CHECK_VIOLATION, message).with_constraint(&check.name);
-            return Err(on_table(error, context, table));
-        }
-    }
-    Ok(())
 }
 
 fn refuse_null(

@@ -32,9 +32,11 @@ mod inversion;
 mod job;
 mod maintenance;
 mod naming;
+mod online;
 mod orphans;
 mod ownership;
 mod policy;
+mod reading;
 mod rename;
 mod reshape;
 pub mod respell;
@@ -117,8 +119,9 @@ pub async fn run(
         NodeEnum::DoStmt(block) => routine::run_block(context, block).await?,
         NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
         _ => {
-            rows =
-                change_schema(Editor::open(context, command).await?, statement, arguments).await?
+            let mut editor = Editor::open(context, command).await?;
+            editor.may_go_online = true;
+            rows = change_schema(editor, statement, arguments).await?
         }
     }
     Ok(rows.map_or(Tag { command, rows }, |rows| Tag::counted("SELECT", rows)))
@@ -141,6 +144,17 @@ async fn change_schema(
         }
         _ => false,
     };
+    if let Some(spread) = editor.context.kv.spread()
+        && let Some(
+            NodeEnum::AlterTableStmt(_)
+            | NodeEnum::IndexStmt(_)
+            | NodeEnum::ReindexStmt(_)
+            | NodeEnum::AlterEnumStmt(_),
+        ) = &statement.tree
+    {
+        // How it goes about its table depends on that one's size.
+        spread.recount().await;
+    }
     let mut attempt = 0;
     loop {
         let saved = async {

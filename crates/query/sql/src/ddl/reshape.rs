@@ -1,9 +1,10 @@
 //! What a change to the fields of a row type, or to the labels of an enum, means for all that uses the type.
 //!
 //! A stored row has its fields' names and types, and a stored label its text. Stored SQL has their names too.
-//! Either they are written again, or the change is refused.
+//! They are written again, or a large table gets the new labels as it is read, or the change is refused.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rookery_function::quote_identifier;
 use rookery_value::{Error, Result, SqlState, Type};
@@ -13,7 +14,7 @@ use super::formula::{dotted_name_at, with_column_renamed};
 use super::job::Fill;
 use super::respell::{Edits, is_name};
 use crate::bind::{Survey, Usage};
-use crate::catalog::{Catalog, Entry, Form, Object, Oid, StoredSql};
+use crate::catalog::{Catalog, Entry, Form, Index, Object, Oid, StoredSql, Table};
 use crate::system::Field;
 
 /// Stands in for the name of a field.
@@ -29,14 +30,29 @@ impl Editor<'_, '_> {
             if conformed.is_empty() {
                 continue;
             }
+            self.permitted.insert(table.oid);
+            if self.can_relabel(&table, types, &conformed) {
+                self.change_table(table.oid, |table| {
+                    conformed.iter().for_each(|&at| table.columns[at].has_former_labels = true);
+                });
+                continue;
+            }
             let mut binder = self.binder();
             let row = binder.add_table(&table, None);
             let fill = Fill { values: Vec::new(), conformed, row, shape: binder.finish()?.shape };
-            self.permitted.insert(table.oid);
             self.rewrite(table.oid, Some(Box::new(fill)))?;
         }
         self.conformed.extend(types);
         Ok(())
+    }
+
+    /// Whether the table is better left as it is, to get the present labels as it is read.
+    fn can_relabel(&self, table: &Arc<Table>, types: &[Oid], positions: &[usize]) -> bool {
+        let columns = BTreeSet::from_iter(positions.iter().map(|&at| table.columns[at].id));
+        let mut formulas = table.indexes.iter().flat_map(Index::formulas);
+        self.is_large(table)
+            && types.iter().all(|it| self.catalog.enumeration(Type::Enum(it.0)).is_some())
+            && formulas.all(|formula| self.only_compares(table, formula, &columns))
     }
 
     /// Has stored SQL call a field of `row` by the `new` name that it has just been given.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result, SqlState, Type, Typmod};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, cast};
 
 use super::column::{admit_column_type, collation_name, require_identity_type};
 use super::constraint::admit_types;
@@ -19,10 +19,13 @@ use super::formula::parse_expression;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
 use crate::bind::{Clause, require_collatable};
-use crate::catalog::{Column, ColumnDefault, ForeignKey, Formula, Index, Oid, PartSource, Table};
-use crate::expr::Expr;
+use crate::catalog::{Check, Column, ColumnDefault, ForeignKey, Formula, Oid, PartSource, Table};
+use crate::expr::{Expr, Op, Slot};
 use crate::system::{admit_class, spelling};
 use crate::tree;
+
+/// Those that a time has if its type does not say.
+const SECOND_DIGITS: u32 = 6;
 
 impl Editor<'_, '_> {
     pub fn retype(&mut self, oid: Oid, commands: &[&ast::AlterTableCmd]) -> Result<()> {
@@ -47,32 +50,14 @@ impl Editor<'_, '_> {
             changes.push((position, new, definition.raw_default.as_deref()));
         }
         changes.sort_by_key(|change| change.0);
-        let rewrites = |(position, new, using): &&(usize, Column, Option<&Node>)| {
-            let indexed = old.indexes.iter().flat_map(|index| index.formulas());
-            let mut formulas = indexed.chain(old.checks.iter().map(|check| &check.condition));
-            using.is_some()
-                || new.domain.is_some()
-                || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
-                || old.columns[*position].collation != new.collation
-                    && formulas.any(|formula| formula.columns.contains(&new.id))
-        };
-        let rewritten: Vec<_> = changes.iter().filter(rewrites).collect();
-        let fill = {
-            let mut binder = self.binder();
-            let (row, mut values) = (binder.add_table(&old, None), Vec::new());
-            for (position, new, using) in &rewritten {
-                let expr = binder.guarded(|it| {
-                    let expr =
-                        it.expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
-                    it.assign(expr, new).map_err(|error| uncastable(error, "", new))
-                })?;
-                values.push((*position, binder.in_domain(expr, new.domain)?));
-            }
-            Box::new(Fill { values, conformed: Vec::new(), row, shape: binder.finish()?.shape })
-        };
+        let fill = self.conversions(&old, &changes)?;
+        let rewritten = BTreeSet::from_iter(fill.values.iter().map(|it| old.columns[it.0].id));
         self.change_table(oid, |table| {
             changes.iter().for_each(|(position, new, _)| table.columns[*position] = new.clone());
-            rewritten.iter().for_each(|(position, ..)| table.columns[*position].missing = None);
+            for &id in &rewritten {
+                let column = table.column_mut(id);
+                (column.missing, column.has_former_labels) = (None, false);
+            }
         });
         for (position, new, _) in &changes {
             self.convert_default(&old, *position)
@@ -81,16 +66,75 @@ impl Editor<'_, '_> {
         let changed: BTreeSet<_> = changes.iter().map(|change| change.1.id).collect();
         self.redefine_rules(&old, &changed)?;
         self.renew_foreign_keys(oid, &changed)?;
+        // A formula may compute otherwise with a wider integer.
+        let is_widened =
+            |it: &&(usize, Column, _)| it.1.ty.is_integer() && it.1.ty != old.columns[it.0].ty;
+        let widened = BTreeSet::from_iter(changes.iter().filter(is_widened).map(|it| it.1.id));
+        let table = self.table(oid);
         if rewritten.is_empty() {
-            let is_affected = |index: &&Index| index.inputs().any(|id| changed.contains(&id));
-            for index in old.buildable().filter(|index| !index.is_valid).filter(is_affected) {
-                self.rebuild(oid, index.oid)?;
+            for index in table.buildable() {
+                let is_due = match index.is_valid {
+                    true => !index.formulas().all(|it| self.only_compares(&table, it, &widened)),
+                    // PostgreSQL rewrites the table for a wider integer, and so builds them all.
+                    false => !widened.is_empty() || index.inputs().any(|id| changed.contains(&id)),
+                };
+                if is_due {
+                    self.rebuild(oid, index.oid)?;
+                }
             }
         } else {
             self.revive_indexes(oid, |_| true);
             self.rewrite(oid, Some(fill))?;
         }
-        self.recheck(oid, &rewritten.iter().map(|change| change.1.id).collect())
+        self.recheck(oid, &rewritten, &widened)
+    }
+
+    /// The new values of those columns whose stored ones will not do.
+    fn conversions(
+        &self,
+        old: &Arc<Table>,
+        changes: &[(usize, Column, Option<&Node>)],
+    ) -> Result<Box<Fill>> {
+        let mut binder = self.binder();
+        let (row, mut values) = (binder.add_table(old, None), Vec::new());
+        for (position, new, using) in changes {
+            let expr = binder.guarded(|it| {
+                let expr =
+                    it.expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
+                it.assign(expr, new).map_err(|error| uncastable(error, "", new))
+            })?;
+            let indexed = old.indexes.iter().flat_map(|index| index.formulas());
+            let mut formulas = indexed.chain(old.checks.iter().map(|check| &check.condition));
+            let column = &old.columns[*position];
+            if new.domain.is_some()
+                || !holds_as_is(column, new.ty, new.typmod)
+                || !is_as_stored(&expr, column, row.slot(*position))
+                || column.collation != new.collation
+                    && formulas.any(|formula| formula.columns.contains(&new.id))
+            {
+                values.push((*position, binder.in_domain(expr, new.domain)?));
+            }
+        }
+        Ok(Box::new(Fill { values, conformed: Vec::new(), row, shape: binder.finish()?.shape }))
+    }
+
+    /// Whether a formula does nothing with these columns but compare them, and so minds neither their width nor their labels.
+    pub(super) fn only_compares(
+        &self,
+        table: &Arc<Table>,
+        formula: &Formula,
+        columns: &BTreeSet<ColumnId>,
+    ) -> bool {
+        let mut used = formula.columns.iter().filter(|id| columns.contains(id)).peekable();
+        used.peek().is_none() || {
+            let mut binder = self.binder();
+            let row = binder.add_table(table, None);
+            binder.formula(&formula.sql, &row, Clause::Index).is_ok_and(|expr| {
+                used.all(|&id| {
+                    expr.only_tests(&Expr::slot(row.slot(table.position(id)), table.column(id).ty))
+                })
+            })
+        }
     }
 
     fn retyped(&self, table: &Table, old: &Column, definition: &ast::ColumnDef) -> Result<Column> {
@@ -231,19 +275,30 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    /// Has the constraints on some columns checked again, since their values have changed.
-    fn recheck(&mut self, oid: Oid, columns: &BTreeSet<ColumnId>) -> Result<()> {
-        let table = self.catalog.table(oid);
-        let is_affected = |ids: &[ColumnId]| ids.iter().any(|id| columns.contains(id));
-        let checks =
-            table.checks.iter().filter(|it| it.validated && is_affected(&it.condition.columns));
-        self.jobs.extend(checks.map(|check| Job { table: oid, task: Task::Check(check.oid) }));
+    /// Has the constraints on some columns checked again, as far as their values have changed or their width may matter.
+    fn recheck(
+        &mut self,
+        oid: Oid,
+        rewritten: &BTreeSet<ColumnId>,
+        widened: &BTreeSet<ColumnId>,
+    ) -> Result<()> {
+        let table = &self.table(oid);
+        let is_rewritten = |ids: &[ColumnId]| ids.iter().any(|id| rewritten.contains(id));
+        for Check { oid: check, condition, .. } in table.checks.iter().filter(|it| it.validated) {
+            if is_rewritten(&condition.columns) || !self.only_compares(table, condition, widened) {
+                self.jobs.push(Job { table: oid, task: Task::Check(*check) });
+            }
+        }
+        let is_affected =
+            |ids: &[ColumnId]| is_rewritten(ids) || ids.iter().any(|id| widened.contains(id));
         let own = table.foreign_keys.iter().filter(|key| is_affected(&key.columns));
         let theirs = self.catalog.references_to(oid).filter(|it| is_affected(&it.1.parent_columns));
         for (child, key) in own.map(|key| (table, key)).chain(theirs) {
             admit_types(child, key, self.catalog.table(key.parent))?;
             let job = Job { table: child.oid, task: Task::ForeignKey(key.oid) };
-            self.jobs.extend(key.validated.then_some(job));
+            let may_differ = child.oid == oid && is_rewritten(&key.columns)
+                || key.parent == oid && is_rewritten(&key.parent_columns);
+            self.jobs.extend((key.validated && may_differ).then_some(job));
         }
         Ok(())
     }
@@ -256,7 +311,31 @@ fn holds_as_is(old: &Column, ty: Type, typmod: Typmod) -> bool {
         let fits = |new| old.typmod.characters().is_some_and(|old| old <= new);
         return typmod.characters().is_none_or(fits);
     }
-    old.ty == ty && (typmod == old.typmod || typmod.is_none())
+    if old.ty.is_integer() && ty.is_integer() {
+        return cast::is_relabel(old.ty, ty);
+    }
+    let is_wider = match ty {
+        Type::Numeric => (old.typmod.precision_and_scale().zip(typmod.precision_and_scale()))
+            .is_some_and(|(old, new)| old.0 <= new.0 && old.1 == new.1),
+        Type::Timestamp | Type::Timestamptz | Type::Time | Type::Timetz => {
+            typmod.second_digits() >= old.typmod.second_digits().or(Some(SECOND_DIGITS))
+        }
+        _ => false,
+    };
+    old.ty == ty && (typmod == old.typmod || typmod.is_none() || is_wider)
+}
+
+/// Whether `expr` is the column in `slot`, through nothing but such conversions.
+fn is_as_stored(expr: &Expr, old: &Column, slot: Slot) -> bool {
+    match expr.as_apply() {
+        Some((&Op::Cast { to, .. }, [inner])) => {
+            holds_as_is(old, to, Typmod::NONE) && is_as_stored(inner, old, slot)
+        }
+        Some((&Op::Fit { ty, typmod, .. }, [inner])) => {
+            holds_as_is(old, ty, typmod) && is_as_stored(inner, old, slot)
+        }
+        _ => expr.as_slot() == Some(slot),
+    }
 }
 
 fn uncastable(error: Error, what: &str, column: &Column) -> Error {

@@ -37,8 +37,11 @@ enum VerificationStep {
     },
 }
 
-/// The first of those that a table from an earlier format still awaits.
+/// The first of those that a table from an earlier format still awaits, unless it has a log that may be left over.
 pub(crate) fn next_check(table: &Table, in_force: Format) -> Option<DdlContinuation> {
+    if let Some(step) = super::online::LogStep::due_for(table) {
+        return Some(DdlContinuation::Log(step));
+    }
     let Some(index) = table.next_to_verify() else {
         let columns = ColumnComparison::due_for(table).filter(|_| in_force >= Format::TWELVE);
         let keys = OrphanSearch::due_for(table).map(DdlContinuation::FindOrphans);

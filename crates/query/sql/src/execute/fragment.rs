@@ -31,6 +31,7 @@ const CALL_ROWS_MAX: usize = 4096;
 const CALL_BYTES_MAX: usize = 1 << 20;
 /// Morsels are so much quicker to make that a call reads this many times as much, in as many turns.
 const CALL_TURNS_MAX: usize = 4;
+const KEYS_PER_TURN: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fragment {
@@ -57,6 +58,8 @@ pub(super) enum Task {
         reduction: Option<Reduction>,
         groups: bool,
     },
+    /// From format 12. Sends the rows that have these keys, which ascend.
+    Fetch(Vec<Vec<u8>>),
 }
 
 impl Fragment {
@@ -91,6 +94,7 @@ pub fn evaluate_fragment<'a>(
                 sift(pipeline(Covered::default(), None), shown, Some((order, count)), kv, scan)
                     .await
             }
+            Task::Fetch(keys) => fetch(keys, kv, scan).await,
             Task::Morsels { covered, reduction, groups } => {
                 let pipeline = pipeline(covered, reduction);
                 let run = |entries: &_| pipeline.run(entries, groups, Until::TurnEnds);
@@ -103,6 +107,43 @@ pub fn evaluate_fragment<'a>(
         let too_large = |stop| kv::Error::TooLarge(Error::from(stop).message.clone());
         interruptible_polls(pin!(run)).await.map_err(too_large)?
     })
+}
+
+/// The fragment that reads the first of `keys`, and how many those are.
+pub fn fetching(keys: &[Vec<u8>]) -> (Vec<u8>, usize) {
+    let mut bytes = 0;
+    let fits = |key: &&Vec<u8>| {
+        bytes += key.len() + 2;
+        bytes < FRAGMENT_BYTES_MAX
+    };
+    let first = Vec::from_iter(keys.iter().take_while(fits).cloned());
+    let (count, task) = (first.len(), Task::Fetch(first));
+    (format::encode(&Fragment { columns: Vec::new(), filter: Vec::new(), task }), count)
+}
+
+async fn fetch(
+    keys: Vec<Vec<u8>>,
+    kv: &mut dyn Transaction,
+    scan: &mut Scan,
+) -> kv::Result<Vec<Pair>> {
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    for (number, key) in keys.into_iter().enumerate() {
+        if bytes > CALL_BYTES_MAX {
+            scan.range.start = key;
+            return Ok(rows);
+        }
+        if number % KEYS_PER_TURN == 0 {
+            kv.yield_now().await;
+        }
+        if scan.range.contains(&key)
+            && let Some(row) = kv.get(scan.index, &key, scan.access, scan.sees).await?
+        {
+            bytes += row.len();
+            rows.push((key, row));
+        }
+    }
+    scan.range = KeyRange::EMPTY;
+    Ok(rows)
 }
 
 async fn morsels(

@@ -43,12 +43,19 @@ impl Operator for Listing {
 pub(super) struct Computing {
     plan: Arc<Computed>,
     position: u32,
+    /// Those of its key that it has yet to look up.
+    values: std::collections::BTreeSet<Value>,
     rows: std::vec::IntoIter<Vec<Value>>,
 }
 
 impl Computing {
     pub fn new(plan: &Arc<Computed>) -> Computing {
-        Computing { plan: plan.clone(), position: 0, rows: Default::default() }
+        Computing {
+            plan: plan.clone(),
+            position: 0,
+            values: Default::default(),
+            rows: Default::default(),
+        }
     }
 }
 
@@ -64,19 +71,23 @@ impl Operator for Computing {
                     frame.fill(&self.plan.slots, row);
                     return Ok(true);
                 }
-                let batch = match &self.plan.name {
+                let batch = match &self.plan.key {
                     None => {
                         let then = context.look_back(frame.catalog.as_deref());
                         self.plan.rows.batch(then.context, &mut self.position).await?
                     }
-                    Some(_) if std::mem::replace(&mut self.position, 1) > 0 => None,
-                    Some(name) => match name.value(context, frame).await?.as_str() {
-                        Some(name) => {
-                            let then = context.look_back(frame.catalog.as_deref());
-                            Some(self.plan.rows.named(then.context, name).await?)
+                    Some((key, values)) => {
+                        if std::mem::replace(&mut self.position, 1) == 0 {
+                            self.values = match values.value(context, frame).await? {
+                                Value::Array(array) => array.items.iter().cloned().collect(),
+                                value => [value].into(),
+                            };
                         }
-                        None => None,
-                    },
+                        let Some(value) = self.values.pop_first() else { return Ok(false) };
+                        frame.take_turns(context).await;
+                        let then = context.look_back(frame.catalog.as_deref());
+                        Some(self.plan.rows.with(then.context, key, &value).await?)
+                    }
                 };
                 match batch {
                     Some(rows) => self.rows = rows.into_iter(),

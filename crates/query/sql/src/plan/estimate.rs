@@ -7,8 +7,11 @@ use rookery_kv::IndexId;
 
 use super::feedback::PathId;
 use super::path::{self, Candidate, EQUAL_SHARE, InterestingOrder};
+use super::planner::KEYED_ROWS;
 use super::selectivity::{Selectivity, UNKNOWN_SHARE};
-use super::{Covered, Grouping, JoinKind, Path, Planner, Relation, Stage, TableSource, Watch};
+use super::{
+    Covered, Grouping, JoinKind, Path, Planner, Relation, Stage, Step, TableSource, Watch,
+};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// A smaller table may be one that has yet to be filled.
@@ -349,6 +352,12 @@ impl Planner<'_> {
                 if let Some(arms) = self.estimate_arms(source, conditions, wish) =>
             {
                 arms
+            }
+            Relation::Source(source)
+                if let Step::Computed(it) = &source.plan.step
+                    && it.by_key(conditions, &self.read).is_some() =>
+            {
+                Estimate::of_rows(KEYED_ROWS)
             }
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);

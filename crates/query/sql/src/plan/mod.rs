@@ -56,5 +56,5 @@ pub use stage::{
 pub use step::{
     Aggregation, Append, AtIdleWriter, CacheId, Combine, Computed, Consumer, FullJoin, Hashed,
     Join, Locks, Lookup, Output, Over, Pairing, Plan, Query, Recursion, Replay, RowLock, Rows,
-    Scan, SearchOrder, Shared, Sort, Step, Values,
+    RowsKey, Scan, SearchOrder, Shared, Sort, Step, Values,
 };

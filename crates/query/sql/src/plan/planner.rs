@@ -8,18 +8,22 @@ use rookery_kv::{IndexId, Transaction};
 use rookery_value::Type;
 use rookery_value::key::Order;
 
-use super::path::InterestingOrder;
+use super::path::{Choice, InterestingOrder, Restriction, restriction};
 use super::scan::OpenClaim;
 use super::simplify::{is_never, is_refuted};
 use super::{
     Aggregation, Append, CacheId, Computed, Consumer, Dice, Doubts, Evidence, Feedback, Grouping,
-    JoinKind, Limit, Lookup, Over, Plan, Query, Relation, Sort, SortKey, Stage, Step, Values,
+    JoinKind, Limit, Lookup, Over, Plan, Query, Relation, RowsKey, Sort, SortKey, Stage, Step,
+    Values,
 };
 use crate::Cache;
-use crate::expr::{Comparison, Expr, Op, Slot, SlotSet};
+use crate::expr::{Expr, Op, Slot, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
 pub(super) const CORRELATED_RUNS: f64 = 10.0;
+
+/// And at the rows that a system table has for one relation.
+pub(super) const KEYED_ROWS: f64 = 3.0;
 
 /// Distinct values of so few keys are taken to be few, and so cheap to sort.
 const SORTED_DISTINCT_KEYS_MAX: usize = 2;
@@ -40,6 +44,8 @@ pub struct Planner<'a> {
     pub(super) effort: Cell<usize>,
     /// Whether a plan goes through the whole catalog.
     pub reads_catalog: bool,
+    /// Whether one asks it for all about some relations.
+    pub describes_relations: bool,
     /// The rows of the tables that a plan searches with SKIP LOCKED.
     pub searched: BTreeSet<IndexId>,
     caches: u32,
@@ -95,6 +101,7 @@ impl<'a> Planner<'a> {
             claims,
             effort,
             reads_catalog: false,
+            describes_relations: false,
             searched,
             caches,
         }
@@ -160,8 +167,12 @@ impl<'a> Planner<'a> {
                 let ordered = source.plan.rows <= 1.0;
                 let mut plan = source.plan.clone();
                 if let Step::Computed(computed) = &mut plan.step {
-                    match computed.by_name(&demand) {
-                        Some(narrowed) => *computed = Arc::new(narrowed),
+                    match computed.by_key(&demand.conditions, &demand.slots()) {
+                        Some(narrowed) => {
+                            self.describes_relations |=
+                                narrowed.key.iter().any(|it| it.0.covers.is_none());
+                            (*computed, plan.rows) = (Arc::new(narrowed), KEYED_ROWS);
+                        }
                         None => self.reads_catalog |= computed.rows.reads_catalog(),
                     }
                 }
@@ -300,28 +311,31 @@ impl Stage {
 }
 
 impl Computed {
-    /// The same for one name, if a condition fixes that and no column is read that it does not cover.
-    fn by_name(&self, demand: &Demand) -> Option<Computed> {
-        let covered = Vec::from_iter(self.rows.columns_by_name().iter().map(|&at| self.slots[at]));
-        let column = Some(*covered.first()?);
-        let read = demand.slots();
-        if self.slots.iter().any(|slot| read.contains(slot) && !covered.contains(slot)) {
-            return None;
-        }
-        let is_column = |expr: &Expr| match expr.as_apply() {
-            Some((Op::Cast { to: Type::Text, .. }, [operand])) => operand.as_slot() == column,
-            _ => expr.as_slot() == column,
-        };
-        let is_fixed =
-            |expr: &Expr| expr.is_pure() && !expr.is_volatile() && expr.slots().is_empty();
-        let name = demand.conditions.iter().find_map(|condition| {
-            let (Op::Compare(Comparison::Equal), [one, other]) = condition.as_apply()? else {
-                return None;
+    /// The same for some values of a key, if a condition fixes those and no column is `read` that the key does not cover.
+    pub(super) fn by_key(&self, conditions: &[Expr], read: &SlotSet) -> Option<Computed> {
+        let own = SlotSet::from_iter(self.slots.iter().copied());
+        let values = |key: &RowsKey, condition: &Expr| {
+            let is_column = |expr: &&Expr| match expr.as_apply() {
+                Some((Op::Cast { to: Type::Text | Type::Oid, from }, [operand])) => {
+                    !from.is_integer() && operand.as_slot() == Some(self.slots[key.column])
+                }
+                _ => expr.as_slot() == Some(self.slots[key.column]),
             };
-            let mut sides = [(one, other), (other, one)].into_iter();
-            sides.find(|it| is_column(it.0) && is_fixed(it.1)).map(|it| it.1.clone())
+            let column = condition.as_apply()?.1.iter().find(is_column)?;
+            match restriction(condition, column, &own)? {
+                Restriction::Equal(Choice::One(it) | Choice::Any(it)) if it.is_pure() => Some(it),
+                _ => None,
+            }
+        };
+        let covers_all = |key: &RowsKey| {
+            let mut used = (0..self.slots.len()).filter(|&at| read.contains(&self.slots[at]));
+            key.covers.as_ref().is_none_or(|covered| used.all(|at| covered.contains(&at)))
+        };
+        let key = self.rows.keys().into_iter().filter(covers_all).find_map(|key| {
+            let values = conditions.iter().find_map(|condition| values(&key, condition))?;
+            Some((key, values))
         })?;
-        Some(Computed { rows: self.rows.clone(), slots: self.slots.clone(), name: Some(name) })
+        Some(Computed { rows: self.rows.clone(), slots: self.slots.clone(), key: Some(key) })
     }
 }
 

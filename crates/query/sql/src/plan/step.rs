@@ -186,16 +186,17 @@ pub trait Rows: Send + Sync {
         false
     }
 
-    /// The columns that [`Rows::named`] keeps true, beginning with the one that has the name.
-    fn columns_by_name(&self) -> Vec<usize> {
+    /// The best comes first.
+    fn keys(&self) -> Vec<RowsKey> {
         Vec::new()
     }
 
-    /// Only the rows that have this name. It takes its own locks.
-    fn named<'a>(
+    /// Only the rows that have this value in a key. It takes its own locks.
+    fn with<'a>(
         &'a self,
         _: &'a mut Context<'_>,
-        _name: &'a str,
+        _: &'a RowsKey,
+        _: &'a Value,
     ) -> BoxFuture<'a, Result<Vec<Vec<Value>>>> {
         Box::pin(async move { Ok(Vec::new()) })
     }
@@ -208,10 +209,17 @@ pub trait Rows: Send + Sync {
     ) -> BoxFuture<'a, Result<Option<Vec<Vec<Value>>>>>;
 }
 
+/// A column by which some [`Rows`] can be looked up.
+pub struct RowsKey {
+    pub column: usize,
+    /// The columns that may then be read, unless all may.
+    pub covers: Option<Vec<usize>>,
+}
+
 pub struct Computed {
     pub rows: Arc<dyn Rows>,
-    /// If set, only the rows with this name are read.
-    pub name: Option<Expr>,
+    /// If set, only the rows are read that have this value there, or one of this array.
+    pub key: Option<(RowsKey, Expr)>,
     pub slots: Vec<Slot>,
 }
 

@@ -124,7 +124,7 @@ impl Context<'_> {
     }
 
     /// In a split tenant, a write's error may come only with a later call.
-    pub(super) async fn await_writes(&mut self) -> Result<()> {
+    pub(crate) async fn await_writes(&mut self) -> Result<()> {
         match self.kv.spread() {
             Some(spread) if !self.state.nesting.never_waits => {
                 spread.flush_writes().await.map_err(crate::kv_error)

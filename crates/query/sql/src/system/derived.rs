@@ -18,6 +18,7 @@ pub struct Derived {
     domain_rules: Mutex<BTreeMap<Oid, Arc<Expr>>>,
     pub(crate) has_immutable_caller_of_id: std::sync::OnceLock<bool>,
     pub(crate) words_beneath_formulas: std::sync::OnceLock<std::collections::BTreeSet<String>>,
+    parents: std::sync::OnceLock<std::collections::BTreeSet<Oid>>,
     /// In a copy that was made to bind a view, how many views are being bound.
     depth: u32,
 }
@@ -35,6 +36,12 @@ impl std::fmt::Debug for Derived {
 }
 
 impl Catalog {
+    /// Whether a foreign key refers to the table.
+    pub(super) fn has_children(&self, table: Oid) -> bool {
+        let all = || self.tables().flat_map(|it| &it.foreign_keys).map(|key| key.parent).collect();
+        self.derived.parents.get_or_init(all).contains(&table)
+    }
+
     /// Completes the `stored` fields. If the view cannot be bound, ordering by one of them is an error.
     pub(super) fn view_fields(&self, view: &View, stored: Vec<Field>) -> Vec<Field> {
         if let Some(known) = self.derived.view_fields.lock().get(&view.oid) {

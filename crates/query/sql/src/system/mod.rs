@@ -10,7 +10,7 @@
 //!
 //! A statement that reads what a change of the schema could alter relies on the catalog's head
 //! (C1 and C2 in `crate::context`), which puts it wholly before or after every such change.
-//! Only a question about one name locks less (`by_name`).
+//! Only a question about one relation or schema computes and locks less (`by_name`).
 //!
 //! Left out: the types `aclitem`, `pg_node_tree` and `xid`, for which
 //! `text` and `oid` stand in.
@@ -60,8 +60,8 @@ pub use operator_class::{admit_class, has_default_class};
 use row_type::relation_of;
 
 use crate::Context;
-use crate::catalog::Oid;
-use crate::plan::Rows;
+use crate::catalog::{Entry, Oid, Roles};
+use crate::plan::{Rows, RowsKey};
 
 pub const PG_CATALOG: Oid = Oid(11);
 pub const INFORMATION_SCHEMA: Oid = Oid(13000);
@@ -199,6 +199,19 @@ impl SystemTable {
         if self.oid > INFORMATION_SCHEMA { INFORMATION_SCHEMA } else { PG_CATALOG }
     }
 
+    /// The rows that one entry gives.
+    fn fill_from(&self, context: &Context<'_>, entry: &Entry, sheet: &mut Sheet) {
+        // The standard shows a role only what it has some privilege on.
+        let role = context.role();
+        if let Body::Each(fill) = self.body
+            && (self.schema() == PG_CATALOG
+                || role == Roles::OWNER
+                || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0])
+        {
+            entry.shown_relations().for_each(|one| fill(context, Class::Own(one), sheet));
+        }
+    }
+
     /// What to bind in its place, if it is defined by a query.
     pub fn query(&self) -> Option<&'static str> {
         if let Body::Query(sql) = self.body { Some(sql) } else { None }
@@ -211,20 +224,21 @@ impl Rows for &'static SystemTable {
         self.name
     }
 
-    fn columns_by_name(&self) -> Vec<usize> {
-        self.covered_by_name()
+    fn keys(&self) -> Vec<RowsKey> {
+        self.row_keys()
     }
 
     fn reads_catalog(&self) -> bool {
         matches!(self.body, Body::Whole(_) | Body::Each(_))
     }
 
-    fn named<'a>(
+    fn with<'a>(
         &'a self,
         context: &'a mut Context<'_>,
-        name: &'a str,
+        key: &'a RowsKey,
+        value: &'a Value,
     ) -> BoxFuture<'a, Result<Vec<Vec<Value>>>> {
-        Box::pin(async move { self.rows_named(context, name).await })
+        Box::pin(async move { self.rows_with(context, key, value).await })
     }
 
     /// What is built in comes first, and then one entry of the catalog at a time.
@@ -241,21 +255,12 @@ impl Rows for &'static SystemTable {
                 (Body::Each(fill), 0) => {
                     TABLES.iter().for_each(|table| fill(context, Class::System(table), &mut sheet));
                 }
-                (Body::Each(fill), last) => {
+                (Body::Each(_), last) => {
                     context.kv.yield_now().await;
                     let Some(entry) = context.catalog().entry_after(Oid(last)) else {
                         return Ok(None);
                     };
-                    // The standard shows a role only what it has some privilege on.
-                    let role = context.role();
-                    if self.schema() == PG_CATALOG
-                        || role == crate::catalog::Roles::OWNER
-                        || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0]
-                    {
-                        entry
-                            .shown_relations()
-                            .for_each(|one| fill(context, Class::Own(one), &mut sheet));
-                    }
+                    self.fill_from(context, entry, &mut sheet);
                     *position = entry.oid().0;
                 }
                 _ => return Ok(None),

@@ -197,6 +197,18 @@ pub fn size(context: &Context<'_>, class: Class<'_>) -> IndexSize {
     }
 }
 
+/// As in PostgreSQL, it changes when the relation is rewritten.
+fn file_node(class: Class<'_>) -> Oid {
+    match class {
+        Class::Own(Relation::Table(table)) => Oid(table.rows.0),
+        Class::Own(Relation::Index(table, index)) if index.entries != table.rows => {
+            Oid(index.entries.0)
+        }
+        _ if class.kind() == "v" => Oid(0),
+        _ => class.oid(),
+    }
+}
+
 fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let (table, kind, size) = (class.as_table(), class.kind(), size(context, class));
     let method = match class {
@@ -224,7 +236,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let is_linked = table.is_some_and(|table| {
         !table.foreign_keys.is_empty()
             || !table.triggers.is_empty()
-            || context.catalog().references_to(table.oid).next().is_some()
+            || context.catalog().has_children(table.oid)
     });
     sheet.push(values![
         class.oid(),
@@ -233,7 +245,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         if class.has_row_type() { class.oid() } else { Oid(0) },
         class.owner(context.catalog()),
         method,
-        if kind == "v" { Oid(0) } else { class.oid() },
+        file_node(class),
         (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
         size.rows as f32,
         table.is_some_and(|table| !table.indexes.is_empty()),

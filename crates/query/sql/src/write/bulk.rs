@@ -65,7 +65,11 @@ impl Bulk {
             context.state.snapshots.note_insert(table.rows, row_key);
         }
         context.spill_images().await;
-        if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
+        if !together
+            || !writer.secondary.is_empty()
+            || !writer.parents.is_empty()
+            || writer.is_logged()
+        {
             let inputs = (writer.indexes().map(|index| index.inputs))
                 .chain(writer.parents.iter().map(|link| link.child_columns))
                 .fold(ColumnSet::NONE, |all, group| all | group);

@@ -120,6 +120,19 @@ impl IndexWriter {
         Ok(keys)
     }
 
+    /// Those of all the entries that a row is to have, in an index of any kind.
+    pub fn keys(
+        &self,
+        context: &mut Context<'_>,
+        values: &[Value],
+        row_key: &[u8],
+    ) -> Result<BTreeSet<Vec<u8>>> {
+        self.require_executable(context, values)?;
+        let (mut keys, mut key) = (self.term_entries(context, values, row_key)?, Vec::new());
+        keys.extend(self.entry(context, values, row_key, &mut key)?.map(|_| key));
+        Ok(keys)
+    }
+
     /// Puts the key of a row's entry in `key`. `None` if the predicate leaves the row out, or the index has terms.
     pub fn entry(
         &self,

@@ -168,7 +168,22 @@ impl Link {
 
     /// The read that will look for a child's parent. An error is left for the check to meet.
     pub fn check_for(&self, context: &Context<'_>, values: &[Value]) -> Option<Read> {
-        Some(self.read_of_parent(&self.needed_parent(context, values).ok()??, true))
+        self.read_for(context, values).ok()?
+    }
+
+    pub fn read_for(&self, context: &Context<'_>, values: &[Value]) -> Result<Option<Read>> {
+        Ok(self.needed_parent(context, values)?.map(|key| self.read_of_parent(&key, true)))
+    }
+
+    pub fn parent_entries(&self) -> rookery_kv::IndexId {
+        self.to_parent.entries
+    }
+
+    pub async fn require_parent(&self, context: &mut Context<'_>, values: &[Value]) -> Result<()> {
+        match self.is_orphan(context, values).await? {
+            true => Err(self.orphan_error(context, &self.parent_key(context, values)?)),
+            false => Ok(()),
+        }
     }
 
     fn read_of_parent(&self, parent: &[Value], expects_row: bool) -> Read {

@@ -10,6 +10,7 @@
 mod assignment;
 mod batch;
 mod bulk;
+mod change_log;
 mod changed;
 mod conflict;
 mod deferred_check;
@@ -35,6 +36,7 @@ use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
 pub use bulk::Bulk;
+pub use change_log::LoggedChange;
 pub use changed::ChangedRows;
 pub use deferred_check::{DeferredChecks, Due};
 pub use entry::{IndexWriter, Uniqueness};

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
 use rookery_value::{FieldNames, Result, Value};
 
+use super::change_log::LoggedChange;
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
 use super::link::Link;
@@ -181,6 +182,7 @@ impl TableWriter {
             };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
+            .chain([self.recorded()])
             .chain(self.checks.iter().map(|check| check.inputs))
             .chain(self.parents.iter().map(|link| link.child_columns))
             .chain(self.children.iter().map(|link| link.parent_columns));
@@ -209,6 +211,7 @@ impl TableWriter {
         !groups.any(|group| group.overlaps(change.written))
             && self.domains.is_empty()
             && !self.has_triggers()
+            && !self.is_logged()
     }
 
     /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
@@ -229,7 +232,7 @@ impl TableWriter {
         }
         (self.secondary.iter().map(|index| index.inputs))
             .chain(self.children.iter().map(|link| link.parent_columns))
-            .fold(ColumnSet::NONE, |all, group| all | group)
+            .fold(self.recorded(), |all, group| all | group)
     }
 
     /// The position and the formula of each generated column.
@@ -311,6 +314,9 @@ impl TableWriter {
         key: &mut Vec<u8>,
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
+        if self.is_logged() {
+            Box::pin(self.log_change(context, LoggedChange { row_key, former: None })).await?;
+        }
         for index in &self.secondary {
             index.require_executable(context, values)?;
             if index.index.has_terms {
@@ -430,6 +436,9 @@ impl TableWriter {
             context.state.snapshots.note_update(rows, old.key, old.stored, patch);
             context.spill_images().await;
         }
+        if self.is_logged() {
+            Box::pin(self.log_update(context, old, row_key, change.written)).await?;
+        }
         for index in &self.secondary {
             let is_kept = |&at: &usize| {
                 !index.inputs.overlaps(ColumnSet::of(self.table.columns[at].id))
@@ -486,6 +495,10 @@ impl TableWriter {
         context.take_turns(WRITE_STEPS).await;
         context.before_change(self, old.key).await?;
         context.delete(self.table.rows, old.key, old.stored).await?;
+        if self.is_logged() {
+            let change = LoggedChange { row_key: old.key, former: Some(old.stored) };
+            Box::pin(self.log_change(context, change)).await?;
+        }
         for index in &self.secondary {
             if index.index.has_terms {
                 Box::pin(index.change_terms(context, Some((old.key, old.values)), None)).await?;

@@ -116,3 +116,37 @@ fn an_enum_is_not_dropped_from_under_an_expression_that_names_it() {
         }
     });
 }
+
+/// A rewrite would give the table, or an index, other storage.
+#[test]
+fn a_change_that_leaves_the_stored_values_good_rewrites_nothing() {
+    on_both(|url| {
+        sql(
+            url,
+            "create type state as enum ('new', 'paid');
+             create table t (id int primary key, total numeric(6, 2) check (total > 0), at timestamp(0), state state, states state[]);
+             insert into t select n, n, null, 'paid', '{new,paid}' from generate_series(1, 3000) n;
+             create unique index totals on t (total); create index paid on t (id) where state = 'paid' and id > 5",
+        );
+        let storage = "select string_agg(relfilenode::text, ' ' order by relname) from pg_class where relname in ('t', 'totals', 'paid')";
+        let before = sql(url, storage);
+        for change in [
+            "alter table t alter id type bigint using id::bigint",
+            "alter table t alter total type numeric(12, 2), alter at type timestamp(3)",
+            "alter table t add unique using index totals",
+            "alter type state rename value 'paid' to 'settled'",
+        ] {
+            sql(url, change);
+            assert_eq!(sql(url, storage), before, "{change}");
+        }
+        sql(url, "insert into t values (5000000000, 1234567.5, null, 'settled', '{new,settled}')");
+        let labels =
+            "select state::text || states::text || ' ' || count(*) from t group by state, states";
+        assert_eq!(sql(url, labels), "settled{new,settled} 3001");
+        assert_eq!(sql(url, "select count(*) from t where state = 'settled' and id > 2990"), "11");
+        assert_eq!(sql(url, "select count(*) from t where state::text = 'settled'"), "3001");
+        assert!(try_sql(url, "insert into t values (0, 7)").is_err());
+        sql(url, "alter table t alter total type numeric(12, 1)");
+        assert_ne!(sql(url, storage), before);
+    });
+}

@@ -57,6 +57,46 @@ const STORIES: &[(&str, &str, &str)] = &[
         "",
         "ALTER SCHEMA attic RENAME TO cellar",
     ),
+    (
+        "SELECT FROM information_schema.columns WHERE table_name = 'new'",
+        "",
+        "CREATE TABLE attic.new (a int)",
+    ),
+    (
+        "SELECT FROM information_schema.columns WHERE table_name IN ('log', 'box')",
+        "",
+        "ALTER TABLE log ADD price int",
+    ),
+    (
+        "SELECT udt_name FROM information_schema.columns WHERE table_name = 'box'",
+        "",
+        "ALTER TYPE mood RENAME TO temper",
+    ),
+    (
+        "SELECT view_definition FROM information_schema.views WHERE table_name = 'items'",
+        "",
+        "ALTER TABLE item RENAME TO thing",
+    ),
+    (
+        "SELECT view_definition FROM information_schema.views WHERE table_name = 'items'",
+        "",
+        "CREATE TABLE first.item ()",
+    ),
+    (
+        "SELECT FROM information_schema.table_privileges WHERE table_name = 'log'",
+        "",
+        "GRANT SELECT ON log TO public",
+    ),
+    (
+        "SELECT relhastriggers FROM pg_class WHERE relname = 'item'",
+        "",
+        "CREATE TABLE new (item int REFERENCES item)",
+    ),
+    (
+        "SELECT FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = 'log'",
+        "",
+        "ALTER TABLE log ADD price int",
+    ),
     ("SELECT FROM pg_namespace WHERE nspname = 'first'", "", "DROP SCHEMA first"),
 ];
 
@@ -88,6 +128,7 @@ fn what_a_statement_looked_up_stays_true_until_its_transaction_ends() {
             let is_late = expected == "2BP01"
                 || look.starts_with("SET")
                 || look.contains("FROM pg_")
+                || look.contains("FROM information_schema")
                 || look.ends_with("regprocedure");
             let end = if is_late { "COMMIT" } else { "" };
             if state(changer.batch_execute(&format!("BEGIN; {change}; {end}"))) != "55P03" {
@@ -144,5 +185,32 @@ fn asking_the_catalog_for_one_name_holds_up_no_change_of_others() {
         changer.batch_execute(&format!("SET lock_timeout = '5s'; {change}")).unwrap();
         assert_eq!([exists("later"), exists("new")], [true, false]);
         asker.batch_execute("COMMIT").unwrap();
+    });
+}
+
+/// As dbt's threads do, each of which makes a table and then asks for its columns.
+#[test]
+fn describing_one_table_holds_up_no_change_of_others() {
+    const QUESTIONS: [&str; 3] = [
+        "SELECT count(*) FROM information_schema.columns WHERE table_name = '#'",
+        "SELECT count(*) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = '#' AND attnum > 0",
+        "SELECT count(*) + 1 FROM pg_class c JOIN pg_index ON indrelid = c.oid WHERE relname IN ('#', 'log')",
+    ];
+    on_whole_and_split(|url| {
+        let mut models = ["one", "two"].map(|name| (name, connect(url).unwrap()));
+        for (name, client) in &mut models {
+            let create =
+                format!("BEGIN; SET lock_timeout = '5s'; CREATE TABLE {name} AS SELECT 1 AS n");
+            client.batch_execute(&create).unwrap();
+            for question in QUESTIONS {
+                let count = client.query_one(&question.replace('#', name), &[]).unwrap();
+                assert_eq!(count.get::<_, i64>(0), 1, "{question}");
+            }
+        }
+        sql(
+            url,
+            "SET lock_timeout = '5s'; CREATE TEMP TABLE scratch (); ALTER TABLE item ADD price int",
+        );
+        models.iter_mut().for_each(|(_, client)| client.batch_execute("COMMIT").unwrap());
     });
 }

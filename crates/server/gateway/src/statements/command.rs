@@ -399,6 +399,11 @@ impl Session {
             let error = match attempt {
                 Ok(_) => return Ok(()),
                 Err(error) if !PASSING.contains(&error.state) => return Err(error),
+                Err(error)
+                    if error.state == SqlState::LOCK_NOT_AVAILABLE && sequel.times_its_waits() =>
+                {
+                    return Err(error);
+                }
                 // O5.
                 Err(error)
                     if is_retryable(&error)

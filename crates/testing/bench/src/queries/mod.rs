@@ -41,6 +41,12 @@ pub struct Options {
     /// Leave the split tenant out.
     #[arg(long)]
     whole: bool,
+    /// Use the simple protocol, under which the gateway lifts literals into parameters.
+    #[arg(long)]
+    simple: bool,
+    /// Run the operations as a role that a policy binds on every table.
+    #[arg(long)]
+    policy: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -60,10 +66,13 @@ struct Timing {
 struct Side {
     url: String,
     wire: Wire,
+    protocol: Protocol,
 }
 
 /// Names and texts.
-fn paragraphs(schema: &'static str) -> impl Iterator<Item = (&'static str, &'static str)> {
+pub(crate) fn paragraphs(
+    schema: &'static str,
+) -> impl Iterator<Item = (&'static str, &'static str)> {
     schema.split("\n\n").filter_map(|it| it.trim().strip_prefix("-- ")?.split_once('\n'))
 }
 
@@ -71,18 +80,20 @@ pub async fn run(options: Options) -> Result<Report> {
     let (api, mut report) = (options.cluster.status().await?.api(), Report::default());
     for &rows in &options.rows {
         let (whole, split) = (format!("queries_{rows}"), format!("queries_{rows}_split"));
-        let mut server = Side::open(format!("{}/postgres", options.postgres))?;
+        let mut server = Side::open(format!("{}/postgres", options.postgres), &options)?;
         server.wire.ask(&format!("CREATE DATABASE {whole}"), Protocol::Simple)?;
         let mut urls = vec![format!("{}/{whole}", options.postgres)];
         for name in [&whole].into_iter().chain((!options.whole).then_some(&split)) {
             urls.push(api.obtain_url(name, 20 << 30, 50_000)?);
         }
-        let mut sides = urls.into_iter().map(Side::open).collect::<Result<Vec<_>>>()?;
+        let mut sides =
+            urls.into_iter().map(|url| Side::open(url, &options)).collect::<Result<Vec<_>>>()?;
         for (position, side) in sides.iter_mut().enumerate() {
             if side.load(rows)? && position == 2 {
                 api.split(&split, &json!({"partitions": PARTITIONS, "by": {"layout": layout()}}))?;
             }
         }
+        sides.iter_mut().try_for_each(|side| side.police(&options))?;
         let operations = SCHEMAS.into_iter().flat_map(|schema| paragraphs(schema).skip(1));
         for (name, text) in operations.filter(|it| options.only.iter().any(|w| it.0.contains(w))) {
             let text = text.replace("{rows}", &rows.to_string());
@@ -93,8 +104,9 @@ pub async fn run(options: Options) -> Result<Report> {
                 Ok(timing) => report.sizes.last_mut().expect("it was just added").1.push(timing),
                 Err(error) => {
                     report.wrong.push(format!("{name}, at {rows} rows: {error:#}"));
-                    sides =
-                        sides.into_iter().map(|it| Side::open(it.url)).collect::<Result<_>>()?;
+                    let reopened = sides.into_iter().map(|it| Side::open(it.url, &options));
+                    sides = reopened.collect::<Result<_>>()?;
+                    sides.iter_mut().try_for_each(|side| side.police(&options))?;
                 }
             }
         }
@@ -138,10 +150,33 @@ fn time(name: &'static str, text: &str, sides: &mut [Side]) -> Result<Timing> {
 }
 
 impl Side {
-    fn open(url: String) -> Result<Side> {
+    fn open(url: String, options: &Options) -> Result<Side> {
         let wire = Wire::connect_with(&url.parse()?, &[("TimeZone", "UTC")])?;
         wire.wait_for_ever()?;
-        Ok(Side { url, wire })
+        let protocol = if options.simple { Protocol::Simple } else { Protocol::Extended };
+        Ok(Side { url, wire, protocol })
+    }
+
+    /// The policy lets every row through, and only a run can tell that.
+    fn police(&mut self, options: &Options) -> Result<()> {
+        if !options.policy {
+            return Ok(());
+        }
+        // It may be there already.
+        self.perform("CREATE ROLE clerk").ok();
+        let tables =
+            "SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND NOT rowsecurity";
+        let mut rows = self.perform(tables)?;
+        rows.pop();
+        for table in rows.into_iter().flatten().flatten() {
+            self.perform(&format!(
+                "ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON {table} USING (current_setting('app.open')::bool)"
+            ))?;
+        }
+        self.perform(
+            "GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO clerk; SET app.open = true; SET ROLE clerk",
+        )
+        .map(drop)
     }
 
     /// Says whether there was anything to do.
@@ -166,7 +201,7 @@ impl Side {
         }
         let mut all = Vec::new();
         for sql in text.split(';') {
-            match self.wire.ask(sql, Protocol::Extended).with_context(|| sql.to_owned())? {
+            match self.wire.ask(sql, self.protocol).with_context(|| sql.to_owned())? {
                 Answer::Done { tag, rows, .. } => {
                     all.extend(rows.into_iter().chain([vec![Some(tag)]]))
                 }

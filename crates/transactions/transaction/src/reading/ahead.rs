@@ -55,10 +55,11 @@ impl LocalTransaction {
         Ok(batch.rows)
     }
 
-    fn may_read_aside(&self, &Scan { index, access, .. }: &Scan, view: &Arc<View>) -> bool {
+    fn may_read_aside(&self, &Scan { index, access, sees, .. }: &Scan, view: &Arc<View>) -> bool {
         !self.buffer.layers.iter().any(|layer| layer.writes_to(index))
             && !Reader::committed(&self.leader, view).has_overflow(index)
-            && access != Access::UNLOCKED
+            // A change of the schema that reads without locks follows the table's changes by other means.
+            && (access != Access::UNLOCKED || sees == kv::Sees::Everything && self.intends_to_write())
             && access.writes().is_empty()
     }
 

@@ -27,6 +27,8 @@ mod isolation;
 mod logins;
 mod machine;
 #[cfg(test)]
+mod migrations;
+#[cfg(test)]
 mod notifications;
 #[cfg(test)]
 mod old_disks;

@@ -114,12 +114,14 @@ impl SqlSession {
         self.query(script, false).await.map(drop).inspect_err(|_| self.connection = None)
     }
 
-    /// "ok", or the SQLSTATE of its error, whichever that is.
+    /// "ok", or the SQLSTATE of its error, whichever that is, or "lost" with the connection.
     #[cfg(test)]
     pub async fn state_after(&mut self, script: &str) -> String {
         self.connect().await.unwrap();
         let answer = self.send(async |client| client.batch_execute(script).await).await.unwrap();
-        answer.map_or_else(|error| error.code().unwrap().code().into(), |()| "ok".into())
+        let state =
+            |error: tokio_postgres::Error| error.code().map_or("lost", |it| it.code()).into();
+        answer.map_or_else(state, |()| "ok".into())
     }
 
     /// The same, of a `COPY` of these lines.

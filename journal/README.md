@@ -92,6 +92,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One line for each function](function-registry.md)
 - [Keeping deep and wide statements away from the stack](parser-guard.md)
 - [Lifting literals into parameters](lifting-literals.md)
+- [Matching an index's constants with parameters](constants-of-indexes.md)
 - [Rows live in slots, and there is one join](slots-and-one-join.md)
 - [What the planner knows of values](statistics.md)
 - [Choosing an index from the data](index-choice.md)
@@ -104,6 +105,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
+- [Changing a busy table](changing-a-busy-table.md)
 - [Functions and triggers](functions-and-triggers.md)
 - [Roles within a database](roles.md)
 - [Where a login gets its database's settings](stored-settings.md)

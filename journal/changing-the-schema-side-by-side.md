@@ -46,3 +46,4 @@ shared (so the idle figures are poor too):
 | `CREATE INDEX CONCURRENTLY` | 214 ms, 43 s | 126 ms, 66 s |
 
 No writer got an error. The concurrent build is eight or nine times slower, since it commits every 512 rows.
+It is now used only for indexes that call a function: see [changing a busy table](changing-a-busy-table.md).

@@ -26,3 +26,8 @@ copied, and the tenant's other commits wait for that.
 took 104 s with copying and 68 s with adoption. The peak memory of a node was 233 MB in the second.
 
 How such a transaction was then made quick is in [bulk-loads.md](bulk-loads.md).
+
+**Many layers, and many runs.** A read went through every layer, so with 12,000 open savepoints a statement took 48 ms. Layers that are no longer written
+are now sealed and searched as one: 2 ms, up to 32,000. A new key was likewise looked for in the run of each earlier large statement, so a load in batches
+was quadratic. A Bloom filter of the staged keys now spares that, and the last of 200 batches takes 60 ms where the first takes 49.
+Savepoints whose writes outgrow memory still get a run each.

@@ -44,3 +44,11 @@ the whole catalog, so that commit waited for a transaction that waited for the c
 The planner chooses it when a condition fixes `relname` or `nspname`, and no column is read that could change while the name stays. Any other
 scan locks the head as before, so a tool that asks `information_schema` in the same way would still wait. A commit pays one more lock for each name that it changes.
 `asking_the_catalog_for_one_name_holds_up_no_change_of_others`, and `make clients CLIENTS=flyway`.
+
+## Describing one table
+An ORM asks `pg_attribute`, `pg_index` and others about one table as it starts. Each question made the rows of all tables and locked the head,
+so it took time by the size of the schema, and two processes that each asked and then created a table aborted each other.
+A scan that fixes a relation's name or oid now makes only its rows, and locks its *description*, which a change takes as it commits.
+With 50 tables and with 800 a question takes 0.6 and 0.9 ms, and in PostgreSQL 2.2 and 1.9 ms (one run).
+
+A transaction that has asked about a name, and found nothing, still does not see a table that is then made with it. PostgreSQL's does, which is not serializable.

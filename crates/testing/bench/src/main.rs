@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, copies, cuts, failover, fleet, fuzz, handovers, migrations, moves, pgbench,
-    queries, race, regress, scatter, shops, siege, split, tenants, tpcc, trips,
+    cells, chaos, commits, compare, copies, cuts, failover, fleet, fuzz, handovers, migrations,
+    moves, pgbench, queries, race, regress, scatter, shops, siege, split, tenants, tpcc, trips,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.

@@ -1,5 +1,6 @@
 //! ALTER TABLE. Each of its commands is saved, with its jobs done, before the next begins, but
-//! those that change types are done together (`retype`).
+//! those that change types are done together (`retype`). On a large table they are saved together
+//! as far as they can be, so that their jobs come before the lock (`online`).
 
 use rookery_function::Volatility;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
@@ -10,14 +11,14 @@ use super::column::{admit_column_name, admit_compression, admit_storage};
 use super::constraint::no_such_constraint;
 use super::dependency::Object;
 use super::drop::require_kind;
-use super::editor::Editor;
+use super::editor::{Editor, table_in};
 use super::formula;
 use super::job::{Fill, Job, Task};
 use super::storage_options::{
     admit_column_options, admit_reset, admit_storage_options, replace_options,
 };
 use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Oid, Relation, Table, Tuning, privilege};
+use crate::catalog::{BLOCK_IDS, ColumnDefault, Oid, Relation, Table, Tuning, privilege};
 use crate::execute::Frame;
 use crate::expr::{Expr, Op};
 use crate::tree::{self, each};
@@ -44,12 +45,16 @@ impl Editor<'_, '_> {
         }
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
+        self.is_putting_off = false;
         self.foreseen = commands.iter().flat_map(|it| self.parents_named_in(it)).collect();
         let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {
             [a.subtype(), b.subtype()] == [Kind::AtAlterColumnType; 2]
         };
         for group in commands.chunk_by(both_retype) {
             let command = group[0];
+            if self.is_putting_off && !self.can_follow_unsaved(command) {
+                self.save_now(oid).await?;
+            }
             if self.switch_triggers(oid, command)?
                 || self.switch_row_security(oid, command.subtype())?
                 || self.tune(oid, command)?
@@ -72,9 +77,36 @@ impl Editor<'_, '_> {
                 }
                 other => return Err(other.is_not("a table")),
             }
-            self.save_and_go_on(oid).await?;
+            self.save_or_put_off(oid).await?;
         }
         Ok(())
+    }
+
+    /// Whether the command makes sense while those before it are in no catalog but the editor's.
+    fn can_follow_unsaved(&self, command: &ast::AlterTableCmd) -> bool {
+        let fills = |job: &Job| matches!(job.task, Task::Rewrite { fill: Some(_), .. });
+        match command.subtype() {
+            Kind::AtAddColumn | Kind::AtAlterColumnType => !self.jobs.iter().any(fills),
+            Kind::AtDropColumn | Kind::AtDropConstraint | Kind::AtDropNotNull => true,
+            Kind::AtColumnDefault | Kind::AtSetNotNull => true,
+            Kind::AtAddConstraint | Kind::AtValidateConstraint => true,
+            _ => false,
+        }
+    }
+
+    async fn save_now(&mut self, table: Oid) -> Result<()> {
+        self.is_putting_off = false;
+        self.save_and_go_on(table).await
+    }
+
+    async fn save_or_put_off(&mut self, table: Oid) -> Result<()> {
+        if !(self.may_go_online && table_in(&self.base, table).is_some_and(|it| self.is_large(it)))
+        {
+            return self.save_now(table).await;
+        }
+        self.is_putting_off = true;
+        Job::combine(&mut self.jobs, table);
+        self.reserve_ids(BLOCK_IDS / 2 + self.catalog.table(table).indexes.len() as u32).await
     }
 
     /// Those that it may refer to. An error is left for the command to meet.
@@ -246,10 +278,13 @@ impl Editor<'_, '_> {
             }
         }
         for constraint in &rest.constraints {
-            self.save_and_go_on(oid).await?;
+            self.save_or_put_off(oid).await?;
+            let earlier = self.jobs.len();
             self.add_constraint(oid, constraint)?;
             // A null needs no parent.
-            self.jobs.retain(|job| !(is_null && matches!(job.task, Task::ForeignKey(_))));
+            if is_null && constraint.contype() == ast::ConstrType::ConstrForeign {
+                self.jobs.truncate(earlier);
+            }
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ use super::generated::ColumnComparison;
 use super::inversion::Inversion;
 use super::job::duplicated;
 use super::maintenance::refuse_in_block;
-use super::online::LogStep;
+use super::online::{LogStep, refresh_sizes};
 use super::orphans::OrphanSearch;
 use super::verification::Verification;
 use super::{Arguments, change_schema};
@@ -101,6 +101,10 @@ impl DdlContinuation {
     /// Takes one step, in a transaction of its own. `failures` counts the attempts at this one.
     pub async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
         context.kv.begin_statement();
+        // It holds nobody up, and so is not counted against the patience.
+        if let DdlContinuation::Define { .. } = self {
+            refresh_sizes(context).await;
+        }
         let patience: BoxFuture<()> = match self {
             DdlContinuation::Log(_) | DdlContinuation::Build { .. } => Box::pin(pending()),
             _ => context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures),

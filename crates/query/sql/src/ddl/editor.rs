@@ -65,6 +65,8 @@ pub struct Editor<'a, 'c> {
     pub is_concurrent: bool,
     /// It holds no lock yet, and its jobs may be done before it takes any: see `super::online`.
     pub may_go_online: bool,
+    /// Earlier parts of its statement have yet to be saved.
+    pub is_putting_off: bool,
     /// The tables that later parts of its statement will lock.
     pub foreseen: BTreeSet<Oid>,
     pub(super) has_written: bool,
@@ -84,6 +86,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             context,
             is_concurrent: false,
             may_go_online: false,
+            is_putting_off: false,
             foreseen: BTreeSet::new(),
             conformed: BTreeSet::new(),
             role,

@@ -123,6 +123,25 @@ impl Fill {
 }
 
 impl Job {
+    /// Makes the jobs of several commands fit for the table as the last has left it. One rewrite, which comes first, does
+    /// for all, and builds every index. No more than one of them has a fill.
+    pub fn combine(jobs: &mut Vec<Job>, table: Oid) {
+        let is_rewrite =
+            |job: &mut Job| job.table == table && matches!(job.task, Task::Rewrite { .. });
+        let rewrites = jobs.extract_if(.., is_rewrite).map(|job| job.task);
+        let task = rewrites.reduce(|first, next| match (first, next) {
+            (Task::Rewrite { from, fill }, Task::Rewrite { fill: other, .. }) => {
+                assert!(fill.is_none() || other.is_none(), "two fills were put off");
+                Task::Rewrite { from, fill: fill.or(other) }
+            }
+            _ => unreachable!("they are rewrites"),
+        });
+        if let Some(task) = task {
+            jobs.retain(|job| job.table != table || !matches!(job.task, Task::Build(_)));
+            jobs.insert(0, Job { table, task });
+        }
+    }
+
     /// `writer` is that of its table, as that is to be.
     pub async fn run(
         &self,

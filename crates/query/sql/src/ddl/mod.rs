@@ -119,6 +119,13 @@ pub async fn run(
         NodeEnum::DoStmt(block) => routine::run_block(context, block).await?,
         NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
         _ => {
+            if let NodeEnum::AlterTableStmt(_)
+            | NodeEnum::IndexStmt(_)
+            | NodeEnum::ReindexStmt(_)
+            | NodeEnum::AlterEnumStmt(_) = tree
+            {
+                online::refresh_sizes(context).await;
+            }
             let mut editor = Editor::open(context, command).await?;
             editor.may_go_online = true;
             rows = change_schema(editor, statement, arguments).await?
@@ -144,17 +151,6 @@ async fn change_schema(
         }
         _ => false,
     };
-    if let Some(spread) = editor.context.kv.spread()
-        && let Some(
-            NodeEnum::AlterTableStmt(_)
-            | NodeEnum::IndexStmt(_)
-            | NodeEnum::ReindexStmt(_)
-            | NodeEnum::AlterEnumStmt(_),
-        ) = &statement.tree
-    {
-        // How it goes about its table depends on that one's size.
-        spread.recount().await;
-    }
     let mut attempt = 0;
     loop {
         let saved = async {

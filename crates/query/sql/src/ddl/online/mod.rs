@@ -54,6 +54,13 @@ fn can_follow(index: &Index) -> bool {
     !index.calls_routine() && index.exclusion.is_none() && index.timing() == Timing::NotDeferrable
 }
 
+/// How a change goes about its table depends on that one's size, of which a partition has only heard.
+pub(super) async fn refresh_sizes(context: &mut Context<'_>) {
+    if let Some(spread) = context.kv.spread() {
+        spread.recount().await;
+    }
+}
+
 /// ONLINE-1. Those who have prepared may have let go of the table's entry before their rows are in view everywhere.
 async fn await_writers(context: &mut Context<'_>, rows: IndexId) -> Result<()> {
     context.kv.lock_range(rows, &KeyRange::ALL, Access::read(ColumnSet::UNMARKED)).await.sql()

@@ -25,7 +25,8 @@ const TABLES: &str = "
     CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds SELECT generate_series(0, 9);
     CREATE TABLE t (id int NOT NULL, code int, a int, b int, tags int[], mood mood DEFAULT 'cross');
     INSERT INTO t SELECT n, n, n % 10, n % 7, ARRAY[n % 5] FROM generate_series(1, 2400) n;
-    CREATE TABLE twin AS TABLE t; ALTER TABLE twin ADD PRIMARY KEY (id); CREATE INDEX ON t (id)";
+    CREATE TABLE twin AS TABLE t; ALTER TABLE twin ADD PRIMARY KEY (id), ALTER mood SET DEFAULT 'cross';
+    CREATE INDEX ON t (id)";
 const MIGRATIONS: [&str; 12] = [
     "ALTER TABLE t ADD PRIMARY KEY (id)",
     "CREATE UNIQUE INDEX CONCURRENTLY codes ON t (code)",
@@ -34,7 +35,7 @@ const MIGRATIONS: [&str; 12] = [
     "REINDEX TABLE CONCURRENTLY t",
     "ALTER TABLE t ALTER b TYPE numeric",
     "BEGIN; ALTER TABLE t ALTER id TYPE numeric; COMMIT",
-    "ALTER TABLE t ALTER code SET NOT NULL",
+    "ALTER TABLE t ADD spare int UNIQUE, ALTER code SET NOT NULL, ALTER b TYPE int, ADD CHECK (b < 7)",
     "ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (a) REFERENCES kinds NOT VALID",
     "ALTER TABLE t VALIDATE CONSTRAINT known",
     "ALTER TABLE t ALTER code TYPE bigint, ALTER a TYPE bigint",

@@ -87,6 +87,9 @@ impl Shop {
                 !state.starts_with("2") && !state.starts_with("42") && !state.starts_with("XX"),
                 "{state}: {both}"
             );
+            while state == "lost" && session.run_script("SELECT").await.is_err() {
+                self.pause(500).await;
+            }
         }
     }
 
@@ -163,7 +166,10 @@ impl Shop {
             let probe = "SET LOCAL lock_timeout = 1; UPDATE t SET b = b WHERE id = 9999";
             self.pause(3000).await;
             for is_queued in [false, true] {
-                while (straggler.state_after(probe).await == "55P03") != is_queued {}
+                let mut probes = 0..10_000;
+                while (straggler.state_after(probe).await == "55P03") != is_queued {
+                    assert!(probes.next().is_some(), "{statement} does not queue");
+                }
             }
             let (hold, commit) = (format!("{HOLD} 9999"), async {
                 self.pause(5).await;
@@ -276,16 +282,26 @@ fn a_write_beside_a_migration_succeeds_and_decides_whether_that_does() {
 #[test]
 fn a_migration_ends_through_a_failover_or_leaves_nothing() {
     on_both(async |shop| {
-        for migration in [MIGRATIONS[0], MIGRATIONS[2], MIGRATIONS[6]] {
+        for (at, millis) in [(0, 0), (2, 5), (5, 10), (6, 0)] {
+            let (migration, mut session) = (MIGRATIONS[at], shop.session());
             let failover = async {
+                for waited in 0.. {
+                    assert!(waited < 5000, "{migration} opens no log");
+                    if shop.is_logging().await == Some(true) {
+                        break;
+                    }
+                    shop.pause(1).await;
+                }
+                shop.pause(millis).await;
                 let (machine, _) = shop.fleet.leader_of(shop.stack.partitions(0)[0]).unwrap();
-                shop.beside_writers(shop.pause(50)).await;
                 shop.fleet.crash(machine);
                 shop.pause(5000).await;
                 shop.fleet.start(machine);
             };
-            let state = shop.held_up(migration, failover).await;
-            assert!(["ok", "40001", "lost"].contains(&&*state), "{state}: {migration}");
+            let (state, ()) =
+                shop.beside_writers(join(session.state_after(migration), failover)).await;
+            assert!(["ok", "40001", "40003", "lost"].contains(&&*state), "{state}: {migration}");
+            drop(session);
             shop.pause(20_000).await;
             shop.audit(migration).await;
         }

@@ -32,7 +32,7 @@ use super::secure::{self, Secured, Stream};
 use crate::sockets::port;
 
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;

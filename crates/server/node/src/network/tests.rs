@@ -1,6 +1,7 @@
 //! Real nodes on loopback, each with threads of its own so that it can be paused or killed.
 
 use std::io;
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -142,17 +143,8 @@ impl Node {
         self.in_time(async || self.network.dial(&to.address()).await)
     }
 
-    /// Passes over attempts that fail late enough for either end to have timed out. A machine that
-    /// stalls for a second causes those, and a node then dials again too.
-    #[track_caller]
-    fn in_time<T, E>(&self, attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
-        let mut outcome = None;
-        eventually(|| {
-            let began = Instant::now();
-            outcome.insert(self.runtime.block_on(attempt())).is_ok()
-                || began.elapsed() < handshake::CONNECT_TIMEOUT
-        });
-        outcome.unwrap()
+    fn in_time<T>(&self, attempt: impl AsyncFn() -> T) -> T {
+        without_a_stall(|| self.runtime.block_on(attempt()))
     }
 
     fn await_links(&self, ids: &[u64]) {
@@ -174,12 +166,38 @@ impl Node {
 }
 
 #[track_caller]
-fn eventually(mut condition: impl FnMut() -> bool) {
+fn eventually(condition: impl Fn() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < Duration::from_secs(30), "it never happened");
         std::thread::sleep(Duration::from_millis(5));
     }
+}
+
+/// The outcome of the first attempt during which this whole process did not stall, whatever that outcome is.
+/// A stall makes a handshake time out, which says nothing about the node.
+fn without_a_stall<T>(attempt: impl Fn() -> T) -> T {
+    const STALL: Duration = Duration::from_millis(400);
+    for _ in 0..10 {
+        let ((running, ended), mut last) = (mpsc::channel::<()>(), Instant::now());
+        let watch = std::thread::spawn(move || {
+            loop {
+                let has_ended = ended.recv_timeout(STALL / 40) != Err(RecvTimeoutError::Timeout);
+                // A new thread needs both fresh memory and a processor.
+                std::thread::spawn(|| ()).join().unwrap();
+                let has_stalled = std::mem::replace(&mut last, Instant::now()).elapsed() > STALL;
+                if has_stalled || has_ended {
+                    return has_stalled;
+                }
+            }
+        });
+        let outcome = attempt();
+        drop(running);
+        if !watch.join().unwrap() {
+            return outcome;
+        }
+    }
+    panic!("the machine keeps stalling");
 }
 
 fn pair() -> (Node, Node) {
@@ -671,17 +689,17 @@ fn a_link_ends_with_its_secret_and_only_those_with_the_next_come_back() {
 #[test]
 fn silent_strangers_do_not_keep_a_node_out() {
     crate::process::raise_open_file_limit();
-    // A node that keeps it out does so every time. A machine that stalls does so once.
-    eventually(|| {
+    let peeked = without_a_stall(|| {
         let one = Node::start(1, &[]);
         let connect = |_| std::net::TcpStream::connect(one.address()).unwrap();
         let silent = Vec::from_iter((0..1100).map(connect));
         let _two = Node::start(2, &[&one]);
         one.await_links(&[1, 2]);
-        // It was let in while they were still there, rather than once they had timed out.
         silent[1099].set_nonblocking(true).unwrap();
-        silent[1099].peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+        silent[1099].peek(&mut [0])
     });
+    // It was let in while they were still there, rather than once they had timed out.
+    assert_eq!(peeked.unwrap_err().kind(), io::ErrorKind::WouldBlock);
 }
 
 #[test]
@@ -751,7 +769,7 @@ fn the_node_that_has_taken_the_address_of_another_cells_contact_is_found() {
     other.network.settle(CellId(2), &[]);
     let successor = other.network.info.read().clone();
     let former = NodeInfo { id: NodeId(2), ..successor.clone() };
-    let find = |node| one.in_time(async || one.network.successor_of(node).await.ok_or(())).ok();
+    let find = |node| one.in_time(async || one.network.successor_of(node).await);
     assert_eq!(find(&successor), None);
     assert_eq!(find(&former).as_ref(), Some(&successor));
 }

@@ -196,6 +196,10 @@ bench-migrations: build
 bench-split: build
 	@scripts/repartition $(BENCH)
 
+# A tenant of 2 GB is loaded, served from a cold disk, moved, backed up and restored. Others: BENCH="--rows narrow --megabytes 500"
+bench-copies: build
+	@scripts/copies $(BENCH)
+
 # Data eight times the nodes' memory, under a skewed load for 20 minutes. It needs 20 GB of real disk.
 bench-overflow: build
 	target/release/rookery-bench overflow --dir /var/tmp/rookery-bench --seconds 1200 $(BENCH)

@@ -160,6 +160,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What binds lone reads on one database](early-rounds.md)
 - [Rows in front of RocksDB](row-cache.md)
 - [When to flush the store](when-to-flush.md)
+- [Data beyond memory, and runs of deleted rows](data-beyond-memory.md)
+- [Large replicas as files](replicas-as-files.md)
+- [Restoring from files](restoring-from-files.md)
 - [Cheaper rows, and cheaper confirmations](cheaper-rows.md)
 - [Prefetching, and measuring by switches that flip in time](prefetching.md)
 - [Pacing compactions, and what else set the tail](pacing-compactions.md)

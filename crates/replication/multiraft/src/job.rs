@@ -18,7 +18,7 @@ use crate::record::{Record, Standing};
 use crate::recovery::set_aside::set_aside;
 use crate::rows::apply::Applier;
 use crate::rows::state::{Generation, Prefix, decode};
-use crate::{Command, CopiedFiles, Members, State, Timestamp, View};
+use crate::{Command, CopiedFiles, Members, Position, State, Timestamp, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -70,6 +70,8 @@ pub(crate) enum Outcome {
         views: Vec<(View, usize)>,
         /// The view at each [`Command::Checksum`], with its id.
         to_checksum: Vec<(u64, View)>,
+        /// The entries before which partitions have stopped (LOAD-3).
+        lacking: Vec<(PartitionId, Position)>,
     },
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
     Erased(PartitionId),
@@ -250,7 +252,7 @@ fn apply(
     store: &dyn Store,
 ) -> storage::Result<(StoreBatch, impl FnOnce() -> Outcome)> {
     let (mut batch, mut to_checksum) = (StoreBatch::default(), Vec::new());
-    let mut applied = Vec::with_capacity(applications.len());
+    let (mut applied, mut lacking) = (Vec::with_capacity(applications.len()), Vec::new());
     for &Application { partition, ref state, through, ref entries } in applications {
         let indexes = state.applied.index + 1..through + 1;
         let entries = match entries {
@@ -264,12 +266,21 @@ fn apply(
             (1..).zip(rest).find_map(|(count, entry)| Some((count, Command::checksum_id(entry)?)))
         {
             commands += applier.apply(&rest[..count])?;
+            if applier.state.applied.index < rest[count - 1].index {
+                rest = &[];
+                break;
+            }
             store.write(std::mem::take(applier.batch))?;
             to_checksum
                 .push((id, View::new(partition, applier.state.clone().into(), store.snapshot())));
             rest = &rest[count..];
         }
         commands += applier.apply(rest)?;
+        if let Some(entry) = entries.last().filter(|it| it.index > applier.state.applied.index) {
+            let next =
+                &entries[entries.len() - (entry.index - applier.state.applied.index) as usize];
+            lacking.push((partition, Position { term: next.term, index: next.index }));
+        }
         applied.push((partition, Arc::new(applier.state), commands));
     }
     Ok((batch, move || {
@@ -277,7 +288,7 @@ fn apply(
         let view = |(partition, state, commands)| {
             (View::new(partition, state, snapshot.clone()), commands)
         };
-        Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum }
+        Outcome::Applied { views: applied.into_iter().map(view).collect(), to_checksum, lacking }
     }))
 }
 
@@ -329,6 +340,10 @@ fn salvage(
             let mut applier = Applier { partition, state, store, batch: &mut batch };
             applier.apply(&entries)?;
             state = applier.state;
+            // LOAD-3. What follows is given up with the disks that had the files.
+            if entries.last().is_some_and(|it| it.index > state.applied.index) {
+                break;
+            }
         }
         (state.applied, state.members) = (members.made_at(), members.clone());
         state.write(partition, &mut batch);

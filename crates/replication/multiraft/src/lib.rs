@@ -57,6 +57,7 @@ pub use repartition::fill::{Changes, Fill, FillPart, Paging};
 pub use repartition::shadow::{ShadowStep, Shadowing};
 pub use replica::{CopiedFiles, FilesWanted, IDLE_AFTER, Offered};
 pub use rows::command::{Change, Command, Commit, Part, RunId, Tally, Write};
+pub use rows::load::{RowWriter, load_tag};
 pub use rows::state::State;
 pub use rows::timestamp::Timestamp;
 pub use rows::view::{Space, View};

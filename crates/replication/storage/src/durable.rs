@@ -43,8 +43,8 @@ pub use self::reserve::Reserve;
 use self::reserve::Volume;
 pub use self::scrub::Scrubber;
 use self::store::DurableStore;
-pub(crate) use self::store::families::Unrouted;
 pub(crate) use self::store::ingestion::Draft;
+pub(crate) use self::store::trees::Unrouted;
 use crate::disk::Disk;
 use crate::{DiskGauge, DiskSpec, Error, Log, Merge, Result, Store};
 

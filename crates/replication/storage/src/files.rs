@@ -10,13 +10,24 @@ use crate::{Owner, Result, Snapshot};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileId(pub u128);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreFile {
     pub id: FileId,
     pub bytes: u64,
     /// Its place in the tree. The greatest has the oldest rows.
     pub(crate) level: u8,
     pub(crate) sequences: (u64, u64),
+    /// The order of flushed files.
+    pub(crate) epoch: u64,
+    /// RocksDB's first and last key, to which its deleted ranges are cut. Both are empty if it was written as new rows.
+    pub(crate) bounds: (Vec<u8>, Vec<u8>),
+}
+
+impl StoreFile {
+    /// At the last of RocksDB's seven levels.
+    pub(crate) fn of_new_rows(id: FileId, bytes: u64) -> StoreFile {
+        StoreFile { id, bytes, level: 6, sequences: (0, 0), epoch: 1, bounds: Default::default() }
+    }
 }
 
 /// Files beside the store, until this is dropped or the node stops. Everything here blocks.
@@ -26,6 +37,9 @@ pub trait Bundle: Send + Sync + 'static {
     /// The pieces of a file may come in any order.
     fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> Result<()>;
 
+    /// For a file of new rows. Those of one bundle must not overlap, and are then staged as an export's are.
+    fn writer(&self) -> Result<Box<dyn FileWriter>>;
+
     /// Makes files of one export durable, and fails with `Damaged` unless they meet all their checksums.
     fn verify(&self, files: &[StoreFile]) -> Result<()>;
 
@@ -34,6 +48,15 @@ pub trait Bundle: Send + Sync + 'static {
 
     /// Opens all the files of an export, which must have been verified. They stay in the bundle too.
     fn stage(&self, owner: Owner, files: &[StoreFile]) -> Result<Staged>;
+}
+
+/// Everything here blocks.
+pub trait FileWriter: Send {
+    /// In ascending order.
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()>;
+
+    /// It must have a row. The file is then durable, and needs no verifying.
+    fn finish(self: Box<Self>) -> Result<StoreFile>;
 }
 
 /// An owner's rows after some batch, with every batch before the export.
@@ -58,7 +81,7 @@ impl Staged {
     /// It blocks.
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         match &self.rows {
-            StagedRows::Durable(family) => family.get(key),
+            StagedRows::Durable(tree) => tree.get(key),
             StagedRows::Memory(rows) => rows.get(key, crate::Reach::Disk),
         }
     }

@@ -33,6 +33,10 @@ impl Owner {
         Owner::of(keys.start).filter(|it| *keys.end <= it.keys().end[..])
     }
 
+    pub(crate) fn is_within(self, keys: Range<&[u8]>) -> bool {
+        *keys.start <= self.keys().start[..] && self.keys().end[..] <= *keys.end
+    }
+
     /// The last owner has none.
     pub(crate) fn keys(self) -> Range<[u8; 8]> {
         self.0.to_be_bytes()..self.0.saturating_add(1).to_be_bytes()
@@ -74,6 +78,21 @@ pub trait Store: Send + Sync + 'static {
 
     /// Puts rows that this store has staged in place of all their owner's. That counts as one batch.
     fn adopt(&self, rows: Staged) -> Result<()>;
+
+    /// Whether an owner that took so much would get files of its own now.
+    fn gives_own_files(&self, bytes: u64) -> bool;
+
+    /// Sets staged rows by, in place of any with a lesser tag, and otherwise drops them. That counts as one batch.
+    /// Nobody reads them, and they go when all of their owner's keys are deleted.
+    fn keep(&self, rows: Staged, tag: u64) -> Result<()>;
+
+    fn kept_tag(&self, owner: Owner) -> Option<u64>;
+
+    /// Drops the rows that are kept, if their tag is less than this one.
+    fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()>;
+
+    /// Adopts them, with the owner's `puts` laid over them. After a crash, they may have those and still be kept.
+    fn adopt_kept(&self, owner: Owner, puts: StoreBatch) -> Result<()>;
 
     /// For an error that was met in one of its exports.
     fn report_damage(&self, _error: crate::Error) {}

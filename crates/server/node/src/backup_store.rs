@@ -11,29 +11,44 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use rookery_backup::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
-/// A request is tried again for at most this long, which is more than the 30 s after which one times
-/// out. Its caller has its own ways of trying again.
+/// A request fails once its answer has kept it waiting for this long, however long it has run. The HTTP client
+/// also has the kernel give a connection up on which nothing that was sent gets through for as long.
+const SILENCE_MAX: &str = "30s";
+/// A request is tried again for at most this long, which is more than that. Its caller has its own ways of trying again.
 const RETRY_MAX: Duration = Duration::from_secs(40);
+/// The library cannot say how far an upload has come, and no answer begins before its end. So a larger file has
+/// the time of a retry, and what it would take at this rate.
+const SMALL_UPLOAD_BYTES_MAX: usize = 128 << 10;
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 16 << 10;
+const NEVER: &str = "1year";
+
+/// One client for all requests but large uploads, and one for those.
+type Clients = [Arc<dyn ObjectStore>; 2];
 
 #[derive(Default)]
 pub struct ObjectVault {
     /// The bucket that was last used, so that its connections and credentials are used again.
-    last: Mutex<Option<(String, Arc<dyn ObjectStore>)>>,
+    last: Mutex<Option<(String, Clients)>>,
 }
 
 impl ObjectVault {
     fn open(&self, address: &Address) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
+        self.clients(address).map(|([client, _], path)| (client, path))
+    }
+
+    fn clients(&self, address: &Address) -> object_store::Result<(Clients, Path)> {
         let (bucket, path) = address.parts();
         let path = Path::parse(path)?;
         let Some(bucket) = bucket else {
-            return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), path));
+            let files = Arc::new(LocalFileSystem::new().with_fsync(true));
+            return Ok(([files.clone(), files], path));
         };
         let mut last = self.last.lock();
         if let Some((_, store)) = last.as_ref().filter(|(name, _)| name == bucket) {
@@ -42,9 +57,12 @@ impl ObjectVault {
         // It fails only if that has been done before.
         _ = Arc::unwrap_or_clone(rookery_auth::cryptography()).install_default();
         let retry = RetryConfig { retry_timeout: RETRY_MAX, ..RetryConfig::default() };
-        let store =
-            AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
-        Ok((last.insert((bucket.to_owned(), Arc::new(store))).1.clone(), path))
+        let timeout = |kind| AmazonS3ConfigKey::Client(kind);
+        let patient = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        let patient = patient.with_config(timeout(ClientConfigKey::Timeout), NEVER);
+        let usual = patient.clone().with_config(timeout(ClientConfigKey::ReadTimeout), SILENCE_MAX);
+        let clients: Clients = [Arc::new(usual.build()?), Arc::new(patient.build()?)];
+        Ok((last.insert((bucket.to_owned(), clients)).1.clone(), path))
     }
 }
 
@@ -55,11 +73,18 @@ fn failure<E: std::fmt::Display>(verb: &'static str, address: &Address) -> impl 
 impl BackupStore for ObjectVault {
     fn put<'a>(&'a self, file: &'a Address, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            let put = async {
-                let (store, path) = self.open(file)?;
-                store.put(&path, bytes.into()).await
-            };
-            put.await.map(drop).map_err(failure("write", file))
+            let ([usual, patient], path) = self.clients(file).map_err(failure("write", file))?;
+            if bytes.len() <= SMALL_UPLOAD_BYTES_MAX || file.parts().0.is_none() {
+                return usual
+                    .put(&path, bytes.into())
+                    .await
+                    .map(drop)
+                    .map_err(failure("write", file));
+            }
+            let patience =
+                RETRY_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+            let put = tokio::time::timeout(patience, patient.put(&path, bytes.into())).await;
+            put.map_err(failure("write", file))?.map(drop).map_err(failure("write", file))
         })
     }
 

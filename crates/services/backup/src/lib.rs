@@ -26,6 +26,7 @@ mod archive;
 mod backup_store;
 mod branch;
 mod chunk;
+mod files;
 mod heritage;
 mod hold;
 mod manifest;

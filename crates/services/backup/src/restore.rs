@@ -3,11 +3,13 @@
 //! The new tenant has as many partitions as the old one had, and each gets the same rows, so one that
 //! is larger than any node comes back without a row being moved or an index being built. All load at
 //! once, straight from the vault, and each goes on after a failure from the last page that it committed.
+//! A large one gets most of its rows at once, as `files`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
 use rookery_kv::{IndexId, Pair};
 use rookery_layout::{Layout, LayoutVersion};
@@ -38,6 +40,10 @@ pub struct Source {
 /// The next try will see whether the file has gone, or its whole place was away.
 fn vanished(folder: &Address, name: &str) -> Error {
     Error::BackupStore(format!("{} was there a moment ago", folder.join(name)))
+}
+
+pub(crate) fn wrong_checksum(folder: &Address, chunk: usize) -> Error {
+    damaged(folder, format!("{} has the wrong checksum", Chunk::name(chunk)))
 }
 
 /// Takes out of a catalog what is temporary, and what dangles in a backup of format 1. Returns the indexes
@@ -165,11 +171,13 @@ impl Backups {
         part: usize,
     ) -> Result<()> {
         let manifest = self.reopen(source).await?;
+        let in_files = self.load_files(leader, (&source.address, &manifest), part).await?;
         let (loaded, mut first) = (leader.pages_loaded().await?, 0);
         let mut catalog = self.catalog(source, &manifest).await?;
         let unused = remove_temporary(&mut catalog)?;
         for (number, chunk) in manifest.chunks.into_iter().enumerate() {
-            let pages = if chunk.part.is_none_or(|it| it == part) { chunk.pages } else { 0 };
+            let is_wanted = chunk.part.is_none_or(|it| it == part) && !in_files.contains(&number);
+            let pages = if is_wanted { chunk.pages } else { 0 };
             let done = loaded.saturating_sub(first);
             if done < pages {
                 let (mut rest, _turn) = self.fetch(&source.address, number, chunk).await?;
@@ -207,6 +215,17 @@ impl Backups {
         number: usize,
         chunk: Chunk,
     ) -> Result<(Vec<Page>, Option<MutexGuard<'_, ()>>)> {
+        let (file, turn) = self.download(folder, number, &chunk).await?;
+        let pages = self.cluster.env().offload(move || chunk.unpack(file)).await;
+        Ok((pages.ok_or_else(|| wrong_checksum(folder, number))?, turn))
+    }
+
+    pub(crate) async fn download(
+        &self,
+        folder: &Address,
+        number: usize,
+        chunk: &Chunk,
+    ) -> Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
         let name = Chunk::name(number);
         let take_turn =
             |is_needed: bool| OptionFuture::from(is_needed.then(|| self.turns.oversized.lock()));
@@ -214,10 +233,7 @@ impl Backups {
         let file = self.backup_store.get(&folder.join(&name)).await?;
         let file = file.ok_or_else(|| vanished(folder, &name))?;
         let late_turn = take_turn(early_turn.is_none() && chunk.is_oversized(Some(&file))).await;
-        let pages = self.cluster.env().offload(move || chunk.unpack(file)).await;
-        let pages =
-            pages.ok_or_else(|| damaged(folder, format!("{name} has the wrong checksum")))?;
-        Ok((pages, early_turn.or(late_turn)))
+        Ok((file, early_turn.or(late_turn)))
     }
 
     pub(crate) async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {

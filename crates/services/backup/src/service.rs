@@ -79,6 +79,7 @@ pub(crate) struct Turns {
     backup_slots: Semaphore,
     restore_slots: Semaphore,
     pub planning_slots: Semaphore,
+    pub writer_slots: Semaphore,
     pub plans: Plans,
     pub stalls: Stalls,
     /// Held for as long as a chunk is in memory that is far larger than they should be.
@@ -98,8 +99,17 @@ impl Backups {
     ) -> Arc<Backups> {
         let (busy, oversized, plans, stalls) = Default::default();
         let [backup_slots, restore_slots, planning_slots] = [TASKS_MAX; 3].map(Semaphore::new);
-        let turns =
-            Turns { busy, backup_slots, restore_slots, planning_slots, plans, stalls, oversized };
+        let writer_slots = Semaphore::new(crate::files::WRITERS_MAX);
+        let turns = Turns {
+            busy,
+            backup_slots,
+            restore_slots,
+            planning_slots,
+            writer_slots,
+            plans,
+            stalls,
+            oversized,
+        };
         let backups = Arc::new(Backups {
             cluster: cluster.clone(),
             coordinator,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
+use futures::{StreamExt, TryStreamExt, stream};
 use rookery_coordinator::{Export, Inventory};
 use rookery_kv::{IndexId, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId, Quota};
@@ -18,6 +19,7 @@ use rookery_runtime::UnixMicros;
 use rookery_runtime::format::Format;
 use rookery_transaction::{Leader, TRANSACTIONS};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
@@ -27,6 +29,8 @@ use crate::series::{NAME_SUFFIX, Name, OWNER};
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
 
+/// While the next chunk is read, and an earlier one written.
+const PACKED_AT_ONCE: usize = 3;
 /// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
 const IDS_PER_TERM: u64 = 1 << 24;
 /// The archive does not continue the latest backup, and would not continue another either.
@@ -251,18 +255,34 @@ impl Backups {
         if let Some(bookmark) = self.resume(unfinished, folder, manifest).await {
             reader.skip_to(bookmark);
         }
-        let mut noted_at = env.now();
-        let mut next = reader.next_chunk().await?;
-        while let Some((part, pages)) = next {
-            let (file, bookmark) =
-                (folder.join(&Chunk::name(manifest.chunks.len())), reader.bookmark());
-            let store = async {
-                let (chunk, bytes) =
-                    self.cluster.env().offload(move || Chunk::pack(part, pages)).await;
-                self.put_patiently(&file, bytes).await.map(|()| chunk)
+        let (sender, receiver) = mpsc::channel(1);
+        let packing = async move {
+            let read = stream::try_unfold(reader, async |mut reader| {
+                let chunk = reader.next_chunk().await?;
+                Ok::<_, Error>(chunk.map(|chunk| ((chunk, reader.bookmark()), reader)))
+            });
+            let pack = |((part, pages), bookmark)| {
+                env.offload(move || Ok((Chunk::pack(part, pages), bookmark)))
             };
-            let chunk;
-            (chunk, next) = try_join(store, reader.next_chunk()).await?;
+            let mut packed = read.map_ok(pack).try_buffered(PACKED_AT_ONCE).boxed();
+            while let Some(chunk) = packed.try_next().await? {
+                _ = sender.send(chunk).await;
+            }
+            Ok(())
+        };
+        try_join(self.write_chunks(receiver, folder, manifest), packing).await.map(drop)
+    }
+
+    async fn write_chunks(
+        &self,
+        mut chunks: mpsc::Receiver<((Chunk, Bytes), Option<Bookmark>)>,
+        folder: &Address,
+        manifest: &mut Manifest,
+    ) -> Result<()> {
+        let env = self.cluster.env();
+        let mut noted_at = env.now();
+        while let Some(((chunk, bytes), bookmark)) = chunks.recv().await {
+            self.put_patiently(&folder.join(&Chunk::name(manifest.chunks.len())), bytes).await?;
             manifest.chunks.push(chunk);
             if let Some(bookmark) = bookmark.filter(|_| manifest.log_start.is_some())
                 && env.now() - noted_at >= PROGRESS_INTERVAL
@@ -369,8 +389,7 @@ impl<'a> Reader<'a> {
         {
             let rows =
                 self.export.read(stretch.partition, stretch.index, &mut stretch.rest).await?;
-            if !rows.is_empty() {
-                let page = Page::new(stretch.index, rows);
+            for page in Page::divide(stretch.index, rows) {
                 (part, bytes) = (stretch.part, bytes + page.size_bytes());
                 pages.push(page);
             }

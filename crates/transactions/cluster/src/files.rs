@@ -2,9 +2,12 @@
 //!
 //! The taker has a voter export its files, fetches those that it lacks, verifies them, and gives them to its
 //! host. Files are named by their contents, and most of them outlast hours of writes. So when the leader changes,
-//! a link breaks or the sender restarts, the next export has few that are new. See `journal/replicas-as-files.md`.
+//! a link breaks or the sender restarts, the next export has few that are new. A replica that has
+//! fallen behind the log begins with those that it has. See `journal/replicas-as-files.md`.
 //!
 //! Both ends keep to their copy throttles. Whatever is copied here counts for nothing until the host has adopted it.
+
+mod load;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -80,6 +83,8 @@ enum FilesRequest {
     /// Their copies are damaged, and so the sender's store may be.
     Check(Vec<StoreFile>),
     Release,
+    /// From a leader: fetch these from me, and keep them under any tag. Answered with whether that is done.
+    Take(Option<u64>, Vec<StoreFile>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,11 +135,20 @@ impl Sender {
             FilesRequest::Check(files) => {
                 let export =
                     held().filter(|it| files.iter().all(|file| it.files.contains(file)))?;
-                let damage = env.offload(move || export.bundle.verify(&files)).await.err()?;
+                // One by one, so that only a file's own checksums count against it.
+                let damage = env
+                    .offload(move || files.chunks(1).try_for_each(|it| export.bundle.verify(it)))
+                    .await
+                    .err()?;
                 disk.store.report_damage(damage);
                 None
             }
             FilesRequest::Release => exports.lock().remove(&key).and(None),
+            FilesRequest::Take(tag, files) => {
+                let outcome = self.0.take_files(key, tag, files).await;
+                let warn = |error: &_| tracing::warn!(partition = %key.0, %error, "cannot take a restore's files");
+                Some(format::encode(&outcome.inspect_err(warn).ok()?).into())
+            }
         }
     }
 
@@ -144,14 +158,10 @@ impl Sender {
         offered: Offered,
     ) -> storage::Result<ExportReply> {
         let (cluster, store, owner) = (&self.0, self.0.disk.store.clone(), Owner(partition.0));
-        let export = cluster.env.offload(move || {
-            match View::at_rest(partition, &*store)?.filter(|_| store.has_own_files(owner)) {
-                None => Ok(Err(ExportReply::Unable)),
-                Some(view) if !offered.is_met_by(view.state.applied) => {
-                    Ok(Err(ExportReply::Behind))
-                }
-                Some(_) => store.export(owner).map(|it| it.ok_or(ExportReply::Unable)),
-            }
+        let export = cluster.env.offload(move || match View::at_rest(partition, &*store)? {
+            None => Ok(Err(ExportReply::Unable)),
+            Some(view) if !offered.is_met_by(view.state.applied) => Ok(Err(ExportReply::Behind)),
+            Some(_) => store.export(owner).map(|it| it.ok_or(ExportReply::Unable)),
         });
         Ok(export.await?.map_or_else(
             |refusal| refusal,
@@ -182,10 +192,14 @@ struct Taker {
     partition: PartitionId,
     bundle: Arc<dyn Bundle>,
     verified: BTreeSet<FileId>,
-    /// Whose files those are.
+    /// Those of its own replica, which need only be verified. They are links, and must not be written.
+    own: BTreeSet<FileId>,
+    /// The last.
     sender: Option<NodeId>,
     /// It is asked last, since its files were damaged.
     doubted: Option<NodeId>,
+    /// Of files that no snapshot wants.
+    fixed_purpose: Option<Purpose>,
 }
 
 impl Cluster {
@@ -194,14 +208,10 @@ impl Cluster {
         if !self.files.copying.lock().insert(partition) {
             return;
         }
-        let (cluster, store) = (self.clone(), self.disk.store.clone());
+        let cluster = self.clone();
         self.env.spawn(async move {
-            match cluster.env.offload(move || store.new_bundle()).await {
-                Ok(bundle) => {
-                    let (cluster, (verified, sender, doubted)) =
-                        (cluster.clone(), Default::default());
-                    Taker { cluster, partition, bundle, verified, sender, doubted }.run().await;
-                }
+            match Taker::new(cluster.clone(), partition).await {
+                Ok(taker) => taker.run().await,
                 Err(error) => tracing::warn!(%partition, %error, "cannot copy a replica's files"),
             }
             cluster.files.copying.lock().remove(&partition);
@@ -210,6 +220,17 @@ impl Cluster {
 }
 
 impl Taker {
+    async fn new(cluster: Arc<Cluster>, partition: PartitionId) -> storage::Result<Taker> {
+        let store = cluster.disk.store.clone();
+        let begin = move || match store.export(Owner(partition.0))? {
+            Some(Export { bundle, files }) => Ok((bundle, files.iter().map(|it| it.id).collect())),
+            None => store.new_bundle().map(|bundle| (bundle, BTreeSet::new())),
+        };
+        let (bundle, own) = cluster.env.offload(begin).await?;
+        let (verified, sender, doubted, fixed_purpose) = Default::default();
+        Ok(Taker { cluster, partition, bundle, verified, own, sender, doubted, fixed_purpose })
+    }
+
     async fn run(mut self) {
         let (env, partition) = (self.cluster.env.clone(), self.partition);
         let mut kept_until = env.now() + UNWANTED_MAX;
@@ -254,16 +275,20 @@ impl Taker {
         self.sender = Some(sender);
         let listed = BTreeSet::from_iter(files.iter().map(|it| it.id));
         self.verified.retain(|it| listed.contains(it));
-        let (bundle, kept) = (self.bundle.clone(), Vec::from_iter(self.verified.iter().copied()));
+        self.own.retain(|it| listed.contains(it));
+        let (bundle, kept) = (self.bundle.clone(), Vec::from_iter(&self.verified | &self.own));
         env.offload(move || bundle.retain(&kept)).await?;
 
         let lacking =
-            Vec::from_iter(files.iter().copied().filter(|it| !self.verified.contains(&it.id)));
-        let (mut verified, bytes) = (Vec::new(), lacking.iter().map(|it| it.bytes).sum::<u64>());
+            Vec::from_iter(files.iter().filter(|it| !self.verified.contains(&it.id)).cloned());
+        let (mut verified, bytes) = (
+            Vec::new(),
+            lacking.iter().filter(|it| !self.own.contains(&it.id)).map(|it| it.bytes).sum::<u64>(),
+        );
         let outcome = self.fetch_all(sender, lacking, &mut verified).await;
         self.verified.extend(verified);
         if let Err(Interruption::Disk(storage::Error::Damaged(_))) = outcome {
-            self.doubted = Some(sender);
+            (self.doubted, self.own) = (Some(sender), BTreeSet::new());
         }
         outcome?;
         if self.wanted().await.is_none_or(|it| it.offered != wanted.offered) {
@@ -279,8 +304,7 @@ impl Taker {
 
     /// The last sender has most in common with what is here. Otherwise a follower has less to do than the leader.
     async fn find_sender(&self, wanted: &FilesWanted) -> Option<(NodeId, Vec<StoreFile>)> {
-        let (env, mut nodes) =
-            (&self.cluster.env, [&wanted.followers[..], &[wanted.leader]].concat());
+        let (env, mut nodes) = (&self.cluster.env, wanted.senders.clone());
         nodes.sort_by_key(|&it| (Some(it) == self.doubted, Some(it) != self.sender));
         let deadline = env.now() + FOLLOWER_PATIENCE;
         for node in nodes {
@@ -325,14 +349,20 @@ impl Taker {
     }
 
     async fn fetch(&self, sender: NodeId, file: StoreFile) -> Result<StoreFile, Interruption> {
-        let purpose = self.wanted().await.ok_or(Interruption::Unwanted)?.purpose;
-        let mut offset = 0;
+        if self.own.contains(&file.id) {
+            return Ok(file);
+        }
+        let purpose = match self.fixed_purpose {
+            Some(purpose) => purpose,
+            None => self.wanted().await.ok_or(Interruption::Unwanted)?.purpose,
+        };
+        let (mut offset, id, file_bytes) = (0, file.id, file.bytes);
         let pieces = std::iter::from_fn(move || {
             let bytes = self.cluster.pace.burst_bytes().min(PIECE_BYTES_MAX) as u64;
-            let end = file.bytes.min(offset + bytes);
+            let end = file_bytes.min(offset + bytes);
             Some(std::mem::replace(&mut offset, end)..end).filter(|it| !it.is_empty())
         });
-        let fetch = move |it| self.fetch_piece(sender, file.id, it, purpose);
+        let fetch = move |it| self.fetch_piece(sender, id, it, purpose);
         let pieces = stream::iter(pieces).map(fetch).buffer_unordered(FILE_PIECES_MAX).boxed();
         pieces.try_collect::<()>().await.map(|()| file)
     }

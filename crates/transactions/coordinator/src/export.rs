@@ -121,7 +121,7 @@ impl Ask {
             return Ok(Answer::Inventory(Box::new(inventory)));
         };
         let began = coordinator.env.now();
-        let rows = at.export(index, &mut range).await?;
+        let rows = at.export(index, &mut range, coordinator.cluster.pace().burst_bytes()).await?;
         let bytes = rows.iter().map(|(key, row)| key.len() + row.len()).sum();
         coordinator.cluster.rest_after_copying(began, bytes).await;
         Ok(Answer::Rows(rows, range))

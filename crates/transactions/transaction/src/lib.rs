@@ -58,13 +58,14 @@ pub use reading::read::disk_error;
 pub use reading::sample::SAMPLE_RUNS;
 pub use recovery::checksum::{Checks, Checksum, Difference, Pass, Slice};
 pub use recovery::replay::{LogEffect, LogRecord, ReplayBatch, ReplayKind, id_after_terms};
+pub use recovery::restore::size_of_stored_row;
 pub use recovery::scratch::Scratch;
 pub use recovery::set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource, SetAsideSummary};
 pub use repartition::shadow::IndexKey;
 pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
 pub use rookery_multiraft::{
-    Change, Changes, Fill, FillPart, Paging, RunId, ShadowStep, Shadowing, State, Tally, Timestamp,
-    Write,
+    Change, Changes, Fill, FillPart, Paging, RowWriter, RunId, ShadowStep, Shadowing, State, Tally,
+    Timestamp, Write,
 };
 pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;

@@ -636,6 +636,11 @@ impl Host {
         Some(replica.applied_index())
     }
 
+    /// Whether it has a replica of the partition, with a log.
+    pub fn is_whole(&self, partition: PartitionId) -> bool {
+        self.slots.get(&partition).is_some_and(|it| it.record().is_whole())
+    }
+
     pub fn files_wanted(&self, partition: PartitionId) -> Option<FilesWanted> {
         let Slot::Loaded(replica) = self.slots.get(&partition)? else { return None };
         replica.files_wanted(&self.out)
@@ -795,7 +800,10 @@ impl Host {
                 self.truncating = Vec::from_iter(self.untruncated.iter().copied());
                 self.truncate_some();
             }
-            Outcome::Applied { views, to_checksum } => {
+            Outcome::Applied { views, to_checksum, lacking } => {
+                for (partition, entry) in lacking {
+                    self.with(partition, |replica, _| replica.note_lack(entry));
+                }
                 let effects =
                     to_checksum.into_iter().map(|(id, view)| Effect::Checksum { id, view });
                 self.out.effects.extend(effects);

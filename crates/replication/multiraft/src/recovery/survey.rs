@@ -76,6 +76,7 @@ impl StartupScan {
             if is_empty(&record) {
                 // Half a snapshot, or rows that the log no longer continues from.
                 erase_if_used(&prefix, store, &mut leftovers)?;
+                store.discard_kept(storage::Owner(partition.0), u64::MAX)?;
             }
             if record.standing == Standing::Dropped
                 && (leftovers.size_bytes() > erasures_before || !has_shredded(partition, store))

@@ -82,6 +82,7 @@ pub(crate) struct Replica {
     election: election::Election,
     leadership: Option<Box<leading::Leadership>>,
     incoming: Option<Box<transfer::Incoming>>,
+    lack: Option<Box<transfer::files::Lack>>,
     /// The record that the replica leaves behind, once its jobs have come back.
     tombstone: Option<Box<Record>>,
     /// The latest term in which it has led, since it was loaded.
@@ -162,6 +163,7 @@ impl Replica {
             election: election::Election::default(),
             leadership: None,
             incoming: None,
+            lack: None,
             tombstone: None,
             led_in: 0,
             used_at: out.now,
@@ -292,6 +294,7 @@ impl Replica {
             self.take_ready(ready, out);
         }
         self.advance_transfer(out);
+        self.advance_lack(out);
         self.start_jobs(out);
     }
 
@@ -444,6 +447,9 @@ impl Replica {
     /// REPLICA-2. Raft hands over only what is durable here, and a change of members must wait for that.
     fn last_to_apply(&self, out: &ReplicaContext) -> u64 {
         let (applied, digested) = (self.state.applied.index, self.record().digested);
+        if self.lack.is_some() {
+            return applied; // LOAD-3
+        }
         if applied < digested || !self.is_serving() || out.log.is_backlogged() {
             return digested.min(self.backlog.due_through()).max(applied);
         }
@@ -580,7 +586,10 @@ impl Replica {
         if self.tombstone.is_some() {
             return false;
         }
-        let busy = self.tick_election(out) | self.tick_leadership(out) | self.tick_transfer(out);
+        let busy = self.tick_election(out)
+            | self.tick_leadership(out)
+            | self.tick_transfer(out)
+            | self.tick_lack(out);
         if !busy && !self.store_busy {
             let applied = self.state.applied.index;
             self.raft.mut_store().shed(applied);
@@ -595,6 +604,7 @@ impl Replica {
     pub fn may_doze(&self, out: &ReplicaContext) -> bool {
         out.now < self.dozes_until
             && self.incoming.is_none()
+            && self.lack.is_none()
             && self.raft.store().offer.is_none()
             && self.election.is_over(out.now)
             && self.is_leadership_steady(out)
@@ -614,7 +624,7 @@ impl Replica {
     }
 
     pub fn is_evictable(&self) -> bool {
-        !self.has_jobs() && !self.owes() && self.state.shadowing.is_none()
+        !self.has_jobs() && !self.owes() && self.state.shadowing.is_none() && self.lack.is_none()
     }
 
     /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).
@@ -634,7 +644,7 @@ impl Replica {
     pub fn close(&mut self, mut tombstone: Record, out: &mut ReplicaContext) {
         self.end_leadership(out);
         self.bear_witness(None, out);
-        self.incoming = None;
+        (self.incoming, self.lack) = (None, None);
         tombstone.term = self.term();
         self.tombstone = Some(Box::new(tombstone));
     }

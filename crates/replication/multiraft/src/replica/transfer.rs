@@ -292,11 +292,10 @@ impl Replica {
     ) {
         assert!(self.store_busy, "REPLICA-5: two jobs have written a replica's rows");
         self.store_busy = false;
-        let Some(incoming) = self.incoming.as_deref_mut() else { return };
         if let Some(state) = state {
             self.state = Arc::from(state);
             out.flush_wanted = true;
-        } else {
+        } else if let Some(incoming) = self.incoming.as_deref_mut() {
             (incoming.step, incoming.intake) = (Step::Queued, intake);
             out.fetch_queue.push_back(self.partition);
         }

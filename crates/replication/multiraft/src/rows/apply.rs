@@ -35,7 +35,8 @@ pub(crate) struct Applier<'a> {
 }
 
 impl Applier<'_> {
-    /// Leaves the last writes in `batch`, and returns how many entries held a command.
+    /// Leaves the last writes in `batch`, and returns how many entries held a command. It stops before one
+    /// whose files are not here (LOAD-3).
     pub fn apply(&mut self, entries: &[Entry]) -> storage::Result<usize> {
         let mut commands = 0;
         for entry in entries {
@@ -49,6 +50,14 @@ impl Applier<'_> {
             if entry.term > self.state.applied.term {
                 let orphans = self.state.staged.iter().filter(|(_, pinned)| !**pinned);
                 self.unstage(&orphans.map(|(&run, _)| run).collect::<Vec<_>>());
+                self.discard_files_before(entry.term)?;
+            }
+            if Command::loads(entry) {
+                if !self.load(entry)? {
+                    break;
+                }
+                commands += 1;
+                continue;
             }
             self.state.members.follow(entry);
             let is_normal = entry.get_entry_type() == raft::eraftpb::EntryType::EntryNormal;
@@ -74,6 +83,7 @@ impl Applier<'_> {
                 self.state.timestamp = self.state.timestamp.max(timestamp);
             }
             Command::Checksum(_) | Command::Remark(_) => {}
+            Command::Load { .. } => unreachable!("it is applied with its entry"),
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
             Command::Fill(fill) => self.fill(&fill)?,
             Command::Stage { run, writes } => {

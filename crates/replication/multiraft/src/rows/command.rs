@@ -39,11 +39,18 @@ pub enum Command<'a> {
     Remark(&'a serde_bytes::Bytes),
     /// From format 12. A batch for the shadows of a move.
     Fill(Fill),
+    /// From format 12. The files that are kept under this tag become the partition's rows, beneath those that it has.
+    /// The commit counts them. It is no tenant's, and has no place in their order.
+    Load {
+        tag: u64,
+        commit: Commit<'a>,
+    },
 }
 
-/// What an encoded [`Command::Fold`] starts with, and a [`Command::Fill`].
+/// What an encoded [`Command::Fold`] starts with, a [`Command::Fill`] and a [`Command::Load`].
 const FOLD_VARIANT: u32 = 4;
 const FILL_VARIANT: u32 = 6;
+const LOAD_VARIANT: u32 = 7;
 
 impl<'a> Command<'a> {
     pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
@@ -82,17 +89,24 @@ impl<'a> Command<'a> {
         match self {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
+            Command::Load { commit, .. } => &commit.writes,
             Command::Checksum(_) | Command::Fold { .. } | Command::Remark(_) | Command::Fill(_) => {
                 &[]
             }
         }
     }
 
-    /// Whether an encoded command publishes staged runs, folds or fills, which may take long however small it is.
+    /// Whether an encoded command publishes staged runs, folds, fills or loads, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
             || format::decode::<u32>(bytes)
-                .is_ok_and(|it| [FOLD_VARIANT, FILL_VARIANT].contains(&it))
+                .is_ok_and(|it| [FOLD_VARIANT, FILL_VARIANT, LOAD_VARIANT].contains(&it))
+    }
+
+    pub(crate) fn loads(entry: &Entry) -> bool {
+        entry.entry_type == EntryType::EntryNormal
+            && !entry.data.is_empty()
+            && format::decode::<u32>(&entry.data).is_ok_and(|variant| variant == LOAD_VARIANT)
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
@@ -279,6 +293,13 @@ mod tests {
     fn a_fill_is_known_by_its_start() {
         let fill = Fill { at: crate::Shadowing::new(1), parts: Vec::new() };
         assert!(Command::publishes(&format::encode(&Command::Fill(fill))));
+    }
+
+    #[test]
+    fn a_load_is_known_by_its_start() {
+        let data = format::encode(&Command::Load { tag: 1, commit: Commit::default() }).into();
+        let entry = Entry { data, ..Entry::default() };
+        assert!(Command::loads(&entry) && Command::publishes(&entry.data));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod command;
+pub mod load;
 pub mod overlay;
 pub mod state;
 pub mod timestamp;

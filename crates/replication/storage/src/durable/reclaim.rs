@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
 
-use super::store::families::{Families, Family};
+use super::store::trees::{Tree, Trees};
 use crate::{Error, Owner, Result};
 
 /// A compaction keeps what a snapshot can see, and those from before the deletion need time to end.
@@ -22,7 +22,7 @@ const RANGES_MAX: usize = 4096;
 /// Runs beside the automatic compactions, and blocks. It fails if any of them does meanwhile.
 pub fn compact(
     db: &DB,
-    family: &Family,
+    tree: &Tree,
     keys: Option<&Range<Vec<u8>>>,
     last_level: BottommostLevelCompaction,
 ) -> Result<()> {
@@ -32,7 +32,7 @@ pub fn compact(
     // The bindings drop the outcome.
     let failures = || db.property_int_value(c"rocksdb.background-errors");
     let failures_before = failures()?;
-    db.compact_range_cf_opt(family, keys.map(|it| &it.start), keys.map(|it| &it.end), &options);
+    db.compact_range_cf_opt(tree, keys.map(|it| &it.start), keys.map(|it| &it.end), &options);
     if failures()? > failures_before {
         return Err(Error::Io("a compaction of the store failed".into()));
     }
@@ -43,13 +43,13 @@ pub fn compact(
 #[derive(Default)]
 pub struct Reclaimer(Mutex<VecDeque<Place>>);
 
-/// A range in an owner's own family, or in the default one.
+/// A range in an owner's own tree, or in the default one.
 type Place = (Option<Owner>, Range<Vec<u8>>);
 
 impl Reclaimer {
     /// Returns whether somebody must now call [`Reclaimer::work`] until it is done.
-    pub fn note(&self, family: &Family, place: Place) -> bool {
-        if family.bytes_within(&place.1.start..&place.1.end) < RANGE_BYTES_MIN {
+    pub fn note(&self, tree: &Tree, place: Place) -> bool {
+        if tree.bytes_within(&place.1.start..&place.1.end) < RANGE_BYTES_MIN {
             return false;
         }
         let mut ranges = self.0.lock();
@@ -60,13 +60,13 @@ impl Reclaimer {
     }
 
     /// Compacts one range, and returns whether there are more.
-    pub fn work(&self, families: &Families) -> bool {
-        let ((owner, keys), routes) = (self.0.lock()[0].clone(), families.routes());
-        let family = owner.map_or(Some(&routes.default), |it| routes.own.get(&it)).cloned();
+    pub fn work(&self, trees: &Trees) -> bool {
+        let ((owner, keys), routes) = (self.0.lock()[0].clone(), trees.routes());
+        let tree = owner.map_or(Some(&routes.default), |it| routes.own.get(&it)).cloned();
         drop(routes);
-        if let Some(family) = family
+        if let Some(tree) = tree
             && let Err(error) =
-                compact(&families.db, &family, Some(&keys), BottommostLevelCompaction::Skip)
+                compact(&trees.db, &tree, Some(&keys), BottommostLevelCompaction::Skip)
         {
             tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }

@@ -1,6 +1,6 @@
 //! The [`Store`] on RocksDB.
 //!
-//! S1. RocksDB's own log is off. A batch is never divided between flushes (`families.rs`), and
+//! S1. RocksDB's own log is off. A batch is never divided between flushes (`trees.rs`), and
 //!     those take effect in order, so a crash keeps a prefix of whole batches.
 //! S2. With any batch comes the *stamp*: how many writes the log had finished by then. It is
 //!     kept under a key beyond all of the callers', which no scan shows. As the first key, it would
@@ -11,7 +11,6 @@
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
 mod bundle;
-pub(crate) mod families;
 #[cfg(test)]
 mod file_tests;
 pub(crate) mod ingestion;
@@ -19,7 +18,9 @@ mod separation;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+pub(crate) mod trees;
 pub(super) mod tuning;
+mod writing;
 
 use std::ffi::CStr;
 use std::ops::Range;
@@ -35,15 +36,16 @@ use rocksdb::{
     WriteOptions,
 };
 
-use self::families::{Families, Family, Routes, Unrouted};
 use self::separation::Separation;
 use self::snapshot::{Admission, DurableSnapshot};
+use self::trees::{Tree, Trees};
 use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, Tuning, cache_bytes, divide_cache};
+use self::writing::add_write;
 use super::gaps::Gaps;
 use super::pacing::{self, Intake, Pacer};
 use super::reclaim::{self, Reclaimer};
 use super::reserve::Footprint;
-use super::rows::{Advice, RowCache};
+use super::rows::RowCache;
 use super::shred::Backlog;
 use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
@@ -59,7 +61,7 @@ const STAMP_KEY: &[u8] = &[0xff; 16];
 const DAMAGE_FILE: &str = "damage";
 /// Of files and folders there that end with the run.
 const DRAFT_PREFIX: &str = "ingesting-";
-/// A family that has shrunk to this part of a memtable is sent as rows, which then need none.
+/// A tree that has shrunk to this part of a memtable is sent as rows, which then need none.
 const MEMTABLE_BYTES_PER_SENT_BYTE: u64 = 4;
 
 /// About what it costs to wake a thread and to be woken by it.
@@ -100,7 +102,7 @@ struct Writer {
 }
 
 struct Shared {
-    families: Arc<Families>,
+    trees: Arc<Trees>,
     rows: RowCache,
     gaps: Gaps,
     admission: Mutex<Admission>,
@@ -165,8 +167,8 @@ impl DurableStore {
             let observe = move |level, line: &str| observe(&disk, level, line);
             tuning.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Info, observe));
         })?;
-        let families = Families::open(directory, tuning)?;
-        let stamp = families.db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
+        let trees = Trees::open(directory, tuning)?;
+        let stamp = trees.db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true); // S1
         let mut unlogged_or_refused = WriteOptions::new();
@@ -177,7 +179,7 @@ impl DurableStore {
         let rows = RowCache::new(row_bytes, options.merge);
         Ok(DurableStore {
             shared: Arc::new(Shared {
-                families,
+                trees,
                 rows,
                 gaps: Gaps::new(),
                 admission,
@@ -209,7 +211,7 @@ impl DurableStore {
     }
 
     fn db(&self) -> &DB {
-        &self.shared.families.db
+        &self.shared.trees.db
     }
 
     pub fn known_damage(&self) -> Option<&str> {
@@ -250,27 +252,27 @@ impl DurableStore {
 
     fn switch_compactions(&self, awaits_room: bool) {
         let are_off = awaits_room || self.known_damage().is_some(); // S4
-        self.shared.families.routes().all().for_each(|it| it.switch_compactions(are_off));
+        self.shared.trees.routes().all().for_each(|it| it.switch_compactions(are_off));
     }
 
     /// For one that is new.
-    fn review_compactions_of(&self, family: &Family) {
+    fn review_compactions_of(&self, tree: &Tree) {
         let awaits_room = self.awaits_room.lock();
         let are_off = *awaits_room || self.known_damage().is_some(); // S4
-        self.shared.families.stall(|| family.switch_compactions(are_off));
+        self.shared.trees.stall(|| tree.switch_compactions(are_off));
     }
 
     /// Of the files that owners share, and by how much that must grow for another to have become large.
     pub(super) fn shared_bytes(&self) -> (u64, u64) {
-        let families = &self.shared.families;
+        let trees = &self.shared.trees;
         let has_files = self.has_files.load(Ordering::Relaxed);
-        let bytes = if has_files { families.routes().default.file_bytes() } else { 0 };
-        (bytes, families.tuning.memtable_bytes / 4)
+        let bytes = if has_files { trees.routes().default.file_bytes() } else { 0 };
+        (bytes, trees.tuning.memtable_bytes / 4)
     }
 
-    /// Gives back the room of families that have lost their routes. It blocks.
+    /// Gives back the room of trees that have lost their routes. It blocks.
     pub(super) fn drop_retired(&self) -> Result<()> {
-        if self.shared.families.has_retired() { self.flush() } else { Ok(()) }
+        if self.shared.trees.has_retired() { self.flush() } else { Ok(()) }
     }
 
     pub(super) fn review_pace(&self, has_room: bool) {
@@ -294,8 +296,8 @@ impl DurableStore {
             return; // S4
         }
         // RocksDB logs a failure, and more garbage brings another try.
-        for family in self.shared.families.routes().all() {
-            _ = reclaim::compact(self.db(), family, None, BottommostLevelCompaction::Skip);
+        for tree in self.shared.trees.routes().all() {
+            _ = reclaim::compact(self.db(), tree, None, BottommostLevelCompaction::Skip);
         }
     }
 
@@ -310,7 +312,7 @@ impl DurableStore {
 
     /// Rewrites every shared file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
-        let default = self.shared.families.routes().default.clone();
+        let default = self.shared.trees.routes().default.clone();
         reclaim::compact(self.db(), &default, Some(keys), BottommostLevelCompaction::ForceOptimized)
     }
 
@@ -318,14 +320,14 @@ impl DurableStore {
         self.db().property_int_value(property).ok().flatten().unwrap_or(0)
     }
 
-    /// Of each family.
+    /// Of each tree.
     fn counts(&self, property: &CStr) -> impl Iterator<Item = u64> {
-        Vec::from_iter(self.shared.families.routes().all().map(|it| it.count(property))).into_iter()
+        Vec::from_iter(self.shared.trees.routes().all().map(|it| it.count(property))).into_iter()
     }
 
     /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
     pub fn verify(&self, start: &[u8], visit: &mut Visit<'_>) -> Result<()> {
-        let routes = self.shared.families.routes();
+        let routes = self.shared.trees.routes();
         for (owner, keys) in routes.divide(start..&[0xff; 32]) {
             let mut options = ReadOptions::default();
             options.fill_cache(false);
@@ -366,131 +368,6 @@ fn created_file_bytes(line: &str) -> Option<u64> {
     size.split(',').next()?.parse().ok()
 }
 
-fn add_write(batch: &mut WriteBatch, family: &Family, write: StoreWrite<'_>) {
-    match write {
-        StoreWrite::Put { key, value } => batch.put_cf(family, key, value),
-        StoreWrite::Merge { key, patch } => batch.merge_cf(family, key, patch),
-        StoreWrite::Delete { key } => batch.delete_cf(family, key),
-        StoreWrite::DeleteRange { start, end } => batch.delete_range_cf(family, start, end),
-    }
-}
-
-/// A batch for RocksDB, with the routes that it leaves.
-struct RoutedBatch {
-    writes: WriteBatch,
-    routes: Arc<Routes>,
-    is_rerouted: bool,
-    retired: Vec<Arc<Family>>,
-}
-
-impl RoutedBatch {
-    fn new(routes: Arc<Routes>, bytes: usize) -> RoutedBatch {
-        let writes = WriteBatch::with_capacity_bytes(bytes * 9 / 8 + 64);
-        RoutedBatch { writes, routes, is_rerouted: false, retired: Vec::new() }
-    }
-
-    fn reroute(&mut self, owner: Owner, family: Option<Arc<Family>>) {
-        self.retired.extend(Arc::make_mut(&mut self.routes).set(owner, family, &mut self.writes));
-        self.is_rerouted = true;
-    }
-}
-
-impl DurableStore {
-    fn reclaim_soon(&self, family: &Family, owner: Option<Owner>, keys: Range<Vec<u8>>) {
-        if self.shared.reclaimer.note(family, (owner, keys)) {
-            let shared = Arc::downgrade(&self.shared);
-            std::thread::spawn(move || {
-                std::thread::sleep(reclaim::DELAY);
-                let sound = || shared.upgrade().filter(|it| it.known_damage.get().is_none()); // S4
-                while sound().is_some_and(|it| it.reclaimer.work(&it.families)) {
-                    std::thread::sleep(reclaim::DELAY);
-                }
-            });
-        }
-    }
-
-    /// A family that would be left with nothing loses its route instead.
-    fn delete_range(&self, keys: Range<&[u8]>, batch: &mut RoutedBatch) {
-        for (owner, keys) in batch.routes.divide(keys.start..keys.end.min(STAMP_KEY)) {
-            match owner.filter(|it| keys.start == it.keys().start && keys.end == it.keys().end) {
-                Some(owner) => batch.reroute(owner, None),
-                None => {
-                    let family = batch.routes.of(owner);
-                    batch.writes.delete_range_cf(family, &keys.start, &keys.end);
-                    self.reclaim_soon(family, owner, keys);
-                }
-            }
-        }
-    }
-
-    /// The rows that the owner has elsewhere go in the same batch.
-    fn give_route(&self, writer: &mut Writer, owner: Owner, family: Unrouted) -> Result<()> {
-        let (mut batch, keys) = (RoutedBatch::new(self.shared.families.routes(), 0), owner.keys());
-        self.delete_range(&keys.start..&keys.end, &mut batch);
-        batch.reroute(owner, Some(family.into_family()));
-        Ok(self.finish_write(writer, batch, &self.unlogged)?)
-    }
-
-    fn write_as(
-        &self,
-        writer: &mut Writer,
-        batch: &StoreBatch,
-        options: &WriteOptions,
-    ) -> std::result::Result<(), rocksdb::Error> {
-        let mut routed = RoutedBatch::new(self.shared.families.routes(), batch.size_bytes());
-        let sorted = batch.sorted();
-        self.shared.gaps.note(&sorted, self.shared.rows.under_way());
-        for &write in &sorted {
-            let advice = self.shared.rows.note(write);
-            if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
-                self.has_deleted.store(true, Ordering::Relaxed);
-            }
-            let write = match (write, &advice) {
-                (StoreWrite::DeleteRange { start, end }, _) => {
-                    self.delete_range(start..end, &mut routed);
-                    continue;
-                }
-                (StoreWrite::Merge { key, .. }, Some(Advice::WriteWhole(value))) => {
-                    StoreWrite::Put { key, value }
-                }
-                (StoreWrite::Merge { key, .. }, Some(Advice::Fetch)) => {
-                    writer.to_fetch.push(key.to_vec());
-                    write
-                }
-                _ => write,
-            };
-            add_write(&mut routed.writes, routed.routes.of(write.owner()), write);
-        }
-        writer.separation.as_ref().inspect(|it| it.mirror(&sorted, &mut routed.writes));
-        self.finish_write(writer, routed, options)?;
-        writer.separation.take_if(|it| !it.note(&sorted));
-        self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
-        Ok(())
-    }
-
-    fn finish_write(
-        &self,
-        writer: &mut Writer,
-        mut batch: RoutedBatch,
-        options: &WriteOptions,
-    ) -> std::result::Result<(), rocksdb::Error> {
-        let stamp = writer.stamp.max(self.progress.log_writes.load(Ordering::Acquire));
-        if writer.stamp < stamp {
-            batch.writes.put(STAMP_KEY, stamp.to_le_bytes()); // S2
-        }
-        if batch.is_rerouted {
-            self.shared.families.reroute(batch.routes); // FAMILY-4
-        }
-        self.db().write_opt(batch.writes, options)?;
-        if batch.is_rerouted {
-            self.shared.families.retire(batch.retired); // FAMILY-3
-        }
-        writer.stamp = stamp;
-        self.shared.rows.finish_write();
-        Ok(())
-    }
-}
-
 impl Store for DurableStore {
     fn write(&self, batch: StoreBatch) -> Result<()> {
         let mut writer = self.writer.lock();
@@ -505,7 +382,7 @@ impl Store for DurableStore {
 
     fn try_write(&self, batch: &StoreBatch) -> Result<bool> {
         let erases = batch.iter().any(|write| matches!(write, StoreWrite::DeleteRange { .. }));
-        let may_wait = erases || self.shared.families.may_stall();
+        let may_wait = erases || self.shared.trees.may_stall();
         let writer = self.writer.try_lock().filter(|it| !may_wait && it.to_fetch.is_empty());
         let Some(mut writer) = writer else { return Ok(false) };
         match self.write_as(&mut writer, batch, &self.unlogged_or_refused) {
@@ -525,7 +402,7 @@ impl Store for DurableStore {
     fn flush(&self) -> Result<()> {
         let stamp = self.stamp();
         // RocksDB takes no more writes after this fails, and whoever asked may not stop the node.
-        let flushed = self.shared.families.flush();
+        let flushed = self.shared.trees.flush();
         flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
@@ -544,15 +421,15 @@ impl Store for DurableStore {
     }
 
     fn has_own_files(&self, owner: Owner) -> bool {
-        let families = &self.shared.families;
-        let least_bytes = families.tuning.memtable_bytes / MEMTABLE_BYTES_PER_SENT_BYTE;
-        families.routes().own.get(&owner).is_some_and(|it| it.file_bytes() >= least_bytes)
+        let trees = &self.shared.trees;
+        let least_bytes = trees.tuning.memtable_bytes / MEMTABLE_BYTES_PER_SENT_BYTE;
+        trees.routes().own.get(&owner).is_some_and(|it| it.file_bytes() >= least_bytes)
     }
 
     fn export(&self, owner: Owner) -> Result<Option<Export>> {
-        // One that loses its route meanwhile has no files, or those of some batch.
-        let family = self.shared.families.routes().own.get(&owner).cloned();
-        let export = family.map(|it| self.flush().and_then(|()| self.link_files(&it)));
+        // One that loses its route meanwhile has the files of some batch.
+        let tree = self.shared.trees.routes().own.get(&owner).cloned();
+        let export = tree.map(|it| self.flush().and_then(|()| self.link_files(&it)));
         Ok(export.transpose()?.filter(|it| !it.files.is_empty()))
     }
 
@@ -566,14 +443,46 @@ impl Store for DurableStore {
 
     fn adopt(&self, Staged { owner, rows }: Staged) -> Result<()> {
         let StagedRows::Durable(rows) = rows else { panic!("another store has staged them") };
-        let (family, mut writer) = (rows.family().clone(), self.writer.lock());
-        writer.separation.take_if(|it| it.is_of(owner));
-        self.shared.rows.note_erasure(owner);
-        self.shared.gaps.note_replacement(owner, self.shared.rows.under_way());
-        self.give_route(&mut writer, owner, rows)?;
-        drop(writer);
-        self.review_compactions_of(&family);
-        Ok(())
+        let writer = self.writer.lock();
+        self.replace_rows(writer, (owner, rows.into_tree()), self.new_batch())
+    }
+
+    fn gives_own_files(&self, bytes: u64) -> bool {
+        self.is_large(bytes) && self.may_separate(bytes)
+    }
+
+    fn keep(&self, Staged { owner, rows }: Staged, tag: u64) -> Result<()> {
+        let StagedRows::Durable(rows) = rows else { panic!("another store has staged them") };
+        let (mut writer, mut batch) = (self.writer.lock(), self.new_batch());
+        if self.kept_tag(owner) < Some(tag) {
+            batch.discard_kept(owner);
+            batch.keep(owner, Some((tag, rows.into_tree())));
+        }
+        Ok(self.finish_write(&mut writer, batch, &self.unlogged)?)
+    }
+
+    fn kept_tag(&self, owner: Owner) -> Option<u64> {
+        self.shared.trees.routes().kept.get(&owner).map(|(tag, _)| *tag)
+    }
+
+    fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()> {
+        let is_due = || self.kept_tag(owner).is_some_and(|kept| kept < tag);
+        let Some(mut writer) = is_due().then(|| self.writer.lock()).filter(|_| is_due()) else {
+            return Ok(());
+        };
+        let mut batch = self.new_batch();
+        batch.discard_kept(owner);
+        Ok(self.finish_write(&mut writer, batch, &self.unlogged)?)
+    }
+
+    fn adopt_kept(&self, owner: Owner, puts: StoreBatch) -> Result<()> {
+        let (writer, mut batch, mut over) =
+            (self.writer.lock(), self.new_batch(), WriteBatch::default());
+        let tree = batch.keep(owner, None).ok_or_else(|| Error::Io("no rows are kept".into()))?;
+        // Before the route, so that no snapshot sees the one without the other (TREE-4).
+        puts.iter().for_each(|write| add_write(&mut over, &tree, write));
+        self.db().write_opt(over, &self.unlogged)?;
+        self.replace_rows(writer, (owner, tree), batch)
     }
 
     fn written_bytes(&self) -> u64 {
@@ -610,7 +519,7 @@ impl Store for DurableStore {
     }
 
     fn is_shredding(&self) -> bool {
-        !self.to_shred.ready(None).is_empty() || self.shared.families.has_retired()
+        !self.to_shred.ready(None).is_empty() || self.shared.trees.has_retired()
     }
 
     fn room(&self) -> Option<Room> {

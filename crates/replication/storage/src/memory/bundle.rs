@@ -9,27 +9,46 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::files::StagedRows;
 use crate::{
-    Bundle, Error, Export, FileId, MemoryStore, Owner, Result, Staged, Store, StoreBatch,
-    StoreFile, StoreWrite,
+    Bundle, Error, Export, FileId, FileWriter, MemoryStore, Owner, Result, Staged, Store,
+    StoreBatch, StoreFile, StoreWrite,
 };
 
 #[derive(Default)]
-pub struct MemoryBundle(Mutex<BTreeMap<FileId, Vec<u8>>>);
+pub struct MemoryBundle(Arc<Mutex<BTreeMap<FileId, Vec<u8>>>>);
+
+struct MemoryWriter(MemoryBundle, Vec<(Vec<u8>, Vec<u8>)>);
+
+impl FileWriter for MemoryWriter {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        if self.1.last().is_some_and(|last| *last.0 >= *key) {
+            return Err(Error::Io("a file's keys must ascend".into()));
+        }
+        self.1.push((key.into(), value.into()));
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<StoreFile> {
+        Ok(self.0.add(format::encode(&self.1)))
+    }
+}
 
 pub fn export(rows: &[(&[u8], &[u8])]) -> Export {
     let (bundle, mut files) = (MemoryBundle::default(), Vec::new());
     // Keys decide where a file ends, so most files outlast a write, as on a disk.
     let usual_rows = (rows.len().isqrt() as u64 / 2).next_power_of_two();
     for rows in rows.split_inclusive(|(key, _)| xxh3_64(key).is_multiple_of(usual_rows)) {
-        let file = format::encode(&rows);
-        let (id, bytes) = (FileId(xxh3_128(&file)), file.len() as u64);
-        files.push(StoreFile { id, bytes, level: 0, sequences: (0, 0) });
-        bundle.0.lock().insert(id, file);
+        files.push(bundle.add(format::encode(&rows)));
     }
     Export { bundle: Arc::new(bundle), files }
 }
 
 impl MemoryBundle {
+    fn add(&self, file: Vec<u8>) -> StoreFile {
+        let (id, bytes) = (FileId(xxh3_128(&file)), file.len() as u64);
+        self.0.lock().insert(id, file);
+        StoreFile::of_new_rows(id, bytes)
+    }
+
     fn whole(&self, file: FileId) -> Result<Vec<u8>> {
         self.0.lock().get(&file).cloned().ok_or_else(|| Error::Damaged("a file is missing".into()))
     }
@@ -45,6 +64,10 @@ impl Bundle for MemoryBundle {
     fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> Result<()> {
         super::store::write_at(self.0.lock().entry(file).or_default(), offset, bytes);
         Ok(())
+    }
+
+    fn writer(&self) -> Result<Box<dyn FileWriter>> {
+        Ok(Box::new(MemoryWriter(MemoryBundle(self.0.clone()), Vec::new())))
     }
 
     fn verify(&self, files: &[StoreFile]) -> Result<()> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use parking_lot::Mutex;
+use rookery_runtime::format;
 
 use super::bundle::{self, MemoryBundle};
 use crate::files::StagedRows;
@@ -14,6 +15,23 @@ use crate::{
 };
 
 type Rows = OrdMap<Arc<[u8]>, Arc<[u8]>>;
+
+/// An owner's kept rows are one row under this, which no scan shows: their tag, and a list of them.
+const KEPT: &[u8] = &[0xff; 16];
+
+fn kept_key(owner: Owner) -> Vec<u8> {
+    [KEPT, &owner.keys().start].concat()
+}
+
+fn staged_rows(Staged { owner, rows }: Staged) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let StagedRows::Memory(staged) = rows else { panic!("another store has staged them") };
+    let (Range { start, end }, mut rows) = (&owner.keys(), Vec::new());
+    staged.scan(start..end, Order::Ascending, Reach::Disk, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    })?;
+    Ok(rows)
+}
 
 pub struct MemoryStore {
     merge: Merge,
@@ -89,6 +107,14 @@ impl MemoryStore {
         self.state.lock().adoptions
     }
 
+    fn replacement(&self, owner: Owner, rows: &[(Vec<u8>, Vec<u8>)]) -> StoreBatch {
+        let (Range { start, end }, mut batch) = (&owner.keys(), StoreBatch::default());
+        batch.push(StoreWrite::DeleteRange { start, end });
+        rows.iter().for_each(|(key, value)| batch.push(StoreWrite::Put { key, value }));
+        self.state.lock().adoptions += 1;
+        batch
+    }
+
     pub fn set_room(&self, room: Room) {
         self.state.lock().room = Some(room);
     }
@@ -116,6 +142,11 @@ fn apply(rows: &mut Rows, batch: &StoreBatch, merge: Merge) {
             StoreWrite::DeleteRange { start, end } => {
                 for (key, _) in between(&rows.clone(), start..end) {
                     rows.remove(key);
+                }
+                for (key, _) in between(&rows.clone(), KEPT..&kept_key(Owner(u64::MAX))) {
+                    if Owner::of(&key[KEPT.len()..]).is_some_and(|it| it.is_within(start..end)) {
+                        rows.remove(key);
+                    }
                 }
             }
         }
@@ -150,28 +181,59 @@ impl Store for MemoryStore {
     }
 
     fn export(&self, owner: Owner) -> Result<Option<Export>> {
-        if !self.has_own_files(owner) {
+        if !self.gives_own_files(0) {
             return Ok(None);
         }
         self.flush()?;
         let (state, Range { start, end }) = (self.state.lock(), &owner.keys());
         let rows = between(&state.flushed, start..end).map(|(key, value)| (&**key, &**value));
-        Ok(Some(bundle::export(&Vec::from_iter(rows))))
+        Ok(Some(bundle::export(&Vec::from_iter(rows))).filter(|it| !it.files.is_empty()))
     }
 
     fn new_bundle(&self) -> Result<Arc<dyn Bundle>> {
         Ok(Arc::<MemoryBundle>::default())
     }
 
-    fn adopt(&self, Staged { owner, rows }: Staged) -> Result<()> {
-        let StagedRows::Memory(rows) = rows else { panic!("another store has staged them") };
-        let (Range { start, end }, mut batch) = (&owner.keys(), StoreBatch::default());
-        batch.push(StoreWrite::DeleteRange { start, end });
-        rows.scan(start..end, Order::Ascending, Reach::Disk, &mut |key, value| {
-            batch.push(StoreWrite::Put { key, value });
-            ControlFlow::Continue(())
-        })?;
-        self.state.lock().adoptions += 1;
+    fn adopt(&self, rows: Staged) -> Result<()> {
+        let (owner, key) = (rows.owner, &kept_key(rows.owner));
+        let mut batch = self.replacement(owner, &staged_rows(rows)?);
+        let kept = self.state.lock().current.get(&key[..]).cloned();
+        kept.inspect(|value| batch.push(StoreWrite::Put { key, value }));
+        self.write(batch)
+    }
+
+    fn gives_own_files(&self, _: u64) -> bool {
+        let state = self.state.lock();
+        state.allows_own_files && state.large_rows_min.is_some()
+    }
+
+    fn keep(&self, rows: Staged, tag: u64) -> Result<()> {
+        let (key, mut batch) = (&kept_key(rows.owner), StoreBatch::default());
+        if self.kept_tag(rows.owner) < Some(tag) {
+            batch.push(StoreWrite::Put { key, value: &format::encode(&(tag, staged_rows(rows)?)) });
+        }
+        self.write(batch)
+    }
+
+    fn kept_tag(&self, owner: Owner) -> Option<u64> {
+        format::decode(self.state.lock().current.get(&kept_key(owner)[..])?).ok()
+    }
+
+    fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()> {
+        if self.kept_tag(owner).is_none_or(|kept| kept >= tag) {
+            return Ok(());
+        }
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Delete { key: &kept_key(owner) });
+        self.write(batch)
+    }
+
+    fn adopt_kept(&self, owner: Owner, puts: StoreBatch) -> Result<()> {
+        let kept = self.state.lock().current.get(&kept_key(owner)[..]).cloned();
+        let kept = kept.ok_or_else(|| Error::Io("no rows are kept".into()))?;
+        let (_, rows): (u64, Vec<_>) = format::decode(&kept).expect("it encoded them");
+        let mut batch = self.replacement(owner, &rows);
+        puts.iter().for_each(|write| batch.push(write));
         self.write(batch)
     }
 
@@ -289,7 +351,7 @@ impl Snapshot for MemorySnapshot {
         reach: Reach,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
-        let mut rows = between(self.rows(keys.start, reach)?, keys);
+        let mut rows = between(self.rows(keys.start, reach)?, keys.start..keys.end.min(KEPT));
         let _ = match order {
             Order::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
             Order::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),

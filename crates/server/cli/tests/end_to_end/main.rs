@@ -24,6 +24,7 @@ mod dumps;
 mod edits;
 mod exceptions;
 mod faults;
+mod files;
 mod formats;
 mod founding;
 mod harness;

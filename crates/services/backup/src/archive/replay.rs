@@ -8,7 +8,7 @@
 //! The commits come from a [`Reader`], whose order follows a floating row from one partition to the next. A backup
 //! has no exact place in the logs, so the first of them are an *overlap*, which it may have in part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_commits::{Commit, DeletionsInMemory, Epoch, Piece, Reader, Span};
@@ -60,6 +60,8 @@ struct Loader<'a> {
     outline: &'a Outline,
     timestamp: Timestamp,
     share: Share<'a>,
+    /// The chunks that it has already.
+    in_files: BTreeSet<usize>,
     /// It is written last, once it is known what is temporary.
     catalog: BTreeMap<Vec<u8>, Vec<u8>>,
     batch: ReplayBatch,
@@ -151,12 +153,21 @@ impl Backups {
         let outline = &self.outline_of(source, self.reopen(source).await?, replay).await?;
         let Outline { manifest, epochs, layout, .. } = outline;
         let kind = if epochs.len() > 1 { ReplayKind::AcrossMoves } else { ReplayKind::InPlace };
+        // Otherwise each row of the backup has to be looked at.
+        let is_taken_whole =
+            kind == ReplayKind::InPlace && !layout.scheme.placements.values().any(|it| it.floats());
+        let own = layout.scheme.partitions[part];
+        let in_files = match manifest.parts.iter().position(|it| it.0 == own && is_taken_whole) {
+            Some(part) => self.load_files(leader, (&source.address, manifest), part).await?,
+            None => BTreeSet::new(),
+        };
         let mut loader = Loader {
             backups: self,
             leader,
             outline,
             timestamp: replay.cut.timestamp,
-            share: Share { layout, own: layout.scheme.partitions[part], kind },
+            share: Share { layout, own, kind },
+            in_files,
             catalog: BTreeMap::from_iter(self.catalog(source, manifest).await?),
             batch: ReplayBatch::default(),
             number: 0,
@@ -278,7 +289,8 @@ impl<'a> Loader<'a> {
         let (backups, manifest) = (self.backups, &self.outline.manifest);
         for (number, chunk) in manifest.chunks.iter().enumerate() {
             let partition = chunk.part.map(|part| manifest.parts[part].0);
-            let is_done = self.number >> BATCH_BITS < self.committed >> BATCH_BITS;
+            let is_done = self.number >> BATCH_BITS < self.committed >> BATCH_BITS
+                || self.in_files.contains(&number);
             if !is_done && partition.is_none_or(|it| self.share.reads(it)) {
                 let (pages, _turn) = backups.fetch(&source.address, number, chunk.clone()).await?;
                 for page in pages {

@@ -1,15 +1,16 @@
 //! The tenant: one table of narrow or of wide rows, with a second index, and a sum over all of it.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::SinkExt;
-use futures::future::try_join_all;
+use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 
 use crate::database::Database;
 
@@ -17,9 +18,10 @@ const TABLE: &str = "
     CREATE TABLE line (id bigint PRIMARY KEY, orders bigint, item int, amount bigint, note text);
     CREATE INDEX ON line (orders)";
 const LINES_PER_ORDER: i64 = 10;
-const LOADERS: i64 = 4;
-const COPY_BYTES: u64 = 64 << 20;
-const MESSAGE_BYTES: usize = 256 << 10;
+const MESSAGE_BYTES: u64 = 256 << 10;
+const MESSAGES_AHEAD: usize = 4;
+/// What a row and its index entry count without a note.
+const FIXED_BYTES: u64 = 42;
 const WORDS: u64 = 20_000;
 
 #[derive(Clone, Copy, clap::ValueEnum, Serialize)]
@@ -45,34 +47,35 @@ impl Table {
         Table { width, rows: (bytes / width.row_bytes()) as i64 }
     }
 
+    /// With one `COPY`, as a dump does.
     pub async fn load(self, database: &Database) -> Result<Sums> {
-        database.connect().await?.batch_execute(TABLE).await?;
-        let rows_per_copy = (COPY_BYTES / self.width.row_bytes()) as i64;
-        let load = move |database: Database, loader: i64| async move {
-            let (client, mut sums) = (database.connect().await?, Sums::default());
-            for first in
-                (loader * rows_per_copy..self.rows).step_by((LOADERS * rows_per_copy) as usize)
-            {
-                let mut copy = pin!(client.copy_in("COPY line FROM STDIN").await?);
-                let (mut random, mut lines) =
-                    (SmallRng::seed_from_u64(first as u64), String::new());
-                for id in first..self.rows.min(first + rows_per_copy) {
-                    let (item, amount) =
-                        (random.random_range(0..100_000), random.random_range(0..10_000));
-                    let note = self.width.note(&mut random);
-                    writeln!(lines, "{id}\t{}\t{item}\t{amount}\t{note}", id / LINES_PER_ORDER)?;
-                    sums = add(sums, [1, amount, note.len() as i64]);
-                    if lines.len() >= MESSAGE_BYTES {
-                        copy.send(Bytes::from(std::mem::take(&mut lines))).await?;
-                    }
-                }
-                copy.send(Bytes::from(lines)).await?;
-                copy.finish().await?;
-            }
-            anyhow::Ok(sums)
+        let (client, mut sums) = (database.connect().await?, Sums::default());
+        client.batch_execute(TABLE).await?;
+        let mut copy = pin!(client.copy_in("COPY line FROM STDIN").await?);
+        let rows_per_message = (MESSAGE_BYTES / self.width.row_bytes()) as i64;
+        let write = |first| {
+            spawn_blocking(move || self.lines(first..self.rows.min(first + rows_per_message)))
         };
-        let loaders = (0..LOADERS).map(|loader| tokio::spawn(load(database.clone(), loader)));
-        try_join_all(loaders).await?.into_iter().try_fold([0; 3], |all, sums| Ok(add(all, sums?)))
+        let firsts = (0..self.rows).step_by(rows_per_message as usize);
+        let mut messages = stream::iter(firsts).map(write).buffered(MESSAGES_AHEAD);
+        while let Some((lines, more)) = messages.try_next().await? {
+            sums = add(sums, more);
+            copy.send(Bytes::from(lines)).await?;
+        }
+        copy.finish().await?;
+        Ok(sums)
+    }
+
+    fn lines(self, ids: Range<i64>) -> (String, Sums) {
+        let mut random = SmallRng::seed_from_u64(ids.start as u64);
+        let (mut lines, mut sums) = (String::new(), Sums::default());
+        for id in ids {
+            let (item, amount) = (random.random_range(0..100_000), random.random_range(0..10_000));
+            let note = self.width.note(&mut random);
+            _ = writeln!(lines, "{id}\t{}\t{item}\t{amount}\t{note}", id / LINES_PER_ORDER);
+            sums = add(sums, [1, amount, note.len() as i64]);
+        }
+        (lines, sums)
     }
 
     /// What the table has, and how many rows its second index has.
@@ -101,7 +104,7 @@ impl Width {
     /// A few words are far commoner than the rest.
     fn note(self, random: &mut SmallRng) -> String {
         let mut note = String::new();
-        while (note.len() as u64) < self.row_bytes() - Width::Narrow.row_bytes() {
+        while (note.len() as u64) < self.row_bytes() - FIXED_BYTES {
             let rank = (WORDS as f64).powf(random.random()) as u64;
             let letters = rank.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
             let letters = letters.into_iter().take(2 + rank.ilog2() as usize / 2);

@@ -13,6 +13,7 @@ use rookery_runtime::{Caller, Service, ServiceId};
 use rookery_transaction::MovePriority;
 
 use super::inside::{create, once};
+use super::moves::await_that;
 use super::schedules_with_files;
 use crate::fleet::{Fleet, Node};
 use crate::scenario::Workload;
@@ -111,6 +112,23 @@ fn a_follower_sends_the_files_once_and_the_leader_none() {
         let sent = load(&fleet).await;
         move_beside(&fleet, async {}).await;
         assert!(sum(&sent[..1]) == 0 && (BYTES..BYTES * 11 / 10).contains(&sum(&sent)));
+    });
+}
+
+#[test]
+fn a_copy_goes_on_where_it_was_when_its_sender_or_the_leader_restarts() {
+    tell(async |fleet| {
+        let mut sent = Vec::from(load(&fleet).await);
+        let restarting = async {
+            for (quarters, machine) in [(1, 1), (2, 0), (3, 2)] {
+                await_that(&fleet, || sum(&sent) > BYTES * quarters / 4).await;
+                fleet.crash(machine);
+                fleet.start(machine);
+                sent.push(count(&fleet, machine));
+            }
+        };
+        move_beside(&fleet, restarting).await;
+        assert!(sum(&sent) < BYTES * 3 / 2, "{} bytes were sent", sum(&sent));
     });
 }
 

@@ -1,6 +1,7 @@
 //! Reading a view through a transaction's own writes. Locks are not this module's concern.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, ColumnSet, Direction, IndexId, KeyRange, Pair, cells};
@@ -274,6 +275,30 @@ impl<'a> Reader<'a> {
         }
         .inspect(|(rows, _)| rows.iter().for_each(|(key, row)| self.touch(space, key, row)))
         .map_err(|it| self.leader.read_error(it))
+    }
+
+    /// The first committed rows as they are stored, up to about so many bytes. Another thread reads them,
+    /// and leaves nothing in the cache.
+    pub async fn scan_in_bulk(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        bytes_max: usize,
+    ) -> kv::Result<Batch> {
+        if let Venue::StandIn(_) = self.leader.venue_of(self.view)? {
+            return self.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await;
+        }
+        let (view, range, space) = (self.view.clone(), range.clone(), Space::Committed(index));
+        let scan = move || {
+            let (mut rows, mut bytes) = (Vec::new(), 0);
+            view.visit(space, &range, Direction::Forward, Reach::DiskInPassing, |key, row| {
+                rows.push((key.to_vec(), row.to_vec()));
+                bytes += key.len() + row.len();
+                if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            Ok(Batch::new(rows, bytes < bytes_max))
+        };
+        self.leader.env.offload(scan).await.map_err(|it| self.leader.read_error(it))
     }
 
     /// The store has a limit of its own on what long scans leave in the cache.

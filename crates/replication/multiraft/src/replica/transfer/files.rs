@@ -7,13 +7,15 @@
 //!          the leader has it, and has kept the log that follows it. A later entry of an earlier term may have been
 //!          committed by the leader's successor.
 //! FILES-2. The state is read from the files themselves, and never from what their sender says.
+//! FILES-3. A replica that lacks the files of an entry (LOAD-3) has its log, and is offered nothing. Any later state
+//!          will do once that log has the same entry, and has it committed.
 
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{Moment, NodeId};
 use rookery_storage::{self as storage, Bundle, Owner, Staged, StoreFile};
 use serde::{Deserialize, Serialize};
 
-use super::{Incoming, Step, purpose};
+use super::{FETCH_RETRY, Incoming, Step, purpose};
 use crate::job::{Purpose, Work};
 use crate::outside::ReplicaContext;
 use crate::replica::Replica;
@@ -25,22 +27,23 @@ use crate::{Effect, Position, State};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offered {
     entry: Position,
-    term: u64,
+    /// `None` for FILES-3.
+    term: Option<u64>,
 }
 
 impl Offered {
     /// FILES-1.
     pub fn is_met_by(self, applied: Position) -> bool {
-        applied == self.entry || applied.term == self.term && applied.index > self.entry.index
+        let is_of_term = self.term.is_none_or(|term| applied.term == term);
+        applied == self.entry || is_of_term && applied.index > self.entry.index
     }
 }
 
 #[derive(Clone, Debug)]
 pub struct FilesWanted {
     pub offered: Offered,
-    pub leader: NodeId,
-    /// The other voters that are alive.
-    pub followers: Vec<NodeId>,
+    /// The other voters that are alive, with the leader last.
+    pub senders: Vec<NodeId>,
     pub purpose: Purpose,
 }
 
@@ -63,11 +66,18 @@ impl CopiedFiles {
     }
 }
 
+/// An entry that cannot be applied, since its files are not here.
+pub(in crate::replica) struct Lack {
+    entry: Position,
+    files: Option<Box<CopiedFiles>>,
+    asked_at: Option<Moment>,
+}
+
 impl Incoming {
     fn offered(&self) -> Offered {
         let snapshot = self.offer.get_snapshot().get_metadata();
         let entry = Position { term: snapshot.term, index: snapshot.index };
-        Offered { entry, term: self.offer.term }
+        Offered { entry, term: Some(self.offer.term) }
     }
 }
 
@@ -89,22 +99,62 @@ impl Replica {
     }
 
     pub fn files_wanted(&self, out: &ReplicaContext) -> Option<FilesWanted> {
-        let incoming = self.incoming.as_deref().filter(|it| matches!(it.step, Step::Copying))?;
-        let voters = &incoming.offer.get_snapshot().get_metadata().get_conf_state().voters;
-        let (voters, leader) = (voters.iter().copied().map(NodeId), NodeId(incoming.offer.from));
-        let is_source = |&it: &NodeId| it != leader && it != out.me && out.is_alive(it);
-        let (followers, purpose) =
-            (voters.clone().filter(is_source).collect(), purpose(out.me, voters, out));
-        Some(FilesWanted { offered: incoming.offered(), leader, followers, purpose })
+        let (offered, voters) = match (self.incoming.as_deref(), self.lack.as_deref()) {
+            (Some(it @ Incoming { step: Step::Copying, .. }), _) => {
+                let voters = &it.offer.get_snapshot().get_metadata().get_conf_state().voters;
+                (it.offered(), Vec::from_iter(voters.iter().copied().map(NodeId)))
+            }
+            (None, Some(Lack { entry, files: None, .. })) if !self.store_busy => {
+                (Offered { entry: *entry, term: None }, self.members().voters.clone())
+            }
+            _ => return None,
+        };
+        let (purpose, leader) =
+            (purpose(out.me, voters.iter().copied(), out), NodeId(self.raft.raft.leader_id));
+        let followers = voters.into_iter().filter(|&it| it != leader);
+        let senders = followers.chain([leader]).filter(|&it| it != out.me && out.is_alive(it));
+        Some(FilesWanted { offered, senders: senders.collect(), purpose })
     }
 
     pub fn receive_files(&mut self, files: Box<CopiedFiles>) {
-        let Some(incoming) = self.incoming.as_deref_mut() else { return };
-        if matches!(incoming.step, Step::Copying)
-            && incoming.offered().is_met_by(files.state.applied)
-        {
-            incoming.step = Step::Copied(files);
+        match (self.incoming.as_deref_mut(), self.lack.as_deref_mut()) {
+            (Some(it @ Incoming { step: Step::Copying, .. }), _)
+                if it.offered().is_met_by(files.state.applied) =>
+            {
+                it.step = Step::Copied(files)
+            }
+            (None, Some(lack)) if files.state.applied >= lack.entry => lack.files = Some(files),
+            _ => {}
         }
+    }
+
+    /// LOAD-3.
+    pub fn note_lack(&mut self, entry: Position) {
+        tracing::info!(partition = %self.partition, "a replica lacks the files of an entry, and copies another's");
+        self.lack = Some(Box::new(Lack { entry, files: None, asked_at: None }));
+    }
+
+    /// FILES-3. A snapshot would make up for it too, and goes first.
+    pub(in crate::replica) fn advance_lack(&mut self, out: &mut ReplicaContext) {
+        self.lack.take_if(|it| self.state.applied >= it.entry);
+        let is_free = !self.store_busy && self.incoming.is_none();
+        let (Some(lack), record) = (&mut self.lack, &self.raft.store().record) else { return };
+        let files = lack.files.take_if(|it| is_free && it.state.applied.index <= record.digested);
+        let is_in_log = |at: Position| record.position(at.index) == Some(at);
+        if let Some(files) = files.filter(|it| is_in_log(it.state.applied)) {
+            self.store_busy = true;
+            out.run(Work::Adopt(self.partition, files));
+        }
+    }
+
+    /// Returns whether it lacks any.
+    pub(in crate::replica) fn tick_lack(&mut self, out: &mut ReplicaContext) -> bool {
+        let Some(lack) = &mut self.lack else { return false };
+        if lack.asked_at.is_none_or(|at| out.now - at >= FETCH_RETRY) {
+            lack.asked_at = Some(out.now);
+            out.effects.push(Effect::CopyFiles { partition: self.partition });
+        }
+        true
     }
 
     /// Returns the next step of an offer that is still needed.
@@ -131,7 +181,7 @@ mod tests {
 
     #[test]
     fn files_meet_an_offer_only_at_an_entry_that_its_leader_surely_has() {
-        let offered = Offered { entry: Position { term: 3, index: 10 }, term: 5 };
+        let offered = Offered { entry: Position { term: 3, index: 10 }, term: Some(5) };
         let is_met = |(term, index)| offered.is_met_by(Position { term, index });
         assert_eq!([(3, 10), (5, 11), (5, 99)].map(is_met), [true; 3]);
         assert_eq!([(3, 9), (3, 11), (4, 11), (6, 11), (5, 9)].map(is_met), [false; 5]);

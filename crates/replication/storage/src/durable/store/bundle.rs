@@ -4,24 +4,52 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use rocksdb::{DB, Options};
+use rocksdb::{DB, Options, SstFileWriter};
 use rustix::fs::{Advice, fadvise};
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
 
-use super::families::{Families, Family, file_name};
+use super::trees::{Tree, Trees, file_name};
+use super::tuning::{compress_last_level, table_format};
 use super::{DRAFT_PREFIX, DurableStore};
 use crate::disk::Disk;
 use crate::files::StagedRows;
-use crate::{Bundle, Error, Export, FileId, Owner, Result, Staged, StoreFile};
+use crate::{Bundle, Error, Export, FileId, FileWriter, Owner, Result, Staged, StoreFile};
 
 /// The end of a file names the run of RocksDB that wrote it, and its number there.
 const NAMING_BYTES: u64 = 16 << 10;
 
+static LAST_LEVEL_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&table_format());
+    compress_last_level(&mut options);
+    options
+});
+
+struct DurableWriter {
+    file: SstFileWriter<'static>,
+    path: TempPath,
+    disk: Arc<Disk>,
+}
+
+impl FileWriter for DurableWriter {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        Ok(self.file.put(key, value)?)
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<StoreFile> {
+        self.disk.flush(self.file.file_size(), || self.file.finish())?;
+        let bytes = self.path.metadata()?.len();
+        let id = identify(&self.path, bytes)?;
+        fs::rename(&self.path, self.path.with_file_name(file_name(id)))?;
+        Ok(StoreFile::of_new_rows(id, bytes))
+    }
+}
+
 pub(super) struct DurableBundle {
     folder: PathBuf,
-    families: Arc<Families>,
+    trees: Arc<Trees>,
     disk: Arc<Disk>,
 }
 
@@ -45,20 +73,20 @@ fn identify(path: &Path, bytes: u64) -> io::Result<FileId> {
 
 impl DurableStore {
     pub(super) fn empty_bundle(&self) -> Result<DurableBundle> {
-        let (families, disk) = (self.shared.families.clone(), self.disk.clone());
-        Ok(DurableBundle { folder: new_folder(families.db.path())?.keep(), families, disk })
+        let (trees, disk) = (self.shared.trees.clone(), self.disk.clone());
+        Ok(DurableBundle { folder: new_folder(trees.db.path())?.keep(), trees, disk })
     }
 
     /// It must have been flushed.
-    pub(super) fn link_files(&self, family: &Family) -> Result<Export> {
-        let (bundle, db) = (self.empty_bundle()?, &self.shared.families.db);
+    pub(super) fn link_files(&self, tree: &Tree) -> Result<Export> {
+        let (bundle, db) = (self.empty_bundle()?, &self.shared.trees.db);
         let link = |(name, file): (String, StoreFile)| {
             let path = db.path().join(name);
             let id = identify(&path, file.bytes)?;
             fs::hard_link(path, bundle.path(id)).map(|()| StoreFile { id, ..file })
         };
         db.disable_file_deletions()?;
-        let files: io::Result<Vec<_>> = family.files().into_iter().map(link).collect();
+        let files: io::Result<Vec<_>> = tree.files().into_iter().map(link).collect();
         db.enable_file_deletions()?;
         let mut files = files?;
         files.sort_by_key(|it| std::cmp::Reverse(it.level));
@@ -96,6 +124,13 @@ impl Bundle for DurableBundle {
         Ok(())
     }
 
+    fn writer(&self) -> Result<Box<dyn FileWriter>> {
+        let path = tempfile::NamedTempFile::new_in(&self.folder)?.into_temp_path();
+        let file = SstFileWriter::create(&LAST_LEVEL_OPTIONS);
+        file.open(&path)?;
+        Ok(Box::new(DurableWriter { file, path, disk: self.disk.clone() }))
+    }
+
     fn verify(&self, files: &[StoreFile]) -> Result<()> {
         for file in files {
             self.disk.flush(0, || File::open(self.path(file.id))?.sync_data())?;
@@ -111,7 +146,7 @@ impl Bundle for DurableBundle {
         options.set_stats_persist_period_sec(0);
         options.set_max_file_opening_threads(1);
         let db = Arc::new(DB::open(&options, links.path().join("database"))?);
-        Family::import(&db, "files".into(), &options, links.path(), files)?.verify_database()
+        Tree::import(&db, "files".into(), &options, links.path(), files)?.verify_database()
     }
 
     fn retain(&self, files: &[FileId]) -> Result<()> {
@@ -127,9 +162,9 @@ impl Bundle for DurableBundle {
 
     fn stage(&self, owner: Owner, files: &[StoreFile]) -> Result<Staged> {
         let links = self.link_again(files)?;
-        let family = self.families.add(owner, Some((links.path(), files)))?;
+        let tree = self.trees.add(owner, Some((links.path(), files)))?;
         // RocksDB has linked them into the store, and does not sync that.
-        crate::durable::sync_directory(self.families.db.path())?;
-        Ok(Staged { owner, rows: StagedRows::Durable(family) })
+        crate::durable::sync_directory(self.trees.db.path())?;
+        Ok(Staged { owner, rows: StagedRows::Durable(tree) })
     }
 }

@@ -181,9 +181,9 @@ fn files_pass_from_store_to_store_while_they_are_written() {
     assert!(all(&crashed(&stores[0]).0) == all(&model));
 }
 
-/// FAMILY-1 to FAMILY-3.
+/// TREE-1 to TREE-3.
 #[test]
-fn a_crash_leaves_all_families_and_their_routes_at_one_batch() {
+fn a_crash_leaves_all_trees_and_their_routes_at_one_batch() {
     let (directories, mut random) =
         ([(); 2].map(|()| tempfile::tempdir().unwrap()), StdRng::seed_from_u64(4));
     let [store, other] = directories.each_ref().map(|it| own_store(it.path()));
@@ -197,7 +197,7 @@ fn a_crash_leaves_all_families_and_their_routes_at_one_batch() {
             3 | 4 => copy(2, &other, &store),
             6 => erase(&store, 1 + step / 10 % 2),
             _ if random.random_bool(0.3) => store.flush().unwrap(),
-            // Only one family's memtable is full.
+            // Only one tree's memtable is full.
             _ if random.random_bool(0.3) => {
                 let mut batch = random_batch(&mut random, 10);
                 batch.push(StoreWrite::Put { key: &key(1, 0), value: &vec![step as u8; 5 << 20] });
@@ -243,7 +243,7 @@ fn a_flipped_bit_in_a_copy_is_found_and_a_later_export_has_the_same_files() {
     write_randomly(&[&store], &mut random, 30);
     store.separate(Owner(1), true).unwrap();
     let export = store.export(Owner(1)).unwrap().unwrap();
-    let StoreFile { id, bytes, .. } = export.files[0];
+    let StoreFile { id, bytes, .. } = export.files[0].clone();
     for offset in (0..bytes).step_by(bytes as usize / 40).chain([bytes - 1]) {
         let bundle = fetch(&export, &store);
         bundle.write(id, offset, &[bundle.read(id, offset, 1).unwrap()[0] ^ 4]).unwrap();
@@ -255,4 +255,80 @@ fn a_flipped_bit_in_a_copy_is_found_and_a_later_export_has_the_same_files() {
     write_randomly(&[&store], &mut random, 1);
     let later = store.export(Owner(1)).unwrap().unwrap().files;
     assert!(later.len() == export.files.len() + 1 && later.starts_with(&export.files));
+}
+
+#[test]
+fn written_files_are_kept_through_a_crash_until_they_are_adopted_outdone_or_erased() {
+    let directory = tempfile::tempdir().unwrap();
+    let (real, model, owner) = (own_store(directory.path()), model(), Owner(1));
+    let keep = |store: &dyn Store, tag: u64| {
+        let bundle = store.new_bundle().unwrap();
+        let files = [0..10, 10..20].map(|numbers| {
+            let mut writer = bundle.writer().unwrap();
+            numbers.for_each(|it| writer.put(&key(1, it), &[tag as u8]).unwrap());
+            writer.finish().unwrap()
+        });
+        store.keep(bundle.stage(owner, &files).unwrap(), tag).unwrap();
+        store.flush().unwrap();
+        store.kept_tag(owner)
+    };
+    let put = |number| {
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Put { key: &key(1, number), value: b"put" });
+        batch
+    };
+    for store in [&real as &dyn Store, &model] {
+        store.write(put(99)).unwrap();
+        assert_eq!([5, 7, 6].map(|tag| keep(store, tag)), [5, 7, 7].map(Some));
+        store.discard_kept(owner, 7).unwrap();
+        assert_eq!(all(store), [(key(1, 99), b"put".to_vec())]);
+    }
+    let (real, model) = (crashed(&real), model.after_power_loss(0));
+    for store in [&real.0 as &dyn Store, &model] {
+        assert_eq!(store.snapshot().get(&key(1, 99), Reach::Disk), Ok(Some(b"put".to_vec())));
+        store.adopt_kept(owner, put(3)).unwrap();
+        let row = |it| (key(1, it), if it == 3 { b"put".to_vec() } else { vec![7] });
+        assert_eq!((all(store), store.kept_tag(owner)), (Vec::from_iter((0..20).map(row)), None));
+        assert_eq!(store.snapshot().get(&key(1, 99), Reach::Disk), Ok(None));
+        keep(store, 8);
+        store.discard_kept(owner, 9).unwrap();
+        assert_eq!(store.kept_tag(owner), None);
+        keep(store, 9);
+        erase(store, 1);
+        assert_eq!((store.kept_tag(owner), all(store)), (None, Vec::new()));
+        store.flush().unwrap();
+    }
+    assert_eq!(DB::list_cf(&Default::default(), real.1.path()).unwrap().len(), 1);
+}
+
+/// TREE-5. The snapshot keeps the rows and their deletion in the same files, through compactions.
+#[test]
+fn a_deleted_range_that_spans_files_hides_the_same_rows_in_their_copies() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ([sender, taker], mut random) =
+        (directories.each_ref().map(|it| own_store(it.path())), StdRng::seed_from_u64(7));
+    sender.separate(Owner(1), false).unwrap();
+    let mut fill = |numbers: Range<usize>| {
+        let (mut batch, mut value) = (StoreBatch::default(), [0; 1000]);
+        for number in numbers {
+            random.fill(&mut value[..]);
+            batch.push(StoreWrite::Put { key: &key(1, number), value: &value });
+        }
+        sender.write(batch).unwrap();
+    };
+    fill(0..20_000);
+    sender.compact();
+    let (reader, mut batch) = (sender.snapshot(), StoreBatch::default());
+    batch.push(StoreWrite::DeleteRange { start: &key(1, 100), end: &key(1, 19_000) });
+    sender.write(batch).unwrap();
+    fill(15_000..16_000);
+    sender.compact();
+    let Export { bundle, mut files } = sender.export(Owner(1)).unwrap().unwrap();
+    files.iter_mut().for_each(|it| it.bounds = Default::default());
+    assert!(bundle.verify(&files).is_err(), "no range passes its file's bounds: {files:?}");
+    copy(1, &sender, &taker);
+    assert!(all(&taker).len() == 2100 && all(&taker) == all(&sender));
+    drop(reader);
+    taker.compact();
+    assert!(all(&taker) == all(&sender));
 }

@@ -96,7 +96,7 @@ impl DurableStore {
         let mut writer = self.writer.lock();
         self.prepare_to_ingest(&mut writer, &draft.first_key)?;
         self.shared.gaps.note_replacement(draft.owner, self.shared.rows.under_way());
-        let routes = self.shared.families.routes();
+        let routes = self.shared.trees.routes();
         self.db().ingest_external_file_cf_opts(
             routes.of(Some(draft.owner)),
             &options,

@@ -1,10 +1,10 @@
-//! Giving an owner that has grown large a family of its own, while it is read and written.
+//! Giving an owner that has grown large a tree of its own, while it is read and written.
 //!
 //! Its rows are copied in slices, each into one sorted file. Readers know nothing of that until one batch
-//! gives the family its route, and deletes the rows where they were. A crash before that loses only the copy.
+//! gives the tree its route, and deletes the rows where they were. A crash before that loses only the copy.
 //!
-//! SEPARATE-1. Between slices, the new family has exactly the owner's rows before the *boundary*. So every write
-//!             there goes to both families, in one batch.
+//! SEPARATE-1. Between slices, the new tree has exactly the owner's rows before the *boundary*. So every write
+//!             there goes to both trees, in one batch.
 //! SEPARATE-2. The writes that a slice's snapshot has missed are replayed over its file, in order, before the boundary moves.
 //! SEPARATE-3. A file that is ingested for the owner waits for the slice to end, and sets the boundary back to its first key.
 
@@ -16,14 +16,14 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use rocksdb::{IngestExternalFileOptions, ReadOptions, SstFileWriter, WriteBatch};
 
-use super::families::{Family, Unrouted};
+use super::trees::{Tree, Unrouted};
 use super::{DRAFT_PREFIX, DurableStore, Writer, add_write};
 use crate::{Owner, Result, Store, StoreBatch, StoreWrite};
 
 /// Each has a memtable, and adds a file to every flush.
-const FAMILIES_MAX: usize = 128;
+const TREES_MAX: usize = 128;
 /// Up to this many, an owner gets one early, when that is still quickly done. A load then goes on in it.
-const EARLY_FAMILIES_MAX: usize = 32;
+const EARLY_TREES_MAX: usize = 32;
 const EARLY_BYTES_PER_LARGE_BYTE: u64 = 8;
 /// The node's own keys begin with a byte of ones.
 const FIRST_RESERVED: Owner = Owner(0xff << 56);
@@ -37,7 +37,7 @@ const SLICE_PAUSE_MIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Separation {
     owner: Owner,
-    family: Unrouted,
+    tree: Unrouted,
     boundary: Vec<u8>,
     /// While a slice is being copied.
     missed: Option<VecDeque<StoreBatch>>,
@@ -60,7 +60,7 @@ impl Separation {
     pub fn mirror(&self, writes: &[StoreWrite<'_>], batch: &mut WriteBatch) {
         let start = self.owner.keys().start;
         for write in writes.iter().filter_map(|&it| clip(it, &start..&self.boundary)) {
-            add_write(batch, self.family.family(), write);
+            add_write(batch, self.tree.tree(), write);
         }
     }
 
@@ -106,15 +106,13 @@ impl DurableStore {
             return Ok(());
         };
         let copied_end = std::mem::replace(&mut it.boundary, first_key.to_vec());
-        let family = &**it.family.family();
-        Ok(self.db().delete_range_cf_opt(family, first_key, &copied_end[..], &self.unlogged)?)
+        let tree = &**it.tree.tree();
+        Ok(self.db().delete_range_cf_opt(tree, first_key, &copied_end[..], &self.unlogged)?)
     }
 
     /// Separates the owners that have grown large, and returns whether any is left for later. It blocks.
     pub(in crate::durable) fn separate_large(&self) -> Result<bool> {
-        let early_bytes = self.shared.families.tuning.memtable_bytes;
-        let large_bytes = EARLY_BYTES_PER_LARGE_BYTE * early_bytes;
-        let default = self.shared.families.routes().default.clone();
+        let default = self.shared.trees.routes().default.clone();
         let files = self.db().live_files()?;
         let files =
             files.iter().filter(|it| it.column_family_name == rocksdb::DEFAULT_COLUMN_FAMILY_NAME);
@@ -122,23 +120,29 @@ impl DurableStore {
         let mut is_any_left = false;
         for owner in BTreeSet::from_iter(edges.filter_map(|key| Owner::of(key))) {
             let Range { start, end } = &owner.keys();
-            let (routes, bytes) = (self.shared.families.routes(), default.bytes_within(start..end));
-            let is_due = match routes.own.len() {
-                _ if owner >= FIRST_RESERVED || routes.own.contains_key(&owner) => false,
-                ..EARLY_FAMILIES_MAX => bytes >= early_bytes,
-                EARLY_FAMILIES_MAX..FAMILIES_MAX => bytes >= large_bytes,
-                _ => false,
-            };
-            drop(routes);
-            if is_due {
-                is_any_left |=
-                    !(self.may_separate(bytes) && self.separate(owner, bytes >= large_bytes)?);
+            let bytes = default.bytes_within(start..end);
+            let has_own = self.shared.trees.routes().own.contains_key(&owner);
+            if owner < FIRST_RESERVED && !has_own && self.is_large(bytes) {
+                is_any_left |= !(self.may_separate(bytes)
+                    && self.separate(owner, bytes >= self.large_bytes())?);
             }
         }
         Ok(is_any_left)
     }
 
-    fn may_separate(&self, bytes: u64) -> bool {
+    fn large_bytes(&self) -> u64 {
+        EARLY_BYTES_PER_LARGE_BYTE * self.shared.trees.tuning.memtable_bytes
+    }
+
+    pub(super) fn is_large(&self, bytes: u64) -> bool {
+        match self.shared.trees.routes().own.len() {
+            ..EARLY_TREES_MAX => bytes >= self.shared.trees.tuning.memtable_bytes,
+            EARLY_TREES_MAX..TREES_MAX => bytes >= self.large_bytes(),
+            _ => false,
+        }
+    }
+
+    pub(super) fn may_separate(&self, bytes: u64) -> bool {
         let has_room = |it: crate::Room| it.spare_bytes - crate::Room::AMPLE_BYTES > bytes as i64;
         self.has_files.load(Relaxed)
             && self.known_damage().is_none()
@@ -147,15 +151,14 @@ impl DurableStore {
 
     /// Returns false if it was given up. Files that are `final` are compressed as the last level's are.
     pub(super) fn separate(&self, owner: Owner, are_final: bool) -> Result<bool> {
-        let (family, boundary) =
-            (self.shared.families.add(owner, None)?, owner.keys().start.into());
+        let (tree, boundary) = (self.shared.trees.add(owner, None)?, owner.keys().start.into());
         let (began, mut writer) = (Instant::now(), self.writer.lock());
-        if self.shared.families.routes().own.contains_key(&owner) {
+        if self.shared.trees.routes().own.contains_key(&owner) {
             return Ok(true);
         }
-        let copy = family.family().clone();
+        let copy = tree.tree().clone();
         writer.separation =
-            Some(Separation { owner, family, boundary, missed: None, missed_bytes: 0 });
+            Some(Separation { owner, tree, boundary, missed: None, missed_bytes: 0 });
         drop(writer);
         self.review_compactions_of(&copy);
         let outcome = loop {
@@ -179,8 +182,8 @@ impl DurableStore {
     }
 
     /// `None` if more is to come, and otherwise whether the owner has been separated.
-    fn copy_slice(&self, owner: Owner, copy: &Family, are_final: bool) -> Result<Option<bool>> {
-        let (families, last_end) = (&self.shared.families, owner.keys().end);
+    fn copy_slice(&self, owner: Owner, copy: &Tree, are_final: bool) -> Result<Option<bool>> {
+        let (trees, last_end) = (&self.shared.trees, owner.keys().end);
         let mut writer = self.writer.lock();
         let Some(separation) = &mut writer.separation else { return Ok(Some(false)) };
         separation.missed = Some(VecDeque::new());
@@ -191,7 +194,7 @@ impl DurableStore {
         drop(writer);
 
         let draft = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(self.db().path())?;
-        let tuning = &families.tuning;
+        let tuning = &trees.tuning;
         let mut file = SstFileWriter::create(if are_final { &tuning.own } else { &tuning.default });
         file.open(draft.path())?;
         rows.seek(&start);
@@ -210,7 +213,7 @@ impl DurableStore {
             let mut options = IngestExternalFileOptions::default();
             options.set_move_files(true);
             options.set_snapshot_consistency(false);
-            families.stall(|| {
+            trees.stall(|| {
                 self.db().ingest_external_file_cf_opts(copy, &options, vec![draft.path()])
             })?;
         }
@@ -219,13 +222,14 @@ impl DurableStore {
         };
         self.slice_ended.notify_all();
         let Some(done) = writer.separation.take_if(|_| end == last_end) else { return Ok(None) };
-        self.give_route(&mut writer, owner, done.family).map(|()| Some(true))
+        self.give_route(&mut writer, (owner, done.tree.into_tree()), self.new_batch())
+            .map(|()| Some(true))
     }
 
     /// SEPARATE-2. Unless it has been given up, the boundary is then at the end of `keys`.
     fn replay_missed(
         &self,
-        copy: &Family,
+        copy: &Tree,
         keys: Range<&[u8]>,
     ) -> Result<Option<MutexGuard<'_, Writer>>> {
         let (mut writer, mut left_bytes) = (self.writer.lock(), usize::MAX);

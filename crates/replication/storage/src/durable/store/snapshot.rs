@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rocksdb::{DBRawIterator, ReadOptions, ReadTier};
 use smallvec::SmallVec;
 
-use super::families::{Family, Routes};
+use super::trees::{Routes, Tree};
 use super::{STAMP_KEY, Shared};
 use crate::durable::absent::Endings;
 use crate::durable::gaps::successor;
@@ -76,7 +76,7 @@ impl DurableSnapshot {
     pub fn take(shared: Arc<Shared>) -> DurableSnapshot {
         DurableSnapshot::new(shared, |shared| {
             let holds = shared.rows.finished();
-            let (routes, snapshot) = shared.families.snapshot();
+            let (routes, snapshot) = shared.trees.snapshot();
             View { gets: Default::default(), holds, snapshot, routes }
         })
     }
@@ -88,8 +88,8 @@ impl DurableSnapshot {
         options.set_max_skippable_internal_keys(STEM_ROWS_MAX);
         let (routes, owner) = (&self.borrow_dependent().routes, Owner::of(stem));
         // A stem that is shorter than an owner's name has keys of several.
-        let family = (owner.is_some() || routes.own.is_empty()).then(|| routes.of(owner))?;
-        let mut rows = self.borrow_owner().families.db.raw_iterator_cf_opt(family, options);
+        let tree = (owner.is_some() || routes.own.is_empty()).then(|| routes.of(owner))?;
+        let mut rows = self.borrow_owner().trees.db.raw_iterator_cf_opt(tree, options);
         let mut endings = Endings::default();
         rows.seek(stem);
         for _ in 0..STEM_ROWS_MAX {
@@ -114,8 +114,8 @@ impl Snapshot for DurableSnapshot {
         }
         let began = (reach != Reach::Memory).then(Instant::now);
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-        let family = view.routes.of(Owner::of(key));
-        let value = shared.check(shared.families.db.get_pinned_cf_opt(family, key, options))?;
+        let tree = view.routes.of(Owner::of(key));
+        let value = shared.check(shared.trees.db.get_pinned_cf_opt(tree, key, options))?;
         let Some(value) = value else {
             let reach = if shared.reads_quickly() { Reach::DiskInPassing } else { reach };
             shared.rows.absent.note_miss(key, view.holds, |stem| self.endings(stem, reach));
@@ -154,7 +154,7 @@ impl Snapshot for DurableSnapshot {
         let mut scan = Scan {
             shared,
             view,
-            family: &view.routes.default,
+            tree: &view.routes.default,
             order,
             reach,
             visit,
@@ -162,7 +162,7 @@ impl Snapshot for DurableSnapshot {
             is_admitted,
             admitted_bytes: 0,
         };
-        let outcome = scan.by_families(keys.start..keys.end.min(STAMP_KEY));
+        let outcome = scan.by_trees(keys.start..keys.end.min(STAMP_KEY));
         if scan.admitted_bytes > 0 {
             shared.admission.lock().bytes += scan.admitted_bytes;
         }
@@ -175,7 +175,7 @@ type Key = SmallVec<[u8; 64]>;
 struct Scan<'a, 'v> {
     shared: &'a Shared,
     view: &'a View<'a>,
-    family: &'a Family,
+    tree: &'a Tree,
     order: Order,
     reach: Reach,
     visit: &'a mut Visit<'v>,
@@ -194,10 +194,10 @@ enum Crossing {
 }
 
 impl<'a> Scan<'a, '_> {
-    fn by_families(&mut self, keys: Range<&[u8]>) -> Result<ControlFlow<()>> {
+    fn by_trees(&mut self, keys: Range<&[u8]>) -> Result<ControlFlow<()>> {
         let (routes, owner) = (&self.view.routes, Owner::of_range(keys.clone()));
         if owner.is_some() || routes.own.is_empty() {
-            self.family = routes.of(owner);
+            self.tree = routes.of(owner);
             return self.between_gaps(keys);
         }
         let mut parts = routes.divide(keys);
@@ -205,7 +205,7 @@ impl<'a> Scan<'a, '_> {
             parts.reverse();
         }
         for (owner, keys) in parts {
-            self.family = routes.of(owner);
+            self.tree = routes.of(owner);
             if self.between_gaps(&keys.start..&keys.end)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
@@ -247,7 +247,7 @@ impl<'a> Scan<'a, '_> {
         options.set_iterate_range(keys.clone());
         options.fill_cache(self.is_free || self.is_admitted);
         dead_rows_max.inspect(|&rows| options.set_max_skippable_internal_keys(rows));
-        let mut rows = self.shared.families.db.raw_iterator_cf_opt(self.family, options);
+        let mut rows = self.shared.trees.db.raw_iterator_cf_opt(self.tree, options);
         match self.order {
             Order::Ascending => rows.seek(keys.start),
             Order::Descending => rows.seek_to_last(),

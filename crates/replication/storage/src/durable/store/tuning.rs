@@ -58,17 +58,22 @@ pub(super) fn table_format() -> BlockBasedOptions {
     table
 }
 
+pub(super) fn compress_last_level(options: &mut Options) {
+    options.set_bottommost_compression_type(DBCompressionType::Zstd);
+    options.set_bottommost_compression_options(-14, ZSTD_LEVEL, 0, 0, true);
+}
+
 pub struct Tuning {
     /// Of the database too.
     pub default: Options,
-    /// Of a large owner's family.
+    /// Of a large owner's tree.
     pub own: Options,
     pub memtable_bytes: u64,
     memtables: WriteBufferManager,
 }
 
 impl Tuning {
-    /// `finish` adds what all families have alike.
+    /// `finish` adds what all trees have alike.
     pub fn new(
         options: &StorageOptions,
         blocks: &Cache,
@@ -83,8 +88,7 @@ impl Tuning {
         finish(&mut default);
 
         let mut own = default.clone();
-        own.set_bottommost_compression_type(DBCompressionType::Zstd);
-        own.set_bottommost_compression_options(-14, ZSTD_LEVEL, 0, 0, true);
+        compress_last_level(&mut own);
         // All writers wait while the files of an import are opened.
         own.set_target_file_size_base(memtable_bytes);
         // It may have a small part of each flush.
@@ -94,11 +98,11 @@ impl Tuning {
         Ok(Tuning { default, own, memtable_bytes, memtables })
     }
 
-    /// The families' memtables are flushed when together they hold about what one may. An empty one
+    /// The trees' memtables are flushed when together they hold about what one may. An empty one
     /// already has its filter and a block.
-    pub fn allow_for(&self, families: usize) {
+    pub fn allow_for(&self, trees: usize) {
         let bytes = self.memtable_bytes as usize;
-        self.memtables.set_buffer_size(bytes * 3 / 2 + families * (bytes / 60));
+        self.memtables.set_buffer_size(bytes * 3 / 2 + trees * (bytes / 60));
     }
 }
 
@@ -126,7 +130,7 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
         },
     );
 
-    tuning.set_atomic_flush(true); // FAMILY-1
+    tuning.set_atomic_flush(true); // TREE-1
     tuning.set_write_buffer_size(memtable_bytes as usize);
     tuning.set_max_write_buffer_number(MEMTABLES_MAX);
     tuning.set_memtable_whole_key_filtering(true);

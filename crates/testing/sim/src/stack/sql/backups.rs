@@ -6,6 +6,7 @@
 
 mod clocks;
 mod damage;
+mod files;
 mod former_lives;
 mod lists;
 mod moments;

@@ -92,6 +92,26 @@ impl Store for Thrifty<Arc<dyn Store>> {
         self.own.adopt(rows)
     }
 
+    fn gives_own_files(&self, bytes: u64) -> bool {
+        self.own.gives_own_files(bytes)
+    }
+
+    fn keep(&self, rows: rookery_storage::Staged, tag: u64) -> Result<()> {
+        self.own.keep(rows, tag)
+    }
+
+    fn kept_tag(&self, owner: rookery_storage::Owner) -> Option<u64> {
+        self.own.kept_tag(owner)
+    }
+
+    fn discard_kept(&self, owner: rookery_storage::Owner, tag: u64) -> Result<()> {
+        self.own.discard_kept(owner, tag)
+    }
+
+    fn adopt_kept(&self, owner: rookery_storage::Owner, puts: StoreBatch) -> Result<()> {
+        self.own.adopt_kept(owner, puts)
+    }
+
     fn room(&self) -> Option<rookery_storage::Room> {
         self.own.room()
     }

@@ -1,22 +1,24 @@
-//! A large owner has a column family of its own, and so its own files. All others share the default one.
+//! A large owner has a *tree* of its own: a column family, with its own files. All others share the default one.
 //!
-//! The families share RocksDB's sequence numbers, snapshots, cache, threads and budget of memtables.
+//! The trees share RocksDB's sequence numbers, snapshots, cache, threads and budget of memtables.
 //! See `journal/replicas-as-files.md`.
 //!
-//! FAMILY-1. All families are flushed together, always. So a crash keeps a prefix of whole batches (S1), and
-//!           one stamp and one cut of the log hold for all of them.
-//! FAMILY-2. A family counts only by its *route*, a row in the default family. So giving an owner other
-//!           files is one batch like any other, and a crash leaves the old rows or the new.
-//! FAMILY-3. A family is dropped only after a flush that has the batch which ended its route.
-//! FAMILY-4. Routes change in memory before their batch is written, and a snapshot is taken again if they changed
-//!           meanwhile. So no snapshot looks in a family that is not yet whole, or no longer.
+//! TREE-1. All trees are flushed together, always. So a crash keeps a prefix of whole batches (S1), and
+//!         one stamp and one cut of the log hold for all of them.
+//! TREE-2. A tree counts only by its *route*, a row in the default tree. So giving an owner other
+//!         files is one batch like any other, and a crash leaves the old rows or the new.
+//! TREE-3. A tree is dropped only after a flush that has the batch which ended its route.
+//! TREE-4. Routes change in memory before their batch is written, and a snapshot is taken again if they changed
+//!         meanwhile. So no snapshot looks in a tree that is not yet whole, or no longer.
+//! TREE-5. A file is imported with the bounds that it had. It holds its deleted ranges whole, and only those cut
+//!         them. Bounds that were worked out from its contents would overlap its neighbours', or hide later rows.
 //!
-//! The bindings cannot import files, so this uses the C interface.
+//! The bindings cannot import files, so this uses the C interface, and `file_bounds.cc`.
 
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
-use std::ffi::{CStr, CString, c_char};
+use std::ffi::{CStr, CString, c_char, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -36,7 +38,7 @@ use super::tuning::Tuning;
 use crate::durable::damaged;
 use crate::{Error, FileId, Owner, Result, StoreFile};
 
-pub struct Family {
+pub struct Tree {
     handle: Handle,
     name: String,
     /// It comes last, to outlive the handle.
@@ -62,13 +64,61 @@ impl Drop for Handle {
     }
 }
 
-impl AsColumnFamilyRef for Family {
+impl AsColumnFamilyRef for Tree {
     fn inner(&self) -> *mut ffi::rocksdb_column_family_handle_t {
         match &self.handle {
             Handle::Opened(handle) => handle.inner(),
             Handle::Made(handle) => *handle,
         }
     }
+}
+
+#[repr(C)]
+struct Text(*const u8, usize);
+
+impl Text {
+    fn of(bytes: &[u8]) -> Text {
+        Text(bytes.as_ptr(), bytes.len())
+    }
+}
+
+#[repr(C)]
+struct FilePlace {
+    name: Text,
+    smallest: Text,
+    largest: Text,
+    bytes: u64,
+    epoch: u64,
+    first_sequence: u64,
+    last_sequence: u64,
+    level: i32,
+}
+
+unsafe extern "C" {
+    fn rookery_visit_files(
+        tree: *const ffi::rocksdb_column_family_metadata_t,
+        state: *mut c_void,
+        visit: unsafe extern "C" fn(*mut c_void, *const FilePlace),
+    );
+    fn rookery_place_file(file: *mut ffi::rocksdb_livefile_t, place: *const FilePlace);
+}
+
+type NamedFiles = Vec<(String, StoreFile)>;
+
+unsafe extern "C" fn add_file(files: *mut c_void, place: *const FilePlace) {
+    // SAFETY: `files` is the list that was passed in, and `place` and its texts last for this call.
+    let (files, it) = unsafe { (&mut *files.cast::<NamedFiles>(), &*place) };
+    // SAFETY: likewise.
+    let copy = |text: &Text| unsafe { std::slice::from_raw_parts(text.0, text.1).to_vec() };
+    let file = StoreFile {
+        id: FileId(0),
+        bytes: it.bytes,
+        level: it.level as u8,
+        sequences: (it.first_sequence, it.last_sequence),
+        epoch: it.epoch,
+        bounds: (copy(&it.smallest), copy(&it.largest)), // TREE-5
+    };
+    files.push((String::from_utf8_lossy(&copy(&it.name)).into(), file));
 }
 
 /// Makes a call that reports its failure in its last argument.
@@ -95,23 +145,23 @@ pub fn file_name(file: FileId) -> String {
     format!("{:032x}.sst", file.0)
 }
 
-impl Family {
-    fn opened(db: &Arc<DB>, name: &str) -> Option<Arc<Family>> {
+impl Tree {
+    fn opened(db: &Arc<DB>, name: &str) -> Option<Arc<Tree>> {
         type Bound<'a> = Arc<BoundColumnFamily<'a>>;
-        // SAFETY: the family keeps the database that the handle borrows.
+        // SAFETY: the tree keeps the database that the handle borrows.
         let handle =
             unsafe { std::mem::transmute::<Bound<'_>, Bound<'static>>(db.cf_handle(name)?) };
-        Some(Arc::new(Family { handle: Handle::Opened(handle), name: name.into(), db: db.clone() }))
+        Some(Arc::new(Tree { handle: Handle::Opened(handle), name: name.into(), db: db.clone() }))
     }
 
-    fn create(db: &Arc<DB>, name: String, options: &Options) -> Result<Family> {
+    fn create(db: &Arc<DB>, name: String, options: &Options) -> Result<Tree> {
         let c_name = c_string(&*name);
         // SAFETY: all arguments outlive the call.
         let handle = checked(|failure| unsafe {
             let (db, options) = (db.as_raw_ptr(), options.as_raw_ptr());
             ffi::rocksdb_create_column_family(db, options, c_name.as_ptr(), failure)
         })?;
-        Ok(Family { handle: Handle::Made(handle), name, db: db.clone() })
+        Ok(Tree { handle: Handle::Made(handle), name, db: db.clone() })
     }
 
     /// Moves the files out of `folder`, each to its level.
@@ -121,19 +171,25 @@ impl Family {
         options: &Options,
         folder: &Path,
         files: &[StoreFile],
-    ) -> Result<Family> {
+    ) -> Result<Tree> {
         let (c_name, folder) = (c_string(&*name), c_string(folder.as_os_str().as_bytes()));
         // SAFETY: the setters copy their strings, the list takes each file over, and the description takes the list.
         let handle = checked(|failure| unsafe {
             let list = ffi::rocksdb_livefiles_create();
             for file in files {
-                let it = ffi::rocksdb_livefile_create();
-                ffi::rocksdb_livefile_set_name(it, c_string(file_name(file.id)).as_ptr());
+                let (it, name) = (ffi::rocksdb_livefile_create(), file_name(file.id));
+                let place = FilePlace {
+                    name: Text::of(name.as_bytes()),
+                    smallest: Text::of(&file.bounds.0),
+                    largest: Text::of(&file.bounds.1),
+                    bytes: file.bytes,
+                    epoch: file.epoch,
+                    first_sequence: file.sequences.0,
+                    last_sequence: file.sequences.1,
+                    level: file.level.into(),
+                };
+                rookery_place_file(it, &raw const place);
                 ffi::rocksdb_livefile_set_directory(it, folder.as_ptr());
-                ffi::rocksdb_livefile_set_level(it, file.level.into());
-                ffi::rocksdb_livefile_set_size(it, file.bytes as usize);
-                ffi::rocksdb_livefile_set_smallest_seqno(it, file.sequences.0);
-                ffi::rocksdb_livefile_set_largest_seqno(it, file.sequences.1);
                 ffi::rocksdb_livefiles_add(list, it);
             }
             let description = ffi::rocksdb_export_import_files_metadata_create();
@@ -155,40 +211,26 @@ impl Family {
             ffi::rocksdb_export_import_files_metadata_destroy(description);
             handle
         })?;
-        Ok(Family { handle: Handle::Made(handle), name, db: db.clone() })
+        Ok(Tree { handle: Handle::Made(handle), name, db: db.clone() })
     }
 
-    /// Reads every block of every family of its database.
+    /// Reads every block of every tree of its database.
     pub fn verify_database(&self) -> Result<()> {
         // SAFETY: the database is open.
         checked(|failure| unsafe { ffi::rocksdb_verify_checksum(self.db.as_raw_ptr(), failure) })
     }
 
     /// With their names in the store, and as yet without ids.
-    pub fn files(&self) -> Vec<(String, StoreFile)> {
-        // SAFETY: the strings are copied before the list that has them is destroyed.
+    pub fn files(&self) -> NamedFiles {
+        let mut files = NamedFiles::new();
+        // SAFETY: both are open, and the description is destroyed once it has been copied.
         unsafe {
-            let list = ffi::rocksdb_livefiles(self.db.as_raw_ptr());
-            let text = |it| CStr::from_ptr(it).to_string_lossy();
-            let is_own =
-                |&at: &i32| text(ffi::rocksdb_livefiles_column_family_name(list, at)) == self.name;
-            let describe = |at| {
-                let file = StoreFile {
-                    id: FileId(0),
-                    bytes: ffi::rocksdb_livefiles_size(list, at) as u64,
-                    level: ffi::rocksdb_livefiles_level(list, at) as u8,
-                    sequences: (
-                        ffi::rocksdb_livefiles_smallest_seqno(list, at),
-                        ffi::rocksdb_livefiles_largest_seqno(list, at),
-                    ),
-                };
-                (text(ffi::rocksdb_livefiles_name(list, at)).trim_start_matches('/').into(), file)
-            };
-            let files =
-                (0..ffi::rocksdb_livefiles_count(list)).filter(is_own).map(describe).collect();
-            ffi::rocksdb_livefiles_destroy(list);
-            files
+            let tree =
+                ffi::rocksdb_get_column_family_metadata_cf(self.db.as_raw_ptr(), self.inner());
+            rookery_visit_files(tree, (&raw mut files).cast(), add_file);
+            ffi::rocksdb_column_family_metadata_destroy(tree);
         }
+        files
     }
 
     /// It can still be read. Its files go with the last handle.
@@ -221,11 +263,13 @@ impl Family {
     }
 }
 
-/// Which family has which keys.
+/// Which tree has which keys.
 #[derive(Clone)]
 pub struct Routes {
-    pub default: Arc<Family>,
-    pub own: BTreeMap<Owner, Arc<Family>>,
+    pub default: Arc<Tree>,
+    pub own: BTreeMap<Owner, Arc<Tree>>,
+    /// See [`crate::Store::keep`]. Such a route has the tag after its key.
+    pub kept: BTreeMap<Owner, (u64, Arc<Tree>)>,
 }
 
 fn route_key(owner: Owner) -> Vec<u8> {
@@ -233,15 +277,15 @@ fn route_key(owner: Owner) -> Vec<u8> {
 }
 
 impl Routes {
-    pub fn of(&self, owner: Option<Owner>) -> &Family {
+    pub fn of(&self, owner: Option<Owner>) -> &Tree {
         owner.and_then(|it| self.own.get(&it)).unwrap_or(&self.default)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Family> {
+    pub fn all(&self) -> impl Iterator<Item = &Tree> {
         [&self.default].into_iter().chain(self.own.values()).map(|it| &**it)
     }
 
-    /// The parts of `keys` in ascending order, each with its owner if that has its own family.
+    /// The parts of `keys` in ascending order, each with its owner if that has its own tree.
     pub fn divide(&self, keys: Range<&[u8]>) -> Vec<(Option<Owner>, Range<Vec<u8>>)> {
         let (mut parts, mut rest) = (Vec::new(), keys.start.to_vec());
         for &owner in self.own.keys() {
@@ -257,63 +301,79 @@ impl Routes {
         parts
     }
 
-    /// FAMILY-2. Returns the family that the owner had, which is to be retired once `batch` is written.
+    /// TREE-2. Returns the tree that the owner had, which is to be retired once `batch` is written.
     pub fn set(
         &mut self,
         owner: Owner,
-        family: Option<Arc<Family>>,
+        tree: Option<Arc<Tree>>,
         batch: &mut WriteBatch,
-    ) -> Option<Arc<Family>> {
-        let Some(family) = family else {
+    ) -> Option<Arc<Tree>> {
+        let Some(tree) = tree else {
             batch.delete(route_key(owner));
             return self.own.remove(&owner);
         };
-        batch.put(route_key(owner), &family.name);
-        self.own.insert(owner, family)
+        batch.put(route_key(owner), &tree.name);
+        self.own.insert(owner, tree)
+    }
+
+    /// The same, of the one that is kept.
+    pub fn set_kept(
+        &mut self,
+        owner: Owner,
+        kept: Option<(u64, Arc<Tree>)>,
+        batch: &mut WriteBatch,
+    ) -> Option<Arc<Tree>> {
+        let key = |tag: u64| [&route_key(owner)[..], &tag.to_be_bytes()].concat();
+        let former = self.kept.remove(&owner).inspect(|(tag, _)| batch.delete(key(*tag)));
+        if let Some((tag, tree)) = kept {
+            batch.put(key(tag), &tree.name);
+            self.kept.insert(owner, (tag, tree));
+        }
+        former.map(|(_, tree)| tree)
     }
 }
 
-pub struct Families {
+pub struct Trees {
     routes: RwLock<Arc<Routes>>,
-    /// They wait for a flush (FAMILY-3).
-    retired: Mutex<Vec<Arc<Family>>>,
+    /// They wait for a flush (TREE-3).
+    retired: Mutex<Vec<Arc<Tree>>>,
     /// Routed or not.
     count: AtomicUsize,
     last_number: AtomicU64,
-    /// How many threads may be holding RocksDB's writers up, to change its files or families.
+    /// How many threads may be holding RocksDB's writers up, to change its files or trees.
     stalling: AtomicUsize,
     pub tuning: Tuning,
     pub db: Arc<DB>,
 }
 
-/// A family that has no route yet. It is retired if it is dropped. Until then it is not compacted.
+/// A tree that has no route yet. It is retired if it is dropped. Until then it is not compacted.
 pub struct Unrouted {
-    family: Option<Arc<Family>>,
-    families: Arc<Families>,
+    tree: Option<Arc<Tree>>,
+    trees: Arc<Trees>,
 }
 
 impl Unrouted {
-    pub fn family(&self) -> &Arc<Family> {
-        self.family.as_ref().expect("only giving it a route takes it")
+    pub fn tree(&self) -> &Arc<Tree> {
+        self.tree.as_ref().expect("only giving it a route takes it")
     }
 
-    pub fn into_family(mut self) -> Arc<Family> {
-        self.family.take().expect("only giving it a route takes it")
+    pub fn into_tree(mut self) -> Arc<Tree> {
+        self.tree.take().expect("only giving it a route takes it")
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.families.db.get_cf(&**self.family(), key)?)
+        Ok(self.trees.db.get_cf(&**self.tree(), key)?)
     }
 }
 
 impl Drop for Unrouted {
     fn drop(&mut self) {
-        self.families.retire(self.family.take());
+        self.trees.retire(self.tree.take());
     }
 }
 
-impl Families {
-    pub fn open(directory: &Path, tuning: Tuning) -> Result<Arc<Families>> {
+impl Trees {
+    pub fn open(directory: &Path, tuning: Tuning) -> Result<Arc<Trees>> {
         let names = match directory.join("CURRENT").try_exists()? {
             true => DB::list_cf(&Options::default(), directory)?,
             false => vec![DEFAULT_COLUMN_FAMILY_NAME.into()],
@@ -326,28 +386,31 @@ impl Families {
         tuning.allow_for(names.len());
         let db = DB::open_cf_descriptors(&tuning.default, directory, names.iter().map(describe))?;
         let db = Arc::new(db);
-        let open = |name: &String| Some((name.clone(), Family::opened(&db, name)?));
+        let open = |name: &String| Some((name.clone(), Tree::opened(&db, name)?));
         let mut unrouted = BTreeMap::from_iter(names.iter().filter_map(open));
         let Some(default) = unrouted.remove(DEFAULT_COLUMN_FAMILY_NAME) else {
-            return damaged("in the store: its default family is missing");
+            return damaged("in the store: its default tree is missing");
         };
-        let mut routes = Routes { default, own: BTreeMap::new() };
+        let mut routes = Routes { default, own: BTreeMap::new(), kept: BTreeMap::new() };
         let mut rows = db.raw_iterator();
         rows.seek(route_key(Owner(0)));
         while let Some((key, name)) = rows.item() {
             let name = String::from_utf8_lossy(name);
-            let (Some(owner), Some(family)) =
+            let (Some(owner), Some(tree)) =
                 (Owner::of(&key[STAMP_KEY.len()..]), unrouted.remove(&*name))
             else {
-                return damaged(format!("in the store: the family {name} is missing"));
+                return damaged(format!("in the store: the tree {name} is missing"));
             };
-            routes.own.insert(owner, family);
+            match key[route_key(owner).len()..].try_into().map(u64::from_be_bytes) {
+                Ok(tag) => drop(routes.kept.insert(owner, (tag, tree))),
+                Err(_) => drop(routes.own.insert(owner, tree)),
+            }
             rows.next();
         }
         rows.status()?;
         drop(rows);
         let numbers = names.iter().filter_map(|name| name.split_once('-')?.1.parse::<u64>().ok());
-        Ok(Arc::new(Families {
+        Ok(Arc::new(Trees {
             routes: RwLock::new(Arc::new(routes)),
             retired: Mutex::new(unrouted.into_values().collect()),
             count: names.len().into(),
@@ -362,7 +425,7 @@ impl Families {
         self.routes.read().clone()
     }
 
-    /// FAMILY-4.
+    /// TREE-4.
     pub fn snapshot(&self) -> (Arc<Routes>, rocksdb::Snapshot<'_>) {
         loop {
             let (routes, snapshot) = (self.routes(), self.db.snapshot());
@@ -377,8 +440,8 @@ impl Families {
         *self.routes.write() = routes;
     }
 
-    pub fn retire(&self, families: impl IntoIterator<Item = Arc<Family>>) {
-        self.retired.lock().extend(families);
+    pub fn retire(&self, trees: impl IntoIterator<Item = Arc<Tree>>) {
+        self.retired.lock().extend(trees);
     }
 
     pub fn has_retired(&self) -> bool {
@@ -394,12 +457,12 @@ impl Families {
         let name = format!("{:x}-{}", owner.0, self.last_number.fetch_add(1, Relaxed) + 1);
         let mut options = self.tuning.own.clone();
         options.set_disable_auto_compactions(true);
-        let family = self.stall(|| match files {
-            None => Family::create(&self.db, name, &options),
-            Some((folder, files)) => Family::import(&self.db, name, &options, folder, files),
+        let tree = self.stall(|| match files {
+            None => Tree::create(&self.db, name, &options),
+            Some((folder, files)) => Tree::import(&self.db, name, &options, folder, files),
         })?;
         self.tuning.allow_for(self.count.fetch_add(1, Relaxed) + 1);
-        Ok(Unrouted { family: Some(Arc::new(family)), families: self.clone() })
+        Ok(Unrouted { tree: Some(Arc::new(tree)), trees: self.clone() })
     }
 
     /// For work during some of which RocksDB takes no write, not even to refuse it.
@@ -414,13 +477,13 @@ impl Families {
         self.stalling.load(Relaxed) > 0
     }
 
-    /// FAMILY-1 and FAMILY-3.
+    /// TREE-1 and TREE-3.
     pub fn flush(&self) -> Result<()> {
         let retired = std::mem::take(&mut *self.retired.lock());
         // No list means all, even one that is added meanwhile.
-        self.db.flush_cfs_opt(&[] as &[&Family], &FlushOptions::default())?;
-        for family in retired {
-            self.stall(|| family.drop_from_database())?;
+        self.db.flush_cfs_opt(&[] as &[&Tree], &FlushOptions::default())?;
+        for tree in retired {
+            self.stall(|| tree.drop_from_database())?;
             self.tuning.allow_for(self.count.fetch_sub(1, Relaxed) - 1);
         }
         Ok(())

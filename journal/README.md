@@ -56,6 +56,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cutting: what is tried, and how the winner is chosen](cutting.md)
 - [Rows with surrogate ids: fresh keys, and children under their parents](surrogate-ids.md)
 - [Headers that move](headers-that-move.md)
+- [SKIP LOCKED without waits](skip-locked-without-waits.md)
 - [Asking one partition about a floating key](key-maps.md)
 - [Cutting ordinary schemas, and checking the split](cutting-ordinary-schemas.md)
 - [What binds a split tenant](what-binds-a-split.md)

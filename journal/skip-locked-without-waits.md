@@ -1,0 +1,19 @@
+# SKIP LOCKED without waits
+
+**Problem.** A search for free rows was validated by reading its range again, and inserts waited for it, so that it would seldom fail. Across partitions that wait lasts several round trips, and every producer paid it.
+The range was also read again around each later statement, so a batch took time by the square of its size: 17 s for a cursor over 40,000 rows.
+
+**Decision.**
+
+- A transaction *watches* the locks that others free (`transaction/src/locks/freed.rs`). If nobody has written the table, there is nothing to read again. The cursor takes 0.8 s.
+- If others have, but it has touched nothing of theirs, it comes before them in the serial order, and their rows count as locked. That is allowed only for a batch with a `LIMIT` that has taken a row.
+  An empty search says that no such row exists, and keeps the old rule.
+- A statement whose searches keep failing becomes *wary*, and inserts wait for it as before.
+- One round asks all partitions for their free rows, with who holds the others.
+- A worker that has lost a race has its next rows reserved by an arbiter. That is only a hint: a row is skipped once its own partition has seen it claimed.
+
+**Cost.** A read-only transaction may see a producer's row, and not yet the commit of a worker that passed over that row. PostgreSQL allows the same. Rarely, a reservation leaves a worker with one lock more than it asked for.
+
+**Wrong guess.** That the watch should begin as early as possible. Begun before the search had waited for earlier commits, it saw those as rivals, and most workers fell back to waiting. It begins with the first offer.
+
+**Left.** The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.

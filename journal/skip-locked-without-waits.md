@@ -10,10 +10,11 @@ The range was also read again around each later statement, so a batch took time 
   An empty search says that no such row exists, and keeps the old rule.
 - A statement whose searches keep failing becomes *wary*, and inserts wait for it as before.
 - One round asks all partitions for their free rows, with who holds the others.
-- A worker that has lost a race has its next rows reserved by an arbiter. That is only a hint: a row is skipped once its own partition has seen it claimed.
+- The claimed rows stay at the anchor until they are written, since nobody else can change them. Marking 30 as done took 80 round trips, and takes 7.
 
-**Cost.** A read-only transaction may see a producer's row, and not yet the commit of a worker that passed over that row. PostgreSQL allows the same. Rarely, a reservation leaves a worker with one lock more than it asked for.
+**Cost.** A read-only transaction may see a producer's row, and not yet the commit of a worker that passed over that row. PostgreSQL allows the same.
 
 **Wrong guess.** That the watch should begin as early as possible. Begun before the search had waited for earlier commits, it saw those as rivals, and most workers fell back to waiting. It begins with the first offer.
 
-**Left.** The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.
+**Left.** Workers that search at the same time go for the same rows, and one wins each round. With hundreds of them a queue that is spread out collapses.
+An arbiter could reserve rows for the losers. The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.

@@ -21,3 +21,6 @@ this does most for small clusters. Split transactions do not use it, since they 
 
 **Measured.** pgbench select-only, 64 clients, three nodes on 8 cores of a busy machine: from 40,000 to
 47,000 tps at 117 to 141 µs of CPU each, to 82,000 at 73 µs in one run, and 80,000 to 89,000 with 128 clients.
+
+**Sequences.** The anchor of a split transaction draws at the home, which must show that it leads. An anchor with no replica of the home asks one of the home's followers for its word while it draws,
+so a draw takes one round trip from everywhere. If the word does not fit, the home confirms as before, and values from another term are skipped.

@@ -19,17 +19,17 @@ use futures::future::{Either, OptionFuture, select};
 use rookery_budget::uncharged;
 use rookery_kv::{self as kv, SequenceId, SequenceRule};
 use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
 use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
-use rookery_runtime::NodeId;
 use rookery_transaction::Drawn;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 
 use crate::Coordinator;
-use crate::route::key_map::MapGeneration;
 use crate::repartition::replicas::NodeCall;
+use crate::route::key_map::MapGeneration;
 use crate::two_phase::participant::Request;
 use crate::two_phase::site::CoordinatorState;
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_kv::{self as kv, Access, IndexId, KeyRange, Scan, Sees, Transaction};
+use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, Scan, Sees, Transaction};
 use rookery_layout::{Owners, PartitionId};
 use rookery_transaction::LocalTransaction;
 use rustc_hash::FxHashMap;
@@ -19,6 +19,7 @@ use crate::two_phase::op::{Answer, Lookup, Op};
 
 /// Past this, all that was seen is forgotten before more is read.
 const SEEN_BYTES_MAX: usize = 8 << 20;
+const KEPT_BYTES_MAX: usize = 1 << 20;
 const SEEN_OVERHEAD_BYTES: usize = 128;
 /// A partition stops looking once it has this much to send.
 pub(crate) const ANSWER_BYTES_MAX: usize = 1 << 20;
@@ -34,6 +35,17 @@ pub(crate) struct Prefetch {
     scans: FxHashMap<IndexId, FxHashMap<Vec<u8>, Merge>>,
     /// Those that see the statement's own writes are each of the keys with one prefix. These are its lengths.
     prefix_lengths: Vec<(IndexId, usize)>,
+    bytes: usize,
+    kept: Kept,
+}
+
+/// Rows that SKIP LOCKED has claimed at other partitions, for the later statements of its worker.
+///
+/// KEPT-1. All of such a row is locked against writers, and the transaction has never written it. So every read
+///         of it, whatever that sees, finds the same.
+#[derive(Default)]
+struct Kept {
+    rows: FxHashMap<IndexId, FxHashMap<Vec<u8>, (Access, Found)>>,
     bytes: usize,
 }
 
@@ -61,6 +73,10 @@ pub(crate) enum Sighting {
 
 impl Prefetch {
     pub fn get(&self, lookup: &Lookup) -> Option<&Found> {
+        let kept = self.kept.rows.get(&lookup.index).and_then(|it| it.get(&lookup.key[..]));
+        if let Some((_, found)) = kept.filter(|it| it.0.covers(lookup.access)) {
+            return Some(found);
+        }
         let Seen { access, sees, found } = self.seen.get(&lookup.index)?.get(&lookup.key[..])?;
         (access.covers(lookup.access) && *sees == lookup.sees).then_some(found)
     }
@@ -69,6 +85,26 @@ impl Prefetch {
         let Lookup { index, key, access, sees } = lookup;
         self.bytes += SEEN_OVERHEAD_BYTES + key.len() + found.as_ref().map_or(0, |it| it.1.len());
         self.seen.entry(index).or_default().insert(key.into_vec(), Seen { access, sees, found });
+    }
+
+    /// For a transaction that has written nothing yet.
+    pub fn keep(&mut self, claim: &Lookup, at: PartitionId, row: &[u8]) {
+        let bytes = self.kept.bytes + SEEN_OVERHEAD_BYTES + claim.key.len() + row.len();
+        if bytes <= KEPT_BYTES_MAX && claim.access.reads().covers(ColumnSet::UNMARKED) {
+            self.kept.bytes = bytes;
+            let rows = self.kept.rows.entry(claim.index).or_default();
+            rows.insert(claim.key.to_vec(), (claim.access, Some((at, row.to_vec()))));
+        }
+    }
+
+    /// For when locks are given back, or rows go without being named.
+    pub fn keep_nothing(&mut self) {
+        self.kept = Kept::default();
+    }
+
+    /// Leaves only what outlasts a statement.
+    pub fn clear(&mut self) {
+        *self = Prefetch { kept: std::mem::take(&mut self.kept), ..Prefetch::default() };
     }
 
     pub fn scan_of(&self, index: IndexId, range: &KeyRange) -> Option<&Merge> {
@@ -94,6 +130,7 @@ impl Prefetch {
     /// Must precede every write.
     pub fn forget(&mut self, index: IndexId, key: &[u8]) {
         self.seen.get_mut(&index).map(|keys| keys.remove(key));
+        self.kept.rows.get_mut(&index).map(|keys| keys.remove(key));
         for &(_, length) in self.prefix_lengths.iter().filter(|it| it.0 == index) {
             if let Some((scans, prefix)) = self.scans.get_mut(&index).zip(key.get(..length)) {
                 scans.remove(prefix);
@@ -103,7 +140,7 @@ impl Prefetch {
 
     pub fn make_room(&mut self) {
         if self.bytes >= SEEN_BYTES_MAX {
-            *self = Prefetch::default();
+            self.clear();
         }
     }
 }

@@ -507,6 +507,14 @@ impl Router {
         self.insert(branches, index, key, row).await.map(|()| true)
     }
 
+    /// An entry that lies with its row need not be looked for, if that row's key says where it is.
+    fn owner_of_entry(&self, index: IndexId, entry: &[u8]) -> Option<PartitionId> {
+        let Placement::WithRow { table } = *self.layout.scheme.placement(index) else {
+            return None;
+        };
+        self.layout.scheme.owner_of_key(table, cells::first(entry))
+    }
+
     pub async fn delete(
         &mut self,
         branches: &mut Branches,
@@ -514,7 +522,10 @@ impl Router {
         key: &[u8],
         old: &[u8],
     ) -> kv::Result<()> {
-        let holders = self.holders(branches, index, key).await?;
+        let holders = match self.owner_of_entry(index, old) {
+            Some(owner) => self.route_key(&[owner], index, key).map(|()| [owner][..].into())?,
+            None => self.holders(branches, index, key).await?,
+        };
         self.forget(index, key);
         if let Some(&holder) = holders.first().filter(|_| self.is_parent(index)) {
             self.parents.note((index, key), holder);

@@ -351,7 +351,8 @@ impl SplitTransaction {
 
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
-        (self.router.prefetch, self.router.claims, self.spares) = Default::default();
+        self.router.prefetch.clear();
+        (self.router.claims, self.spares) = Default::default();
         self.unsent.push_back(Unsent::Mark(mark));
     }
 
@@ -938,6 +939,7 @@ impl Transaction for SplitTransaction {
     fn discard(&mut self, index: IndexId) {
         self.wrote = true;
         self.router.made.writes += 1;
+        self.router.prefetch.keep_nothing();
         self.growth.free(index, self.site.size(index).bytes);
         self.unsent.push_back(Unsent::Discard(index));
     }
@@ -952,6 +954,7 @@ impl Transaction for SplitTransaction {
     fn rollback_to(&mut self, savepoint: Savepoint) {
         let Router { whereabouts, parents, vouchers, fresh, .. } = &mut self.router;
         (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
+        self.router.prefetch.keep_nothing();
         self.savepoints = savepoint.0;
         self.growth.restore(savepoint);
         self.abandon_writes();

@@ -174,3 +174,30 @@ fn a_batch_that_must_come_after_a_producer_does_not_miss_its_job() {
         });
     }
 }
+
+#[test]
+fn a_worker_does_not_ask_again_for_the_rows_that_it_has_claimed() {
+    play(0, |it| async move {
+        let (worker, other) = (it.float(SCRIPT).await, it.connect().await);
+        ask(&worker, &format!("BEGIN; {}", take(40))).await.unwrap();
+        let before = it.requests(&["rows", "location"]);
+        let read = "SELECT sum(bank) FROM t WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)";
+        assert_eq!(number(&worker, read).await, 36);
+        let requests = it.requests(&["rows", "location"]) - before;
+        assert!(requests <= 2 * PARTITIONS as u64, "{requests} requests");
+        // It sees what it has written, and what it has undone.
+        ask(&worker, "SAVEPOINT s; DELETE FROM t WHERE id IN (1, 2, 3, 4)").await.unwrap();
+        assert_eq!(number(&worker, read).await, 26);
+        ask(&worker, "ROLLBACK TO s; UPDATE t SET bank = -bank WHERE id IN (5, 6, 7, 8)")
+            .await
+            .unwrap();
+        assert_eq!(number(&worker, read).await, -16);
+        ask(&worker, "ROLLBACK").await.unwrap();
+        // A claim that was given back has to be made again.
+        ask(&worker, &format!("BEGIN; SAVEPOINT s; {}; ROLLBACK TO s", take(8))).await.unwrap();
+        ask(&worker, "SELECT FROM t WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8) FOR UPDATE")
+            .await
+            .unwrap();
+        assert_eq!(ask(&other, &take(2)).await, ids(9..=10));
+    });
+}

@@ -15,7 +15,7 @@
 //! SEARCH-1. If nobody has written the table since the search or its last validation, it still holds.
 //! SEARCH-2. If none of those locks conflicts with one of its own, the transaction comes before all who freed them.
 //!           The rows that they added were locked while it ran, and count as skipped. That is allowed for a *batch*, which has a
-//!           LIMIT and has taken a row, and for any search until its client is answered. Others say that no more such rows exist.
+//!           LIMIT and has taken a row, and for any search that its transaction ends with. Others say that no more such rows exist.
 //!
 //! Where neither is likely, inserts wait a little, to make phantoms rare (`wariness`, `transaction::searched`).
 
@@ -91,6 +91,8 @@ struct Progress {
     claimed: FxHashSet<u64>,
     /// It may rely on SEARCH-2, and so has no insert wait.
     is_trusting: bool,
+    /// Its transaction goes on after its statement.
+    is_followed: bool,
     /// It has asked inserts to wait, if need be, as it does before its client is first answered.
     is_guarded: bool,
     /// A cursor or a portal has gone on with it since, and it has yet to be validated.
@@ -228,7 +230,15 @@ impl Search {
 
     /// SEARCH-2.
     fn may_come_first(&self) -> bool {
-        self.is_batch() || !self.progress.lock().is_guarded
+        self.is_batch() || !self.progress.lock().is_followed
+    }
+
+    /// For a phantom. An empty search that is run again unnoticed finds that row, and is then a batch.
+    fn alarm(&self, rows: IndexId, wariness: &Wariness) {
+        let was_answered = self.progress.lock().is_guarded;
+        if was_answered || self.is_batch() {
+            wariness.raise(rows, was_answered);
+        }
     }
 
     /// A sort by one ascending key is taken for the order of arrival.
@@ -328,7 +338,7 @@ impl Search {
             if self.has_pinned_phantom(&look, context)?
                 || self.finds_phantom(&look, context).await?
             {
-                context.cache.wariness.raise(rows, self.progress.lock().is_guarded);
+                self.alarm(rows, &context.cache.wariness);
                 let message = format!(
                     "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
                     look.plan.row.table.name
@@ -568,10 +578,9 @@ impl Context<'_> {
         for search in &at_risk {
             let looks = search.looks_at_risk(self);
             tables.extend(looks.iter().map(|it| it.plan.row.table.rows));
-            if may_come_first && !search.new_rows_come_later() {
-                self.cache
-                    .wariness
-                    .raise(looks[0].plan.row.table.rows, search.progress.lock().is_guarded);
+            if may_come_first && !search.new_rows_come_later() && search.progress.lock().is_guarded
+            {
+                self.cache.wariness.raise(looks[0].plan.row.table.rows, true);
             }
         }
         tables.sort_unstable();
@@ -606,6 +615,7 @@ impl Context<'_> {
         let is_new = |search: &&Arc<Search>| !search.progress.lock().is_guarded;
         let new = Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned());
         for search in &new {
+            search.progress.lock().is_followed = true;
             search.guard(self).await?;
         }
         let is_due = std::mem::take(&mut self.state.searches.has_read_on)

@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use rookery_kv::IndexId;
 use rustc_hash::FxHashMap;
 
-/// For how many searches inserts wait, after one that would have needed it. One whose client has not been
-/// answered is mostly run again unnoticed, and counts for less. So does the beginning.
+/// For how many searches inserts wait: at first, and after one that would have needed it. One whose client has not been
+/// answered is mostly run again unnoticed, and counts for less.
 const FIRST_SEARCHES: u16 = 16;
 const SEARCHES_AFTER_ALARM: u16 = 1024;
+const SEARCHES_AFTER_RERUN: u16 = 2;
 const TABLES_MAX: usize = 1024;
 
 /// By the index that has each table's rows.
@@ -30,7 +31,7 @@ impl Wariness {
     }
 
     pub(super) fn raise(&self, rows: IndexId, was_answered: bool) {
-        let searches = if was_answered { SEARCHES_AFTER_ALARM } else { FIRST_SEARCHES };
+        let searches = if was_answered { SEARCHES_AFTER_ALARM } else { SEARCHES_AFTER_RERUN };
         self.0.lock().entry(rows).and_modify(|it| *it = searches.max(*it));
     }
 }

@@ -19,7 +19,8 @@ Many changes need no pass at all. A wider integer or a renamed label is put righ
   and a round fetches its rows in batches: 28 s, and a p99 of 53 ms.
 - `ADD COLUMN ... REFERENCES` locked the child and then the parent, and orders do the reverse: 4.5 s and four aborts. A change now takes all
   its tables' locks in one short attempt, and lets go of them all if it fails (ONLINE-5).
-- Each clause of an `ALTER TABLE` was saved before the next, so only the first ran beside the writers. They are now saved together.
+- Each clause of an `ALTER TABLE` was saved before the next, so only the first ran beside the writers. They are now saved together,
+  unless a column is added after a clause that computes values.
 
 **What is still slow.** An index takes about five times as long as in PostgreSQL. Each entry goes through the log, and through the memtables and
 compactions of three replicas, in steps that wait for each other. Ingesting a file would spare most of that ([why not yet](large-transactions.md)).

@@ -96,6 +96,11 @@ pub async fn run(options: Options) -> Result<Report> {
         sides.iter_mut().try_for_each(|side| side.police(&options))?;
         let operations = SCHEMAS.into_iter().flat_map(|schema| paragraphs(schema).skip(1));
         for (name, text) in operations.filter(|it| options.only.iter().any(|w| it.0.contains(w))) {
+            // Those are for the tables' owner.
+            if options.policy && ["CREATE INDEX", "ALTER TABLE"].iter().any(|it| text.contains(it))
+            {
+                continue;
+            }
             let text = text.replace("{rows}", &rows.to_string());
             if report.sizes.last().is_none_or(|it| it.0 != rows) {
                 report.sizes.push((rows, Vec::new()));

@@ -36,7 +36,7 @@ const SHOPS: [(f64, f64); 9] = [
     (0.7, 0.25),
     (1.0, 0.25),
 ];
-const GROWING: [(f64, f64); 2] = [(0.8, 0.01), (0.95, 1.0)];
+const GROWING: [(f64, f64); 2] = [(0.8, 0.0), (0.95, 1.0)];
 const LOGGING: Range<f64> = 0.725..0.825;
 const LOSS: f64 = 0.575;
 /// Of what a node carries. Followers do part of that work, so a leader alone could carry half as much again.

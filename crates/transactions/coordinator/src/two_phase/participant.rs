@@ -26,7 +26,7 @@ use crate::route::fresh::Survey;
 use crate::route::glance;
 use crate::route::key_map::{KeyPlace, MapAsk};
 use crate::route::router::lookup;
-use crate::sequence::{Draw, Unconfirmed};
+use crate::sequence::Draw;
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::site::CoordinatorState;
 use crate::{Coordinator, contention};
@@ -113,9 +113,6 @@ pub(crate) enum Request {
     /// From format 12, like the next. To the home.
     Rebuild(Scheme, u64, MovePriority),
     Build(BuilderAsk),
-    /// From format 12, to the home. The sender finds out itself whether this leader still leads, by the next if need be.
-    UnconfirmedDraws(Vec<Draw>),
-    ConfirmedTerm,
 }
 
 impl Request {
@@ -290,8 +287,6 @@ impl Services {
             Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
             Request::SequenceDraw(..)
             | Request::SequenceDraws(..)
-            | Request::UnconfirmedDraws(_)
-            | Request::ConfirmedTerm
             | Request::SequenceGiveBack(..)
             | Request::SequenceState(_)
             | Request::SequenceSet(..)
@@ -338,15 +333,11 @@ async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Reques
             reply(confirm(leader, caller.node, witness).await.and(drawn))
         }
         Request::SequenceDraws(draws, witness) => {
-            let all = draw_each(leader, draws).await;
+            let mut all = Vec::new();
+            for Draw { id, rule, spare } in draws {
+                all.push(leader.sequence_draw(id, rule, spare).await);
+            }
             reply(confirm(leader, caller.node, witness).await.map(|()| all))
-        }
-        Request::UnconfirmedDraws(draws) => {
-            let (outcomes, term) = (draw_each(leader, draws).await, leader.term());
-            reply(leader.partners().map(|partners| Unconfirmed { outcomes, term, partners }))
-        }
-        Request::ConfirmedTerm => {
-            reply(confirm(leader, caller.node, None).await.map(|()| leader.term()))
         }
         Request::ForgetCachedValues(id) => {
             site.draws.forget(id);
@@ -363,14 +354,6 @@ async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Reques
         Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
         _ => unreachable!("it is about a sequence"),
     }
-}
-
-async fn draw_each(leader: &Arc<Leader>, draws: Vec<Draw>) -> Vec<kv::Result<Option<Drawn>>> {
-    let mut all = Vec::new();
-    for Draw { id, rule, spare } in draws {
-        all.push(leader.sequence_draw(id, rule, spare).await);
-    }
-    all
 }
 
 async fn catalog_since(

@@ -37,5 +37,6 @@ With 947 MB of wide rows, in [this setting](replicas-as-files.md#what-it-gained)
 
 ## What stands in the way
 - The files are lost with their leader, and the restore of that partition begins again.
+- If one follower cannot take the files, the rows go as commits, and the replicas that did take them keep them until the next term.
 - A replay across a split, or of floating rows, looks at each row of its backup, and so commits them.
 - `COPY` could use the same entry, if files could be laid over a partition that is in use. Its profile is flat: of 150 CPU seconds for six million narrow rows on three nodes, compactions took 28%, flushes 10%, applying and parsing 23%, and the workers 26%.

@@ -178,6 +178,8 @@ impl Sender {
 enum Interruption {
     #[error("no replica sends its files")]
     NoSender,
+    #[error("the sender cannot read its files")]
+    Unread,
     #[error("the files are no longer wanted")]
     Unwanted,
     #[error("the disk has no room for them")]
@@ -196,7 +198,7 @@ struct Taker {
     own: BTreeSet<FileId>,
     /// The last.
     sender: Option<NodeId>,
-    /// It is asked last, since its files were damaged.
+    /// It is asked last, since its files were damaged or unreadable.
     doubted: Option<NodeId>,
     /// Of files that no snapshot wants.
     fixed_purpose: Option<Purpose>,
@@ -287,7 +289,8 @@ impl Taker {
         );
         let outcome = self.fetch_all(sender, lacking, &mut verified).await;
         self.verified.extend(verified);
-        if let Err(Interruption::Disk(storage::Error::Damaged(_))) = outcome {
+        if let Err(Interruption::Disk(storage::Error::Damaged(_)) | Interruption::Unread) = outcome
+        {
             (self.doubted, self.own) = (Some(sender), BTreeSet::new());
         }
         outcome?;
@@ -383,8 +386,9 @@ impl Taker {
         let _turn = cluster.files.pieces.acquire().await;
         let request =
             FilesRequest::Read { file, offset, bytes, is_repair: purpose == Purpose::Repair };
-        let piece = self.call(sender, request).await.filter(|it| it.len() == bytes);
-        let (piece, bundle) = (piece.ok_or(Interruption::NoSender)?, self.bundle.clone());
+        let piece = self.call(sender, request).await.ok_or(Interruption::NoSender)?;
+        let piece = Some(piece).filter(|it| it.len() == bytes).ok_or(Interruption::Unread)?;
+        let bundle = self.bundle.clone();
         Ok(cluster.env.offload(move || bundle.write(file, offset, &piece)).await?)
     }
 }

@@ -30,6 +30,7 @@ const TAKER: usize = 3;
 struct Sent {
     bytes: AtomicUsize,
     is_rotten: AtomicBool,
+    is_unreadable: AtomicBool,
 }
 
 struct Counting(Arc<dyn Service>, Arc<Sent>);
@@ -41,6 +42,9 @@ impl Service for Counting {
             self.1.bytes.fetch_add(reply.len(), Relaxed);
             if self.1.is_rotten.load(Relaxed) && reply.len() > 10 * ROW_BYTES {
                 reply[5 * ROW_BYTES] ^= 1;
+            }
+            if self.1.is_unreadable.load(Relaxed) && reply.len() > 10 * ROW_BYTES {
+                reply.clear();
             }
             reply.into()
         })
@@ -137,6 +141,16 @@ fn damaged_files_are_fetched_again_from_another_replica() {
     tell(async |fleet| {
         let sent = load(&fleet).await;
         sent[1].is_rotten.store(true, Relaxed);
+        move_beside(&fleet, async {}).await;
+        assert!(sum(&sent[1..2]) > 0 && sum(&sent[2..]) > BYTES * 9 / 10);
+    });
+}
+
+#[test]
+fn a_sender_that_cannot_read_its_files_is_passed_over() {
+    tell(async |fleet| {
+        let sent = load(&fleet).await;
+        sent[1].is_unreadable.store(true, Relaxed);
         move_beside(&fleet, async {}).await;
         assert!(sum(&sent[1..2]) > 0 && sum(&sent[2..]) > BYTES * 9 / 10);
     });

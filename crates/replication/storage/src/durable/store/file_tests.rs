@@ -332,3 +332,15 @@ fn a_deleted_range_that_spans_files_hides_the_same_rows_in_their_copies() {
     taker.compact();
     assert!(all(&taker) == all(&sender));
 }
+
+#[test]
+fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(8));
+    let store = own_store(directory.path());
+    write_randomly(&[&store], &mut random, 200);
+    store.flush().unwrap();
+    let _reader = store.snapshot();
+    erase(&store, 2);
+    assert_eq!(store.separate_large(), Ok(false));
+    assert_eq!(Vec::from_iter(store.shared.trees.routes().own.keys().map(|it| it.0)), [1, 3]);
+}

@@ -9,7 +9,7 @@
 //! SEPARATE-3. A file that is ingested for the owner waits for the slice to end, and sets the boundary back to its first key.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use rocksdb::{IngestExternalFileOptions, ReadOptions, SstFileWriter, WriteBatch}
 
 use super::trees::{Tree, Unrouted};
 use super::{DRAFT_PREFIX, DurableStore, Writer, add_write};
-use crate::{Owner, Result, Store, StoreBatch, StoreWrite};
+use crate::{Order, Owner, Reach, Result, Store, StoreBatch, StoreWrite};
 
 /// Each has a memtable, and adds a file to every flush.
 const TREES_MAX: usize = 128;
@@ -122,12 +122,22 @@ impl DurableStore {
             let Range { start, end } = &owner.keys();
             let bytes = default.bytes_within(start..end);
             let has_own = self.shared.trees.routes().own.contains_key(&owner);
-            if owner < FIRST_RESERVED && !has_own && self.is_large(bytes) {
+            if owner < FIRST_RESERVED && !has_own && self.is_large(bytes) && self.has_rows(owner)? {
                 is_any_left |= !(self.may_separate(bytes)
                     && self.separate(owner, bytes >= self.large_bytes())?);
             }
         }
         Ok(is_any_left)
+    }
+
+    /// The files of one that was erased may still be there, and nothing would end its route.
+    fn has_rows(&self, owner: Owner) -> Result<bool> {
+        let (Range { start, end }, mut has_rows) = (&owner.keys(), false);
+        self.snapshot().scan(start..end, Order::Ascending, Reach::DiskInPassing, &mut |_, _| {
+            has_rows = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(has_rows)
     }
 
     fn large_bytes(&self) -> u64 {

@@ -13,14 +13,15 @@ A [rate limit](fair-shares.md) stopped at one and a half times each declared rat
 The level passes through three stages: floors, growth, recent use. For tenants that use no floor the first is a dead band of thirteen cuts, which is what keeps a stall of 300 ms from
 becoming seconds of throttling. Recent use stops being learned while a budget is cut. Otherwise its slack of a quarter would compound.
 
-Three one-core nodes, disks of 50 MiB a second, 17.5 MiB a second offered, 24 neighbours' connections, a minute each. Quick builds on a shared machine, single runs:
+Three one-core nodes, disks of 50 MiB a second, 17.5 MiB a second offered, 24 neighbours' connections, a minute each. Quick builds on a shared machine. The first row is a single run:
 
 | the twenty declare | neighbours' commits over 50 ms, before | after | the twenty got, MiB a second |
 | --- | --- | --- | --- |
 | an eighth of what they send | 94% | 0.4% | 5.5 |
-| what they send | 95% | 0.0% | 5.5 |
+| what they send, three runs of each in turn | 94 to 96% | 0.0 to 0.1% | 4.6 to 5.7 |
 
 **Wrong guesses.** That the debt allowed to a tenant's small transactions, 3 MiB, could stay: twenty such debts are five seconds of overload. It is now three seconds of the tenant's grant.
 That one size of cut would do. On a model, cutting by a fifth for being over budget left the log at a third of its knee, since debts delay every answer. That cut is now a twenty-fifth.
+That every tenant has a recent use. One that wakes on a full node has none. In an overload, on a host too busy for a sure comparison, 72% of small tenants' transactions were late against 55% before. So their first 50 a second are now spared.
 
 **What stands in the way.** Copies have their own throttle, which follows the same latency but has a floor of 4 MiB a second. They are the relief, so they were left that.

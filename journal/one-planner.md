@@ -21,10 +21,21 @@ The planner and what feeds it went from 3,063 lines and 101 constants to 2,182 a
 | | |
 | --- | --- |
 | eight nodes at a load for 1.2 to 2.2 | four within four minutes, and no tenant late. At 2.4 it keeps five, if utilization is concave: the tangent overprices by 8% |
-| a day with a ramp from 1.5 nodes to 5 | 1.13 to 1.15 times an oracle's node-seconds, and no tenant late |
+| a day with a ramp from 1.5 nodes to 5 | 1.12 to 1.18 times an oracle's node-seconds, and no tenant late |
 | a fourfold surge onto running spares | late for 4 s |
-| a tunnel that takes half of each machine | found out after 150 s, with 1.9% of windows late in half an hour |
+| a tunnel that takes half of each machine | found out after 86 s, with 1.7% of windows late in half an hour |
 | 9,000 tenants of 26 TB on 44 to 48 nodes | at most one node above the bound, and 0.1 s for a plan |
+
+## On real processes
+`fleet larkspur --part autopilot` on eight nodes of one core, with 2,000 tenants. Quick builds on a shared machine, one run each:
+
+| tps | nodes | windows over the limit, of eight | what it taught |
+| --- | --- | --- | --- |
+| 3,000 | 5 from 160 s | 2 | one step was taken back for no reason that the log showed. Forwarding at nodes that are leaving no longer counts as demand, and a suspect taker no longer ends an emptying |
+| 2,000 | 4 wanted from 80 s, but 5 ran | 2 | pools that were ended in the first step went to a node of the second, and kept it on. They are now ended after the last step. A node's pools also all logged in at once, and now take turns |
+| 2,000, three times | | void | the host stole up to 30% of the time. Overloaded nodes then had 17 to 32 wanted, so that is now twice the running ones at most |
+
+None of those changes has been measured on a quiet machine, and neither has the day.
 
 ## What stands in the way
 - The reserve for a failure is the fleet's, and not each heir's. With few sets of nodes, one heir was at 1.42 of its ceiling after a failure, until the next round's handovers.

@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a restarted node believes from its own disk](what-a-disk-is-believed-on.md)
 - [Going on by proof](going-on-by-proof.md)
 - [Restarting while a zone is down](restarting-with-proof.md)
+- [Sealing off an absent node](sealing-off-an-absent-node.md)
 - [Stopping and starting by degrees](restarts-by-degrees.md)
 - [What erases a replica, and why forgetting a node is not final](what-erases-a-replica.md)
 - [Going on without a disk](disks-given-up.md)

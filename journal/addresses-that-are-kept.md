@@ -29,7 +29,7 @@ The plain URL's gap is whatever CoreDNS had left of its five seconds. pgx and as
 
 **A split database.** Behind a cache all 30 connections of a pool came to one node. A node with more than its share now passes on two in three of those by the first host, and half of those by the second.
 At first that gave 12 and 18, since two hosts were cached with one address, and with JDBC 3 and 27, since it shuns a host for ten seconds after one refusal. So each host has its own third of the leaders, and JDBC is told to shun none.
-That costs it a second for each new connection while a machine is silent and its address is cached. **With the plain URL such a pool still opens at one node:** one name has one cached address.
+That costs it a second for each new connection while a machine is silent and its address is cached. Then it was 6, 12 and 12, and with JDBC 5, 11 and 14. **With the plain URL such a pool still opens at one node:** one name has one cached address.
 
 **A wrong guess.** We gave tokio-postgres `tcp_user_timeout=4`, as its older releases read seconds. The present one reads milliseconds, and a rolling restart failed 221 transactions. 4000 is harmless to the older ones.
 
@@ -52,3 +52,17 @@ Heirs were chosen by their sessions. Most sessions are idle, so they are now cho
 
 It refuses new connections, since libpq tries its next host after a refusal but not after a reset. It disconnects the others and does not only shut them down, which would leave a statement in the queue, to be run minutes later.
 A frozen machine freezes the guard too. There the deadlines of the drivers' URLs apply.
+
+## Under load
+[The figures](../docs/larkspur.md#the-figures) are of 634e9f89, on a quiet machine. 12399409, from before these changes, ran in turn with it, for the kill alone. Other changes lie between the two, and none was measured by itself.
+
+| a kill, with addresses kept for 30 s | 16,800 tps | 14,000 | 11,200 |
+| --- | --- | --- | --- |
+| before: bad seconds of seven, and failed transactions | 7, 10,023 | 7, 9,863 | 6, 5,665 |
+| after | 1, 42 | 1, 22 | 1, 32 |
+
+An earlier three runs at 27,000 tps showed nothing, since the fleet was over the limit before anything failed. We had taken its highest rate from an optimised build.
+
+**What stands in the way is uneven load.** Ending sessions fails one transaction in 3.8 million. But a node that returns gets leaders only from the next to stop, and only those of which it has a replica.
+After the rolling restarts the nodes had 0 to 392 sessions, where they began with about 225 each. At 14,000 tps nine tenths of the late transactions came in the last node's turn.
+The same unevenness meets the kill and the zone's loss that follow, in which one node then has up to 553. Leaders are not yet returned with their sessions, and for a pool that cannot be retired that would cost a second ending.

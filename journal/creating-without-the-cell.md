@@ -27,3 +27,8 @@ The price: if a node returns where only a detour reaches it, and does not dial f
 | for each: packets | 718 | 86 |
 | an idle node, % of a core and kB a second | 2.5, 7 | 2.3, 6 |
 | the same 10 s and 38 s after a zone was killed | 6.4, 271 and 7.0, 385 | 2.1, 4 and 2.8, 84 |
+
+On a quiet machine of 32 cores, with nodes of two, `rookery-bench tenants --tenants 6000 --creators 128` created 508, 524 and 552 a second before (12399409), and 910, 941 and 958 after (4e9d01e0), in turn.
+The goal is 2,000. The directory's leader took 1.9 ms for each in the table above, which would allow about 1,000 on two cores, so it is the likely limit. It still reads and encodes each change once for every mirror. Joins still scan all machines.
+
+**`make thousand-nodes` has not passed since.** On six cores of a crowded machine, 120 nodes had not ended after nine minutes, and with 90 a change of cells was refused, because a node did not answer. Whether the crowding explains that was not found out.

@@ -554,3 +554,22 @@ fn model_of_an_interrupted_snapshot() {
     let large = Bounds { zones: "abcc", goals: &["013"], budget, ..THREE };
     check_with_power_cuts_too(Bounds { opening: OPENING, ..large }, large);
 }
+
+/// Machine 2 has been away, and machine 1 is then cut off and forgotten, and runs on.
+/// A node that restarts must not take its word in place of machine 2's: `journal/sealing-off-an-absent-node.md`.
+#[test]
+fn a_forgotten_node_cannot_stand_in_for_one_that_was_away() {
+    let meet =
+        |among| Step::Run { among: Machines::parse(among), client: None, interrupted_after: None };
+    let budget = Budget { forgets: 1, old_disks: 1, relocations: 1, ..NONE };
+    let bounds = Bounds { has_losses_at_once: true, budget, ..THREE };
+    let outcomes = [Step::Relocate(MachineId(0)), Step::CopyDisk(MachineId(0))].map(|copying| {
+        let forget = Step::Forget { gone: MachineId(1), told: Machines::parse("02") };
+        let mut world = bounds.replay(&[meet("01"), copying, forget, meet("02"), run("02", 0)]);
+        assert_eq!(world.budget.writes, 0, "nothing was written");
+        world.take(Step::RestartOnCopy(MachineId(0)));
+        world.take(run("01", 1));
+        world.violation
+    });
+    assert_eq!(outcomes, [None; 2]);
+}

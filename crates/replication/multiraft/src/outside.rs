@@ -24,6 +24,8 @@ pub(crate) struct ReplicaContext {
     pub bars_digest: Digest,
     /// Whether this node is able and willing to lead.
     pub fit: bool,
+    /// The node that is sealed off, and the holder.
+    pub seal: Option<(NodeId, NodeId)>,
     pub log: GroupCommit,
     pub cache_bytes: NodeCacheBytes,
     pub applications: Vec<Application>,
@@ -50,6 +52,7 @@ impl ReplicaContext {
             bars_digest: quarantines.digest(),
             quarantines,
             fit: true,
+            seal: None,
             log: GroupCommit::default(),
             cache_bytes: NodeCacheBytes::default(),
             applications: Vec::new(),
@@ -73,6 +76,9 @@ impl ReplicaContext {
     }
 
     pub fn send_sized(&mut self, to: NodeId, message: Message, size_bytes: usize) {
+        if matches!(message, Message::Replica(..)) && self.seal.is_some_and(|it| it.0 == to) {
+            return;
+        }
         let due = self.now + outbox::wait_max(self.peers.round_trip(to));
         if self.outbox.push(to, message, size_bytes, due) {
             self.post(to);

@@ -159,6 +159,18 @@ impl Host {
                 self.deliver(partition, Input::Members(members))
             }
             Message::Dropped { partition, .. } => self.hear_of_drop(partition),
+            Message::Seal(absent, partition, report) => {
+                self.seals.insert(from, (absent, partition, report));
+            }
+            Message::Sealed(absent, partition, report) => {
+                self.hear_of_own_seal((absent, from), partition, report)
+            }
+            Message::Unseal => {
+                self.seals.remove(&from);
+                self.out.send(from, Message::Unsealed);
+            }
+            Message::Unsealed => self.out.seal = self.out.seal.filter(|it| it.1 != from),
+            Message::Replica(..) if self.out.seal.is_some_and(|it| it.0 == from) => {}
             Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             // P16. Raft repeats whatever is lost.
             Message::Replica(partition, ReplicaMessage::Raft(message))
@@ -280,6 +292,7 @@ impl Host {
 
     fn answer_recall(&mut self, to: NodeId, Question { mut partitions, inventory, .. }: Question) {
         let Some(quarantines) = self.durable_digest() else { return }; // BAR-3
+        self.report_seal(to);
         if inventory {
             let shared = self.slots.iter().filter(|(_, slot)| slot.record().members.contains(to));
             partitions.extend(shared.map(|(&partition, _)| partition));
@@ -295,7 +308,7 @@ impl Host {
         self.out.send(to, Message::Recalled { promises, inventory, quarantines, disk, sightings });
     }
 
-    fn promise(&self, partition: PartitionId, to: NodeId) -> ReplicaReport {
+    pub(super) fn promise(&self, partition: PartitionId, to: NodeId) -> ReplicaReport {
         let Some(slot) = self.slots.get(&partition) else { return ReplicaReport::default() };
         let mut promise = match slot {
             Slot::Loaded(replica) => replica.promise(to, &self.out),

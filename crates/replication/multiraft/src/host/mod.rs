@@ -8,6 +8,7 @@ mod inbox;
 mod model;
 mod quarantine;
 mod salvage;
+mod seal;
 mod shortage;
 mod slots;
 mod succession;
@@ -296,6 +297,7 @@ pub struct Host {
     /// The replicas that a job is making the only members of their partitions.
     salvaging: BTreeSet<PartitionId>,
     returns: Returns,
+    seals: seal::Held,
     retiring: bool,
     taken_while_short: shortage::Taken,
     /// What its last pulses said: whether it is fit and quick, and its bars.
@@ -367,6 +369,7 @@ impl Host {
             heeded_leaps: BTreeMap::new(),
             salvaging: BTreeSet::new(),
             returns: Returns::default(),
+            seals: BTreeMap::new(),
             retiring: false,
             taken_while_short: Default::default(),
             pulsed: None,
@@ -862,6 +865,7 @@ impl Host {
             self.uncompared = self.hosted().collect();
         }
         self.compare_notes();
+        self.tick_seal();
         self.tick_foundings();
         self.retry_asides();
         self.rouse_dozers();

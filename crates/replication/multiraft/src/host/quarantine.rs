@@ -63,6 +63,7 @@ impl Host {
         if changes.is_empty() {
             return;
         }
+        self.seals.clear();
         self.out.bars_digest = self.out.quarantines.digest();
         let (group, record) = (GroupId(BARS.0), format::encode(&self.out.quarantines));
         self.bars_write = self.out.log.push(BARS, [LogWrite::Record { group, record }]);

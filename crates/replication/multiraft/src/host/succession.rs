@@ -150,6 +150,7 @@ impl Host {
         self.out.reincarnate();
         self.begin_run(number.max(self.out.log.stamp.run.number), origin);
         self.newborn = false;
+        self.seals.clear();
         self.foundings.clear();
         self.questions.clear();
         self.rejoin.void_all_reports();

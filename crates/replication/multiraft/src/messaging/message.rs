@@ -160,6 +160,10 @@ pub(crate) enum Message {
         members: Members,
     },
     Replica(PartitionId, ReplicaMessage),
+    Seal(NodeId, PartitionId, ReplicaReport),
+    Sealed(NodeId, PartitionId, ReplicaReport),
+    Unseal,
+    Unsealed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -187,6 +187,7 @@ impl Machine {
     pub fn fingerprint(&self, peers: &[Machine], hasher: &mut impl Hasher) {
         let Host { out, slots, rejoin, returns, heeded_leaps, .. } = &self.host;
         (&self.disk, returns, rejoin.describe()).hash(hasher);
+        format!("{:?}", (out.seal, &self.host.seals)).hash(hasher);
         heeded_leaps
             .get(&PARTITION)
             .filter(|&&it| it > slots[&PARTITION].record().term)

@@ -554,3 +554,71 @@ fn model_of_an_interrupted_snapshot() {
     let large = Bounds { zones: "abcc", goals: &["013"], budget, ..THREE };
     check_with_power_cuts_too(Bounds { opening: OPENING, ..large }, large);
 }
+
+const fn meet(among: &str) -> Step {
+    Step::Run { among: Machines::parse(among), client: None, interrupted_after: None }
+}
+
+#[test]
+fn seal_lets_a_node_restart_beside_a_dead_zone() {
+    let bounds = Bounds { budget: Budget { restarts: 1, ..NONE }, ..THREE };
+    let world = bounds.replay(&[meet("01"), Step::Restart(MachineId(0)), run("01", 0)]);
+    assert_eq!((world.budget.writes, world.violation), (0, None));
+}
+
+/// The first story.
+#[test]
+fn seal_withstands_a_machine_that_is_put_back_with_its_memory() {
+    for before in [&[][..], &[meet("01")], &[meet("02")], &[meet("12")]] {
+        let bounds = Bounds { budget: Budget { restarts: 1, ..NONE }, ..THREE };
+        let mut world = bounds.replay(&[before, &[meet("012"), run("02", 0)]].concat());
+        world.put_back(MachineId(0), bounds.replay(before));
+        world.take(Step::Restart(MachineId(0)));
+        world.take(run("01", 1));
+        assert_eq!(world.violation, None, "{before:?}");
+    }
+}
+
+/// The second story, in every order.
+#[test]
+fn seal_withstands_a_forgotten_node_and_a_disk_that_was_left() {
+    let budget = Budget { forgets: 1, relocations: 1, ..NONE };
+    let bounds = Bounds { has_losses_at_once: true, depth: Some(7), budget, ..THREE };
+    check(bounds, bounds);
+}
+
+#[test]
+fn seal_withstands_a_forgotten_node_and_an_old_disk() {
+    let budget = Budget { forgets: 1, old_disks: 1, ..NONE };
+    let bounds = Bounds { has_losses_at_once: true, depth: Some(6), budget, ..THREE };
+    check(bounds, bounds);
+}
+
+/// The same, after the holder has been given a seal.
+#[test]
+fn seal_withstands_the_second_story_after_an_absence() {
+    const OPENING: &[Step] = &[meet("01"), Step::Relocate(MachineId(0))];
+    let budget = Budget { forgets: 1, relocations: 1, ..NONE };
+    let bounds =
+        Bounds { opening: OPENING, has_losses_at_once: true, depth: Some(5), budget, ..THREE };
+    check(bounds, bounds);
+}
+
+/// The second story, after machine 2 has been away. Machine 1 is then cut off and forgotten, and runs on.
+/// A node that restarts must not take its word in place of machine 2's: `journal/sealing-off-an-absent-node.md`.
+#[test]
+fn a_forgotten_node_cannot_stand_in_for_one_that_was_away() {
+    let meet =
+        |among| Step::Run { among: Machines::parse(among), client: None, interrupted_after: None };
+    let budget = Budget { forgets: 1, old_disks: 1, relocations: 1, ..NONE };
+    let bounds = Bounds { has_losses_at_once: true, budget, ..THREE };
+    let outcomes = [Step::Relocate(MachineId(0)), Step::CopyDisk(MachineId(0))].map(|copying| {
+        let forget = Step::Forget { gone: MachineId(1), told: Machines::parse("02") };
+        let mut world = bounds.replay(&[meet("01"), copying, forget, meet("02"), run("02", 0)]);
+        assert_eq!(world.budget.writes, 0, "nothing was written");
+        world.take(Step::RestartOnCopy(MachineId(0)));
+        world.take(run("01", 1));
+        world.violation
+    });
+    assert_eq!(outcomes, [None; 2]);
+}

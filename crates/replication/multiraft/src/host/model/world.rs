@@ -224,7 +224,9 @@ impl World {
         if self.budget.orders > 0 {
             steps.extend(self.bounds.goals.iter().map(|goal| Step::Order(Machines::parse(goal))));
         }
-        if self.faulty.len() == 0 && self.is_caught_up() {
+        let bears_price = std::env::var_os("SEAL_PRICE").is_none()
+            && self.machines.iter().any(|it| it.host.out.seal.is_some());
+        if self.faulty.len() == 0 && self.is_caught_up() && !bears_price {
             steps.extend(['a', 'b', 'c'].map(Step::LoseZone));
         }
         steps

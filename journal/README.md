@@ -155,6 +155,8 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Speed
 - [As few threads as keep up](few-threads.md)
 - [Batching by load](batching-by-load.md)
+- [Peers first](peers-first.md)
+- [Orders whose rows are on the disk](cold-reads.md)
 - [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)

@@ -31,7 +31,7 @@ An *early* round follows the one in flight, once four lone reads are waiting and
 Nothing times or repeats it, so the handling of late followers is as it was. On the main job it costs 0.9% (±0.5) of the processor time, so a node that [batches](batching-by-load.md) sent none.
 
 **Early rounds were withdrawn** (they are in c64d5c0b, with a test). With them the story `transactions_that_write_what_the_other_reads_are_kept_apart` got a 40001, where it allows none.
-They change only when answers leave, so the avoidance of aborts probably has a gap that this timing meets. [The cause](bugs/first-of-a-kind-met-a-harmless-kind.md) was found later. A chaos run of 100 s with them broke no promise.
+They change only when answers leave, so the avoidance of aborts probably has a gap that this timing meets. [The cause](bugs/first-of-a-kind-met-a-harmless-kind.md) was found later. A chaos run of 100 s with them broke no promise. [They have since come back](peers-first.md).
 
 **Not built.** A lease would remove the second round trip, and R1 forbids it. Running the host's and the links' tasks ahead of others would shorten some hand-offs, and have them share less.
 

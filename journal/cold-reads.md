@@ -1,0 +1,59 @@
+# Orders whose rows are on the disk
+
+**Problem.** The measure holds its data in memory. With TPC-C on a disk, and data five times the memory, Rookery carried about 0.6 of PostgreSQL's rate, with its nodes 38% busy. `make larkspur LARKSPUR="--part steady"` now measures that.
+
+## Three causes
+**Reads went one by one.** Stock-Level looks up 200 rows, and Delivery reads 40 places. Each is 4% of the mix, so they decide the p99.
+A split tenant already announced the lookups of many rows together. The same places now tell a *cold* leader to *preload* them (`transaction/src/reading/preload.rs`): it tries each in memory, and reads the rest on up to eight threads.
+That takes no lock and returns no row, so it may also run under `UPDATE ... FROM` and `FOR UPDATE`, and for the later statements of a pipeline. A leader is cold from a miss until 64 preloads in a row have found everything.
+
+| option | |
+| --- | --- |
+| RocksDB's `MultiGet` | it overlaps reads only with io_uring, which this build lacks and many containers forbid |
+| run the statement once without waiting, and note what it missed | any statement would gain, but it runs functions twice |
+| hand every key to the threads untried | no read is tried twice, but most keys are in memory. The tries are 4% of the profile, and those that hit fill the cache of rows |
+
+**What was read was not kept.** The first version gained almost nothing, and the profile said why: 8.0% was still in single reads on other threads, and 0.4% in preloads.
+Among other tenants, a partition may replace only a quarter of the cache a minute, which here is 200 blocks a second. Beyond that a read left nothing behind, so a preload was skipped.
+And one row of stock was read from the disk three times: by the scan, by the lock step, and by a foreign key.
+
+| option | |
+| --- | --- |
+| raise the limit | it is what keeps a neighbour's rows in the cache |
+| keep the rows in the transaction | they are right for one view only, and under load the view changes with every commit |
+| **a small table of passing rows** beside the cache of rows | built. A row serves while its stripe has had no write, so writes do nothing for it. Single reads on other threads fell to 2.0% |
+
+**A join scanned 100,000 rows for 200.** We expected that the planner lacked the cost of a cold scan. It took that scan for 20 rows. The sample bisects the gaps between keys, and the middle of a gap fell among the numbers of one byte, which take most of the space of keys.
+Their spacing made a gap of two whole warehouses look like 500 rows, and a guess that is too low is never put right. The sampler's test had encoded numbers in another way. A midpoint is now as short as can be, and so falls between two values of the leading column.
+These are the worst errors of a run's place in the table, as a share of the table, from a copy of the sampler in a script:
+
+| keys | before | after |
+| --- | --- | --- |
+| 5, 9 and 50 leading values, each with 10,000 or 100,000 rows | 0.60, 0.77, 0.32 | 0.00, 0.12, 0.08 |
+| four columns, as of order lines | 0.19 | 0.12 |
+| numbers, text, hashes | 0.03, 0.14, 0.08 | 0.00, 0.15, 0.09 |
+
+A value that was never seen to end within a run is also no longer guessed at the sample's own size. The planner still has no cost for the disk: a cold lookup is dearer beside a scanned row than a warm one is, so that cost would favour the scan.
+
+## What each gained
+Three tenants of nine warehouses on the same files, batched, at 610 tps for 15 s. Quick builds, one or two trials each, on a machine whose other cores and disk were busy with builds.
+
+| | the tenants' p99, ms | Stock-Level: p50, p99 | Delivery | New-Order |
+| --- | --- | --- | --- | --- |
+| before | 259, 91, 62 | 32, 259 | 48, 599 | 30, 273 |
+| preloads, the sampler and [peers first](peers-first.md) | 94, 91, 80 | 25, 98 | 51, 159 | 28, 94 |
+| and passing rows | 49, 46, 50; 65, 65, 55 | 16, 35; 18, 42 | 34, 74; 40, 81 | 27, 52; 30, 76 |
+
+Those had the autopilot off. A transaction took about 5 ms of processor time in all three, read 47 to 73 KB and wrote 3 to 8. Both later builds failed at 900 tps.
+**No rate has been held for five minutes, and PostgreSQL has not been run at this size,** so the ratio of 0.6 has no successor yet.
+
+With zstd at the bottom, three tenants of five warehouses took 109 bytes for a row just after their load, where nine warehouses had taken 138. PostgreSQL's earlier figure is 236.
+**In that run every trial had a backlog of seconds,** even at 500 tps with the nodes 28% busy. The machine's load average was near 100, its host was stealing a fifth of its time, and a transaction cost 7 to 13 ms.
+That may be all. But it was also the only run with the autopilot on, and the only one with the new floors of admission and with partitions in files of their own, so repeat it on a quiet machine first.
+
+## What is left
+- At 900 tps the profile is spread out: statements 38% (reads of the store 11 of those), reads on other threads 6, applying 7, the log 7, checking files for rot 5.
+- A range beyond the tenant's share of the cache is read twice, the second time from the kernel's cache.
+- The foreign keys of a whole tenant's `INSERT` of many rows are still checked one by one, and the first statement of a pipeline that begins its transaction is not preloaded with the rest.
+- The packer has no ceiling for a disk's reads.
+- The autopilot took the load of nine warehouses for lasting work, and split the tenants in its midst. That load was stopped after five minutes. With the autopilot off and more memory it took two.

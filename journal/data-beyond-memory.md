@@ -6,6 +6,8 @@ and with the kernel's cache emptied its p99 was 1,224 ms. In RocksDB alone a rea
 
 They are partitioned now, in blocks of 4 KiB, with the top level pinned. We kept the last level's filters. Dropping them saves nine tenths of that memory, but every insert proves its key absent.
 
+A unit test shows that a cold lookup among 200,000 rows leaves under 64 KiB in the cache. **The p99 of whole nodes was not measured again.** `MEMORY=256MiB make bench-copies BENCH="--steps serve --megabytes 5400"` would do it.
+
 ## Periodic compaction
 The pacer is a compaction filter, and RocksDB gives any store with a filter a rewrite of every file each 30 days. It is off: the scrubber reads all files daily, and the filter drops nothing.
 The 30 days after which a file of an upper level is compacted stay, and are now set by name, since they carry deletions down.

@@ -54,11 +54,14 @@ An early `rookery-bench copies`, on four nodes that shared eight cores of a busy
 | 947 MB of wide rows, before | 954 | 52 | 32 |
 | after | 583 | 416 | 5.9 |
 | 275 MB of rows of 39 bytes, after | 161 | 282 | 7.3 |
+| later, on a far busier machine: 1,500 MB of wide rows | 985 | 281 | 7.8 |
+| and 495 MB of rows of 70 bytes | 364 | 192 | 11.9 |
 
-**Loads pay for zstd.** Four `COPY`s side by side made 32 MB/s before, at 202 CPU seconds a GB, and 24 and 28 after, at 281 and 236.
+**Loads pay for zstd.** Four `COPY`s side by side made 32 MB/s before, at 202 CPU seconds a GB, and 24 and 28 after, at 281 and 236. The single `COPY` of the later runs made 12 and 6 MB/s, and has no run from before beside it.
 
 ## What stands in the way
 - Small replicas, and all in format 11, still go in chunks, with their own sorted files. That code can go when 12 is the base.
+- Nothing over 1.5 GB was copied. So we do not know how long writers wait while thousands of files are imported.
 - A taker that restarts begins again.
 - A tree is never given back when its partition shrinks, until the replica moves.
 - Any old snapshot keeps the files of a tree that was dropped, whichever partition it reads.

@@ -35,6 +35,15 @@ With 947 MB of wide rows, in [this setting](replicas-as-files.md#what-it-gained)
 | restore | 22; 161 | 135; 21 |
 | backup | 89; 19 | 176; 21 |
 
+That backup also wrote four chunks at once, which we gave up: two stories of failovers rely on their order. The code as it is ran once, on a machine with three times as many runnable threads as cores, and with no run from before beside it:
+
+| MB/s; CPU s a GB | 1,500 MB, wide | 495 MB, narrow |
+| --- | --- | --- |
+| restore | 61; 32 | 92; 45 |
+| backup | 71; 23 | 40; 47 |
+
+**So 200 MB/s is not shown, and nor is any gain for backups.** We do not know how much of the fall was the machine. The new limits on uploads were not tried against a slow bucket.
+
 ## What stands in the way
 - The files are lost with their leader, and the restore of that partition begins again.
 - If one follower cannot take the files, the rows go as commits, and the replicas that did take them keep them until the next term.

@@ -17,4 +17,4 @@ The range was also read again around each later statement, so a batch took time 
 **Wrong guess.** That the watch should begin as early as possible. Begun before the search had waited for earlier commits, it saw those as rivals, and most workers fell back to waiting. It begins with the first offer.
 
 **Left.** Workers that search at the same time go for the same rows, and one wins each round. With hundreds of them a queue that is spread out collapses.
-An arbiter could reserve rows for the losers. The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.
+An arbiter that reserves rows for the losers is in 1a6f25ed. It passed 300 seeds, but its gain was not measured, so it is not in use. The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.

@@ -48,3 +48,6 @@ Setting the fleet up took 59 to 68 s: 23 to create the tenants, 22 to fill the l
 ## Wrong guesses
 - *That nine nodes cost more than three, since an envelope is shared by fewer tenants.* Three nodes at the same 4,000 tps each were busier (86%), and failed. Links fell from 10% of the work at 9,000 tps to 4% at 36,000.
 - *That one run would do.* The same rate passed with one seed and failed with the next, a few minutes later, when a transaction took 13% more processor time. The second was being profiled.
+
+## The second question
+What do serving peers first, the nodes' budgets, the one planner and files of their own change at this size, within the limit and beyond it? It needs the same machine, with the two builds in turn.

@@ -29,7 +29,10 @@ impl RequestCounts {
             {
                 "confirmation"
             }
-            Request::TimedWork(_) | Request::IsOpen(_) | Request::AreOpen(_) => "rows",
+            Request::TimedWork(_)
+            | Request::IsOpen(_)
+            | Request::AreOpen(_)
+            | Request::Reserve(..) => "rows",
             Request::PrepareAt(..) | Request::Decide(..) | Request::Inquire(_) => "commit",
             Request::KeyMap(MapAsk::Register(..)) | Request::Survey(_) => "new_key",
             Request::Probe(..) | Request::Neighbours(..) | Request::KeyMap(_) => "location",

@@ -7,10 +7,12 @@
 //!          (`sql::execute::search`). One that has left its place since it was seen is such a row.
 //! CLAIM-2. A client is told that its transaction has ended before all of its parts have. So a holder
 //!          counts only if its anchor still has it, or it has prepared since the search looked there.
+//! CLAIM-3. If that is so of all holders that were offered, any claim on an offered row that its partition's watch has seen counts.
 //!
 //! Whatever this leaves open is tried row by row, with all the rules of [`kv::Transaction::lock`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees, cells};
@@ -29,6 +31,8 @@ use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::participant::Request;
 
 const ROWS_MAX: usize = 8192;
+/// After that, a row that was reserved for another is claimed after all, and one more than is wanted stays locked.
+const RESERVED_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// What one statement has learned without locks.
 #[derive(Default)]
@@ -41,6 +45,7 @@ pub(crate) struct Claims {
     is_open: BTreeMap<GlobalTxnId, bool>,
     /// A row that it asked for was not to be had.
     has_lost_a_race: bool,
+    has_met_an_ended_holder: bool,
     /// Those that it has scanned, and so has waited at for the commits from before it.
     pub scanned: BTreeSet<PartitionId>,
     /// See [`kv::Spread::set_validating`].
@@ -48,7 +53,15 @@ pub(crate) struct Claims {
     pub offers: Offers,
 }
 
+/// For each partition, the rows to claim, and those that were reserved for others.
+type Asked = BTreeMap<PartitionId, (Vec<ByteBuf>, Vec<ByteBuf>)>;
+
 impl Claims {
+    /// CLAIM-3.
+    fn may_go_by_watch(&self) -> bool {
+        self.offers.is_watched && !self.has_met_an_ended_holder
+    }
+
     pub fn likely_holder(&self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
         let row = (index, key.into());
         self.seen.get(&row).or_else(|| self.likely.get(&row)).copied()
@@ -79,38 +92,63 @@ impl Router {
         }
     }
 
+    /// See [`kv::Spread::claim_rows`].
     pub async fn claim_rows(
         &mut self,
         branches: &mut Branches,
-        index: IndexId,
+        (index, access): (IndexId, Access),
         keys: &[&[u8]],
-        access: Access,
-    ) -> kv::Result<()> {
-        let mut asked = BTreeMap::<PartitionId, Vec<ByteBuf>>::new();
-        for &key in keys {
+        wanted: usize,
+    ) -> kv::Result<usize> {
+        let mut are_own = None;
+        if keys.len() > wanted && access.conflicts_with(access) && self.claims.may_go_by_watch() {
+            are_own = Box::pin(branches.reserve(index, keys, wanted)).await;
+        }
+        let are_own = are_own.unwrap_or_else(|| vec![true; keys.len().min(wanted)]);
+        let mut asked = Asked::new();
+        for (&key, &is_own) in keys.iter().zip(&are_own) {
             let claim = lookup(index, key, access, Sees::EarlierStatements);
             if let Some(&at) = self.claims.seen.get(&(index, key.into()))
                 && self.prefetch.get(&claim).is_none()
                 && !self.claims.is_taken(index, key, access)
             {
-                asked.entry(at).or_default().push(claim.key);
+                let (own, reserved) = asked.entry(at).or_default();
+                if is_own { own } else { reserved }.push(claim.key);
             }
         }
-        if asked.is_empty() {
-            return Ok(());
+        if !asked.is_empty() {
+            self.claim_at_each(branches, (index, access), asked).await?;
         }
+        Ok(are_own.len())
+    }
+
+    async fn claim_at_each(
+        &mut self,
+        branches: &mut Branches,
+        (index, access): (IndexId, Access),
+        mut asked: Asked,
+    ) -> kv::Result<()> {
+        let is_watched = self.claims.may_go_by_watch();
         // It has rivals, and the next rows that they hold may be anywhere.
-        if self.claims.has_lost_a_race {
+        if self.claims.has_lost_a_race && !is_watched {
             self.claims.scanned.iter().for_each(|&it| _ = asked.entry(it).or_default());
         }
         self.route(&[self.anchor])?;
         self.prefetch.make_room();
         branches.intend_to_write().await?;
-        let ops = asked.iter().map(|(&it, keys)| {
-            (it, Op::ClaimRows(RowClaims { index, keys: keys.clone(), access }))
+        let ops = asked.iter().map(|(&it, (keys, reserved))| {
+            let claims = RowClaims { index, keys: keys.clone(), access };
+            (
+                it,
+                if is_watched {
+                    Op::ClaimWatched(claims, reserved.clone())
+                } else {
+                    Op::ClaimRows(claims)
+                },
+            )
         });
         let (answers, mut held) = (branches.call_each(ops.collect()).await?, Vec::new());
-        for ((partition, keys), answer) in asked.into_iter().zip(answers) {
+        for ((partition, (keys, _)), answer) in asked.into_iter().zip(answers) {
             let Answer::Claimed(sightings, mut others) = answer else {
                 unreachable!("it was asked for")
             };
@@ -118,7 +156,8 @@ impl Router {
             others.iter_mut().for_each(|it| it.1.retain(|holder| holder.anchor != partition));
             // Most rows that it has not seen are still being inserted, and are not worth a round.
             others.retain(|(key, holders)| {
-                holders.is_empty() || self.claims.seen.contains_key(&(index, key[..].into()))
+                holders.is_empty() && !is_watched
+                    || self.claims.seen.contains_key(&(index, key[..].into()))
             });
             held.extend(others);
             for (key, sighting) in keys.into_iter().zip(sightings) {
@@ -166,6 +205,8 @@ impl Router {
         for (key, holders) in held {
             if holders.iter().all(|it| self.claims.is_open[it]) {
                 self.claims.note_taken(index, &key, access);
+            } else {
+                self.claims.has_met_an_ended_holder = true;
             }
         }
     }
@@ -204,12 +245,32 @@ impl RowClaims {
         self,
         at: &mut LocalTransaction,
         ceilings: &Ceilings,
+        reserved: Option<Vec<ByteBuf>>,
     ) -> kv::Result<Answer> {
         let RowClaims { index, keys, access } = self;
         let claims = keys.iter().map(|key| lookup(index, key, access, Sees::EarlierStatements));
         let sightings = prefetch::look(at, claims.collect(), true, ceilings).await?;
         let is_contested =
             keys.is_empty() || sightings.iter().any(|it| matches!(it, Sighting::Unknown));
+        if let Some(reserved) = reserved {
+            let has_rivals = !reserved.is_empty()
+                || !sightings.iter().all(|it| matches!(it, Sighting::Locked(Some(_))));
+            let mut taken = Vec::new();
+            if has_rivals {
+                taken =
+                    at.claimed_since_watch((index, access), &reserved, RESERVED_WAIT_MAX).await?;
+                taken.retain(|it| {
+                    !keys
+                        .iter()
+                        .zip(&sightings)
+                        .any(|own| own.0 == it && matches!(own.1, Sighting::Locked(Some(_))))
+                });
+            }
+            return Ok(Answer::Claimed(
+                sightings,
+                taken.into_iter().map(|key| (key, Vec::new())).collect(),
+            ));
+        }
         let held = if is_contested { at.claimants(index, access)? } else { Vec::new() };
         Ok(Answer::Claimed(sightings, held))
     }

@@ -11,6 +11,7 @@ pub mod offers;
 pub mod parents;
 pub mod prefetch;
 pub mod prefetch_scans;
+pub mod reservations;
 pub mod router;
 pub mod split;
 pub mod watch;

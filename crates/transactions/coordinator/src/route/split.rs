@@ -1149,10 +1149,11 @@ impl Spread for SplitTransaction {
         index: IndexId,
         keys: &'a [&'a [u8]],
         access: Access,
-    ) -> BoxFuture<'a, kv::Result<()>> {
+        wanted: usize,
+    ) -> BoxFuture<'a, kv::Result<usize>> {
         Box::pin(async move {
             let (mut branches, router) = self.enter().await?;
-            router.claim_rows(&mut branches, index, keys, access).await
+            router.claim_rows(&mut branches, (index, access), keys, wanted).await
         })
     }
 
@@ -1161,6 +1162,7 @@ impl Spread for SplitTransaction {
         let offers = &mut self.router.claims.offers;
         offers.forget_rows();
         offers.held.clear();
+        offers.is_watched = begins_watch;
         offers.wanted = (self.coordinator.format() >= Format::TWELVE)
             .then_some((index, Wanted { table, access, begins_watch }));
     }

@@ -119,6 +119,8 @@ pub(crate) enum Op {
     RenewWatch,
     /// A `Scan` or an `Evaluate` for SKIP LOCKED: see [`crate::route::offers`].
     Offer(offers::Wanted, Scan, Option<ByteBuf>),
+    /// `ClaimRows` under a watch, with the rows that others are about to claim.
+    ClaimWatched(claims::RowClaims, Vec<ByteBuf>),
     /// MADE-5.
     Supersede(GlobalTxnId),
 }
@@ -255,7 +257,7 @@ impl Op {
 
     /// Whether it locks only the rows that turn out to be there.
     pub fn finds(&self) -> bool {
-        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..))
+        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..) | Op::ClaimWatched(..))
     }
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
@@ -366,7 +368,10 @@ impl Op {
             Op::Look { lookups, finding } => {
                 prefetch::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
-            Op::ClaimRows(claim) => Box::pin(claim.answer(at, ceilings)).await,
+            Op::ClaimRows(claim) => Box::pin(claim.answer(at, ceilings, None)).await,
+            Op::ClaimWatched(claim, reserved) => {
+                Box::pin(claim.answer(at, ceilings, Some(reserved))).await
+            }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
             Op::InsertTogether(it, rows) => at.insert_together(it, &rows).await.map(Answer::Flag),

@@ -108,6 +108,8 @@ pub(crate) enum Request {
     /// From format 12, to a transaction's anchor: MADE-3 and MADE-5.
     HasLocks(GlobalTxnId),
     Supersede(GlobalTxnId),
+    /// From format 12, to a table's arbiter: digests of rows, and how many are wanted.
+    Reserve(Vec<u64>, u32),
 }
 
 impl Request {
@@ -248,6 +250,9 @@ impl Services {
             Request::Supersede(owner) => {
                 leader.supersede(owner);
                 reply(Ok(()))
+            }
+            Request::Reserve(rows, wanted) => {
+                reply(Ok(site.reservations.reserve(rows, wanted, coordinator.env.now())))
             }
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),

@@ -55,6 +55,7 @@ pub(crate) struct CoordinatorState {
     pub is_folding: AtomicBool,
     pub ceilings: crate::route::fresh::Ceilings,
     pub draws: crate::sequence::SharedDraws,
+    pub reservations: crate::route::reservations::Reservations,
     /// What the next snapshot across partitions is expected to take.
     pub snapshot_time: Mutex<Duration>,
 }
@@ -185,6 +186,7 @@ impl Coordinator {
             is_folding: AtomicBool::new(false),
             ceilings,
             draws: Default::default(),
+            reservations: Default::default(),
             snapshot_time: Mutex::default(),
             others_bytes: AtomicI64::new(0),
         });

@@ -146,6 +146,25 @@ impl LockTable {
         }
     }
 
+    /// Some of the keys that others hold against `access`, or have since `owner` began to watch.
+    pub fn claimed_since_watch(
+        &self,
+        owner: GlobalTxnId,
+        index: IndexId,
+        access: Access,
+    ) -> Vec<Vec<u8>> {
+        let Some(freed) = self.freed.since_watch(owner) else { return Vec::new() };
+        let is_claim = |held: Access| held.is_claim() && held.conflicts_with(access);
+        let freed = freed
+            .filter(|it| it.index == index && is_claim(it.access))
+            .map(|it| (it.to_range(), it.access));
+        let held = self.written(index, &KeyRange::ALL, |holder| holder != owner);
+        let claims = freed.take(CLAIMS_SEARCHED_MAX).chain(held);
+        let keys =
+            claims.filter(|(keys, held)| is_claim(*held) && *keys == KeyRange::only(&keys.start));
+        keys.map(|it| it.0.start).collect()
+    }
+
     pub fn writes_in(&self, owner: GlobalTxnId, index: IndexId) -> bool {
         self.holdings
             .get(&owner)

@@ -174,3 +174,20 @@ fn a_batch_that_must_come_after_a_producer_does_not_miss_its_job() {
         });
     }
 }
+
+#[test]
+fn a_crowd_of_workers_does_not_race_for_each_job() {
+    play(0, |it| async move {
+        it.float(SCRIPT).await;
+        let crowd = join_all((0..30).map(|_| it.connect())).await;
+        let (before, take) = (it.requests(&["rows"]), format!("BEGIN; {}", take(4)));
+        let taken =
+            join_all(crowd.iter().map(async |worker| ask(worker, &take).await.unwrap())).await;
+        let mut taken =
+            Vec::from_iter(taken.concat().iter().map(|it| it.parse::<usize>().unwrap()));
+        taken.sort_unstable();
+        assert_eq!(taken, Vec::from_iter(1..=120));
+        let each = (it.requests(&["rows"]) - before) / 30;
+        assert!(each < 12 * PARTITIONS as u64, "{each} requests for each");
+    });
+}

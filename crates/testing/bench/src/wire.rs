@@ -108,9 +108,9 @@ impl Wire {
         }
     }
 
-    /// For statements that may take minutes.
-    pub fn wait_for_ever(&self) -> io::Result<()> {
-        self.stream.set_read_timeout(None)
+    /// For statements that may take minutes. `None` waits for ever.
+    pub fn set_patience(&self, patience: Option<Duration>) -> io::Result<()> {
+        self.stream.set_read_timeout(patience)
     }
 
     pub fn into_stream(self) -> TcpStream {

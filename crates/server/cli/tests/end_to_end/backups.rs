@@ -16,7 +16,9 @@ use crate::catalog::{assert_same, load, script};
 use crate::cells::{forget_all, nodes_in, through};
 use crate::dumps::{ROWS, contents};
 use crate::formats::start_on_sample;
-use crate::harness::{Cluster, connect, copy_dir, eventually, sql, success, text, try_sql};
+use crate::harness::{
+    Cluster, connect, copy_dir, eventually, sql, success, success_of_a_long_job, text, try_sql,
+};
 use crate::machines::Machines;
 use crate::splits::Stop;
 
@@ -491,7 +493,8 @@ fn a_busy_database_is_restored_across_a_split_in_bounded_memory() {
     for later in &backups(3)[..2] {
         fs::remove_dir_all(place.file(later, "")).unwrap();
     }
-    let copy = cluster.run("db restore copy --from shop --at latest");
+    let copy =
+        success_of_a_long_job(&mut cluster.command("db restore copy --from shop --at latest"));
     assert_eq!(sql(&copy, "SELECT count(*) FROM job WHERE id % 50 = 0"), "400");
     assert_eq!(sql(&copy, "SELECT count(*) FROM job"), "400");
     assert!(peak_mib(&cluster, 0) < 768, "{} MiB", peak_mib(&cluster, 0));

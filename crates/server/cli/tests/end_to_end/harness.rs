@@ -15,6 +15,8 @@ use tempfile::TempDir;
 
 /// How long anything that must happen may take. It guards against hangs, and measures nothing.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// For a job that takes half a minute on an idle machine, and several times that beside the other tests.
+pub const LONG_JOB_PATIENCE: Duration = Duration::from_secs(600);
 const PORTS_PER_BLOCK: u16 = 50;
 
 pub struct Cluster {
@@ -235,17 +237,29 @@ pub fn rookery(words: &str) -> Command {
 
 /// Runs a command to its end, and kills it if it hangs.
 pub fn finish(command: &mut Command) -> Output {
+    finish_within(PATIENCE, command)
+}
+
+fn finish_within(patience: Duration, command: &mut Command) -> Output {
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (id, (sender, output)) = (Pid::from_child(&child), mpsc::channel());
     thread::spawn(move || sender.send(child.wait_with_output().unwrap()));
-    output.recv_timeout(PATIENCE).unwrap_or_else(|_| {
+    output.recv_timeout(patience).unwrap_or_else(|_| {
         _ = kill_process(id, Signal::KILL);
         panic!("gave up waiting for {command:?}")
     })
 }
 
 pub fn success(command: &mut Command) -> String {
-    let Output { status, stdout, stderr } = finish(command);
+    success_within(PATIENCE, command)
+}
+
+pub fn success_of_a_long_job(command: &mut Command) -> String {
+    success_within(LONG_JOB_PATIENCE, command)
+}
+
+fn success_within(patience: Duration, command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = finish_within(patience, command);
     assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap().trim_end().to_owned()
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, success};
+use crate::harness::{Cluster, success_of_a_long_job};
 use crate::reference::Postgres;
 
 #[test]
@@ -29,5 +29,5 @@ fn bench(cluster: &Cluster, words: &str) -> Value {
     let program = Path::new(env!("CARGO_BIN_EXE_rookery")).with_file_name("rookery-bench");
     let mut command = Command::new(program);
     command.args(words.split(' ')).arg("--json").arg("--dir").arg(cluster.dir.path());
-    serde_json::from_str(&success(&mut command)).unwrap()
+    serde_json::from_str(&success_of_a_long_job(&mut command)).unwrap()
 }

@@ -69,7 +69,9 @@ impl Client {
         protocol: Protocol,
         blocks: Arc<AtomicUsize>,
     ) -> Result<Client, Failure> {
-        Ok(Client { wire: Wire::connect(&url.parse().unwrap())?, protocol, blocks })
+        let wire = Wire::connect(&url.parse().unwrap())?;
+        wire.set_patience(Some(crate::harness::LONG_JOB_PATIENCE))?;
+        Ok(Client { wire, protocol, blocks })
     }
 }
 

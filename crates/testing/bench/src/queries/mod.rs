@@ -157,7 +157,7 @@ fn time(name: &'static str, text: &str, sides: &mut [Side]) -> Result<Timing> {
 impl Side {
     fn open(url: String, options: &Options) -> Result<Side> {
         let wire = Wire::connect_with(&url.parse()?, &[("TimeZone", "UTC")])?;
-        wire.wait_for_ever()?;
+        wire.set_patience(None)?;
         let protocol = if options.simple { Protocol::Simple } else { Protocol::Extended };
         Ok(Side { url, wire, protocol })
     }

@@ -1057,3 +1057,32 @@ All ran on quick builds, and most on a machine that was overloaded. A check that
 
 **Leads that nobody has tried:** a foreign key's validation, the search for orphans and a cascade may read a parent's index that is in doubt. Old disks in only one of two cells. `Rows::may_have_lost` feeds an index that nothing seems to read.
 In the simulator, a read of several partitions once waited twice its `lock_timeout` for update locks, and `pg_xact_status` got 40001 during a cut of 6 s.
+
+## The checks at 81a65fdc
+By someone who wrote none of the new mover, replicas as files, online changes of tables, lone readers, headers, SKIP LOCKED's watches or the one planner. Each is one run on a loaded machine, and no tenant was over about 100 MB.
+
+| run | size | outcome |
+| --- | --- | --- |
+| the promises, with replicas as files, power loss and full disks | 21,074 transactions, 53 faults, 87 copies of files | passed |
+| the promises with pauses (at 8c67b2e1, which differs by the witness of draws and one fix) | | **failed:** ten sessions were lost. A node that stands still for 2 s now has its clients reset, and the checker excuses only nodes that ended. It was not changed |
+| large tables against a model, with DDL, splits, old disks and restores to a moment | 498 commits | passed |
+| moves, with each commit repeated on PostgreSQL | 4,822 transactions, 17 orders | passed |
+| changes of tables beside writers | 27 | passed |
+| headers, lone readers and SKIP LOCKED | over 10,000 transactions | passed, once an insert that overlaps a search was allowed to be skipped |
+| `scripts/upgrade` from 2b663087, on the same code as the second row | | passed |
+
+**One serious fault was found and mended** (63cf36ae): imported files lost the bounds of their deleted ranges, so a healthy sender took its own store for damaged, and restarted empty.
+
+**Less strict than before.**
+- `scripts/upgrade` moves no rows in a mixed fleet, since that is now refused. A move of 0.2.0 beside new followers is tried only half copied.
+- Two rows with one key are caught by the comparison alone. The bound on large rows in flight is looser. Some stories no longer bound their rounds.
+- 34 planted or mended bugs went with the old mover, some of which guarded the folding that remains. Twelve were added.
+- Nothing bounds the heirs of a failed node at Larkspur's size, and no test shows a step of the descent being taken back.
+- `make compare` ends a seed where PostgreSQL itself cannot read a named view for a conflict of collations. Seed 23 ends so.
+- Three long jobs of the tests from end to end have ten minutes, and not one, before they count as hung. Nobody else has checked that.
+
+**Not run:** `make sim`, `chaos`, `crash-points`, `regressions`, `model`, `mutants`, `going-back`, `clients`, `pools`, `suites`, `siege`, `known-issues`, `day` and `test-shipped`. Most new planted bugs have not been seen to be found.
+`make thousand-nodes` failed with 120 nodes and with 90, on six crowded cores.
+
+**Leads.** By reading, a flush that races the drop of a column family might stop a node. Three runs of `REINDEX` or other changes beside a merge ran out of time, though each step passed alone.
+Cells, zones, the nodes' budgets, slow buckets and the drivers' URLs have met no independent test.

@@ -106,8 +106,10 @@ fn copy(owner: u64, sender: &dyn Store, taker: &dyn Store) {
 fn owners_are_separated_beside_writes_ingestions_and_readers() {
     let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
     let (store, model) = (own_store(directory.path()), model());
-    write_randomly(&[&store, &model], &mut random, 200);
+    write_randomly(&[&store, &model], &mut random, 400);
     store.flush().unwrap();
+    // Each must be large without the versions that a compaction drops.
+    store.db().wait_for_compact(&Default::default()).unwrap();
     let before = (store.snapshot(), model.snapshot());
     std::thread::scope(|scope| {
         let separating = scope.spawn(|| store.separate_large());

@@ -51,3 +51,23 @@ Setting the fleet up took 59 to 68 s: 23 to create the tenants, 22 to fill the l
 
 ## The second question
 What do serving peers first, the nodes' budgets, the one planner and files of their own change at this size, within the limit and beyond it? It needs the same machine, with the two builds in turn.
+
+## The second table: 81a65fdc, in turn with the build of the first
+Quick builds, trials of 15 s. The host stole over 3% of the nodes' time in six of the nine trials at 36,000 tps, and all six failed, for both builds. The other three are here.
+
+| | limit | before, 9,000 tps | after | before, 36,000 | after | after, another seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| tenants over 50 ms | 0 | 0 | 0 | 2 of 234 | 11 of 215 | 0 of 226 |
+| a payment, ms: p50, p90, p99 | 8 | 15, 17, 20 | 14, 16, 20 | 24, 31, 38 | 26, 33, 44 | 26, 32, 40 |
+| BEGIN, typical / slowest 1% | 1 | 1.3 / 2.0 | 1.3 / 2.2 | 1.6 / 3.3 | 2.3 / 6.4 | 2.4 / 4.7 |
+| UPDATE | 2 | 3.3 / 5.5 | 3.0 / 4.6 | 6.4 / 12 | 6.3 / 12 | 6.6 / 11 |
+| INSERT | 1 | 3.2 / 5.8 | 2.9 / 5.3 | 6.3 / 12 | 6.4 / 13 | 6.7 / 11 |
+| COMMIT | 4 | 6.2 / 7.5 | 6.1 / 8.2 | 8.7 / 14 | 9.8 / 15 | 10 / 14 |
+| the median node waits, % | | 72 | 68 | 32 | 25 | 25 |
+
+**At this size the changes gain no rate.** A crossing is shorter (about 4.1 ms against 4.8), but a transaction takes a tenth more processor time, and sessions wait that much longer for their turn.
+43,200 tps failed with the median node 9% idle. The gain that [serving peers first](peers-first.md) showed on three nodes is not seen here. Which change costs the tenth was not separated: that one cost 6% by itself, and the large tenants' files are now compressed with zstd.
+Every answer was right in the nine runs that ended.
+
+**What stands in the way** is now the processor: 375 µs a transaction at 36,000 tps, spread thin over the whole path. A payment is still three times its limit there, and nearly twice at a quarter of the rate.
+The shipped build, whose layout is guided by a profile, has not been measured at this size.

@@ -53,7 +53,7 @@ Setting the fleet up took 59 to 68 s: 23 to create the tenants, 22 to fill the l
 What do serving peers first, the nodes' budgets, the one planner and files of their own change at this size, within the limit and beyond it? It needs the same machine, with the two builds in turn.
 
 ## The second table: 81a65fdc, in turn with the build of the first
-Quick builds, trials of 15 s. The host stole over 3% of the nodes' time in six of the nine trials at 36,000 tps, and all six failed, for both builds. The other three are here.
+Quick builds, trials of 15 s. The host stole 3% or more of the median node's time in five of the eight trials at 36,000 tps, and all five failed, for both builds. The other three are here.
 
 | | limit | before, 9,000 tps | after | before, 36,000 | after | after, another seed |
 | --- | --- | --- | --- | --- | --- | --- |

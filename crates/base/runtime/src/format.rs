@@ -33,10 +33,11 @@ impl Format {
     pub const NINE: Format = Format(9);
     pub const TEN: Format = Format(10);
     pub const ELEVEN: Format = Format(11);
-    /// What it added is written and sent only once it is in force (F3).
+    /// What these added is written and sent only once it is in force (F3).
     pub const TWELVE: Format = Format(12);
+    pub const THIRTEEN: Format = Format(13);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::TWELVE;
+    pub const NEWEST: Format = Format::THIRTEEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

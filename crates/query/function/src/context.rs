@@ -30,4 +30,22 @@ pub trait Context {
 
     /// SET [LOCAL]; `None` is RESET. The name is in lower case. Returns what SHOW now says.
     fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String>;
+
+    /// A partitioned table or index and all beneath it, for a context that has a catalog.
+    fn tree_beneath(&self, _relation: u32) -> Vec<TreeMember> {
+        Vec::new()
+    }
+
+    /// The same for a relation and all above it.
+    fn ancestors_of(&self, _relation: u32) -> Vec<u32> {
+        Vec::new()
+    }
+}
+
+/// A row of `pg_partition_tree`.
+pub struct TreeMember {
+    pub oid: u32,
+    pub parent: Option<u32>,
+    pub is_leaf: bool,
+    pub level: i32,
 }

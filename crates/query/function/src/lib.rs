@@ -27,12 +27,12 @@ mod signature;
 
 pub use accumulator::Accumulator;
 pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
-pub use context::Context;
+pub use context::{Context, TreeMember};
 pub use effort::Effort;
 pub use library::{
     SORT_KEY_VERSION, check_json_path, check_locale, disagreement, ilike_under,
-    indeterminate_collation, is_ordered_set, makes_lexemes, may_disagree, quote_identifier,
-    trigrams, trigrams_of_pattern,
+    indeterminate_collation, is_hashable, is_ordered_set, makes_lexemes, may_disagree,
+    partition_hash, quote_identifier, trigrams, trigrams_of_pattern,
 };
 pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{

@@ -141,6 +141,14 @@ impl rookery_function::Context for Context<'_> {
         self.change_setting(name, value, local)
     }
 
+    fn tree_beneath(&self, relation: u32) -> Vec<rookery_function::TreeMember> {
+        self.partition_tree(relation)
+    }
+
+    fn ancestors_of(&self, relation: u32) -> Vec<u32> {
+        self.partition_ancestors(relation)
+    }
+
     fn settings(&self) -> &Settings {
         self.session.settings()
     }

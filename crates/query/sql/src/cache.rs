@@ -45,7 +45,8 @@ pub(crate) struct Generation {
     pub version: SchemaVersion,
     pub catalog: Arc<Catalog>,
     plans: RwLock<Plans>,
-    writers: RwLock<FxHashMap<Oid, Arc<TableWriter>>>,
+    /// By their tables, and those that they are ordered like.
+    writers: RwLock<FxHashMap<(Oid, Oid), Arc<TableWriter>>>,
     programs: RwLock<FxHashMap<Oid, Compiled>>,
 }
 
@@ -184,16 +185,21 @@ impl Generation {
     }
 
     pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
-        if let Some(writer) = self.writers.read().get(&table) {
+        self.writer_like(table, table)
+    }
+
+    /// For rows whose columns are in the order of the `model`, which is a relative of the table.
+    pub fn writer_like(&self, table: Oid, model: Oid) -> Result<Arc<TableWriter>> {
+        if let Some(writer) = self.writers.read().get(&(table, model)) {
             return Ok(writer.clone());
         }
-        let writer = Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table))?);
+        let writer = Arc::new(TableWriter::ordered_like(&self.catalog, table, model)?);
         // A short CHECK can bind to hundreds of kilobytes, so these give way as plans do.
         let mut writers = self.writers.write();
         if rookery_budget::is_memory_tight() || writers.len() == WRITERS_MAX {
             writers.clear();
         } else {
-            writers.insert(table, writer.clone());
+            writers.insert((table, model), writer.clone());
         }
         Ok(writer)
     }

@@ -385,6 +385,7 @@ impl Context<'_> {
     /// False does not prove that it has no lock there.
     pub(crate) fn has_locked(&self, oid: Oid) -> bool {
         self.state.locked.contains(&oid)
+            || self.catalog().ancestors(oid).next().is_some_and(|it| self.has_locked(it.oid))
             || self.state.private.as_ref().is_some_and(|it| it.edits.contains(&oid))
     }
 

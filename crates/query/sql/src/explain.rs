@@ -87,13 +87,13 @@ impl Explain {
         }
         let description = match &self.subject {
             Subject::Query(query) => {
-                describe(None, Some(&query.plan), &query.outputs, self.costs, &frame)
+                describe(None, Some(&query.plan), &query.outputs, self.costs, (context, &frame))
             }
             Subject::Write(write) => {
                 let (table, plan) = write.source();
                 let (initial, rest) = write.command().split_at(1);
                 let title = format!("{initial}{} on {}", rest.to_lowercase(), table.name);
-                describe(Some(&title), plan, write.outputs(), self.costs, &frame)
+                describe(Some(&title), plan, write.outputs(), self.costs, (context, &frame))
             }
         };
         let mut lines = description.lines.clone();

@@ -221,7 +221,9 @@ impl Prepared {
     }
 
     fn may_use(&self, table: Oid) -> bool {
-        self.is_utility() || self.bound.relations.contains(&table)
+        self.is_utility()
+            || self.bound.relations.contains(&table)
+            || self.bound.subtables.contains(&table)
     }
 
     pub fn reads_relations(&self) -> bool {
@@ -629,9 +631,12 @@ impl Context<'_> {
             return Ok(());
         }
         // A DELETE does without, since it may be what lets the index be built.
-        let spared = match (&prepared.action, &prepared.bound.shape.targets[..]) {
+        let spared = match (&prepared.action, &prepared.bound.tables_written[..]) {
             (Action::Write(write), &[table]) if write.command() == "DELETE" => {
-                Some(table).filter(|_| write.source().0.can_lose_rows_unbuilt())
+                Some(table).filter(|_| {
+                    prepared.bound.shape.targets.len() == 1
+                        && write.source().0.can_lose_rows_unbuilt()
+                })
             }
             _ => None,
         };
@@ -824,7 +829,7 @@ impl Context<'_> {
 }
 
 fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'a Table> {
-    bound.relations.iter().filter_map(|&oid| match catalog.entry(oid)? {
+    bound.relations.iter().chain(&bound.subtables).filter_map(|&oid| match catalog.entry(oid)? {
         Entry::Table(table) => Some(&**table),
         _ => None,
     })
@@ -835,14 +840,14 @@ fn warnings(catalog: &Catalog, bound: &Bound) -> Vec<Notice> {
 }
 
 fn mended_table(catalog: &Catalog, bound: &Bound, statement: &Statement) -> Option<Oid> {
-    let mut written = tables(catalog, bound).filter(|it| bound.shape.targets.contains(&it.oid));
+    let mut written = tables(catalog, bound).filter(|it| bound.tables_written.contains(&it.oid));
     written.find(|it| it.is_mended_by(&statement.tree)).map(|it| it.oid)
 }
 
 fn stale_tables(catalog: &Catalog, bound: &Bound, action: &Action) -> Vec<Oid> {
-    let mut stale = catalog.stale_tables(&bound.shape.targets);
+    let mut stale = catalog.stale_tables(&bound.tables_written);
     if !matches!(action, Action::Write(write) if write.command() == "DELETE") {
-        stale.extend(catalog.stale_parents(&bound.shape.targets));
+        stale.extend(catalog.stale_parents(&bound.tables_written));
     }
     stale
 }

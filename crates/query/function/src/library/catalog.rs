@@ -35,9 +35,16 @@ pub fn register(r: &mut Registry) {
         let row = |word: &str| Value::record([(Type::Text, word.into()), (Type::Char, "R".into())]);
         Ok(fallible_rows(RESERVED_WORDS.split(' ').map(row)))
     });
-    // No table is a partition of another.
-    r.set("pg_partition_ancestors(regclass) -> (relid regclass)", |_, _, _| {
-        Ok(rows(std::iter::empty()))
+    r.set("pg_partition_ancestors(regclass) -> (relid regclass)", |_, a, context| {
+        let all = context.ancestors_of(a[0].as_int().unwrap_or_default() as u32);
+        Ok(rows(all.into_iter().map(Value::from)))
     })
     .stable();
+    r.set("pg_partition_tree(regclass) -> (relid regclass, parentrelid regclass, isleaf bool, level int4)", |_, a, context| {
+let all = context.tree_beneath(a[0].as_int().unwrap_or_default() as u32);
+Ok(fallible_rows(all.into_iter().map(|it| {
+Value::record([(Type::Regclass, it.oid.into()), (Type::Regclass, it.parent.into()), (Type::Bool, it.is_leaf.into()), (Type::Int4, it.level.into())])
+})))
+})
+.stable();
 }

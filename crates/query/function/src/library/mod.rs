@@ -33,7 +33,7 @@ pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
 pub use corrected::{disagreement, ilike_under, may_disagree};
 pub use json::path::check_json_path;
 pub use search::makes_lexemes;
-pub use string::quote_identifier;
+pub use string::{is_hashable, partition_hash, quote_identifier};
 pub use trigram::{trigrams, trigrams_of_pattern};
 
 pub fn register(r: &mut Registry) {

@@ -282,7 +282,13 @@ impl Binder<'_> {
         Ok(fit(self.coerce(call, ty, CastContext::Explicit)?, typmod, CastContext::Explicit))
     }
 
+    /// These few read the catalog.
+    pub(super) fn note_set_function(&mut self, function: &Call) {
+        self.rely_on_catalog_if(function.name().starts_with("pg_partition_"));
+    }
+
     pub(super) fn set_call(&mut self, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
+        self.note_set_function(&function);
         let (clause, ty) = (self.scope().clause, function.result);
         if !matches!(clause, Clause::Select | Clause::OrderBy | Clause::GroupBy) {
             let message = format!("set-returning functions are not allowed in {}", clause.name());

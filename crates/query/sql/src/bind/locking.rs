@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 use super::scope::{Item, Lockable};
 use super::{Binder, fault};
 use crate::catalog::Table;
-use crate::expr::{Expr, Op};
+use crate::expr::{Comparison, Expr, Op};
 use crate::plan::{Claim, Contention};
 use crate::tree::each;
 
@@ -63,7 +63,8 @@ impl Binder<'_> {
     pub(super) fn unless_changed(&mut self, claims: &[Claim]) -> Result<Option<Expr>> {
         self.shape.skips_changed_rows |= !self.nests.may_write;
         // The test would take the rows that WITH has changed for a function's.
-        let is_written = |it: &Claim| self.shape.targets.contains(&it.row.table.oid);
+        let is_written =
+            |it: &Claim| self.shape.targets.contains(&self.catalog.root_of(it.row.table.oid));
         if self.nests.may_write && !self.shape.writes.is_empty() && claims.iter().any(is_written) {
             return Err(Error::unsupported(
                 "locking rows of a table that WITH writes, beside a volatile function",
@@ -71,7 +72,20 @@ impl Binder<'_> {
         }
         let test = |Claim { row, .. }: &Claim| {
             let key = Expr::slot(row.key(), Type::Bytea);
-            Expr::apply(Op::Unchanged(row.table.rows), vec![key], Type::Bool)
+            let within = |table: &Table| {
+                Expr::apply(Op::Unchanged(table.rows), vec![key.clone()], Type::Bool)
+            };
+            let leaves = self.catalog.descendants(row.table.oid).into_iter().flat_map(|leaf| {
+                let sides = vec![
+                    Expr::slot(row.origin(), Type::Oid),
+                    Expr::constant(leaf.oid.into(), Type::Oid),
+                ];
+                [Expr::apply(Op::Compare(Comparison::Equal), sides, Type::Bool), within(leaf)]
+            });
+            match Vec::from_iter(leaves.chain([within(&row.table)])) {
+                branches if branches.len() == 1 => within(&row.table),
+                branches => Expr::apply(Op::Case, branches, Type::Bool),
+            }
         };
         Ok((self.nests.may_write && !claims.is_empty())
             .then(|| Expr::junction(Op::And, claims.iter().map(test).collect())))

@@ -8,7 +8,7 @@
 //!
 //! The `position` of an error from here counts bytes, from one.
 //!
-//! Left out:  arrays of several dimensions, and system columns but `ctid` and a system table's `tableoid`.
+//! Left out:  arrays of several dimensions, and system columns but `ctid` and `tableoid`.
 
 mod access;
 mod call;
@@ -35,6 +35,7 @@ mod set;
 mod settings;
 mod stored;
 mod subquery;
+mod subtables;
 mod table;
 mod table_function;
 mod target;
@@ -112,6 +113,9 @@ pub struct Binder<'a> {
     shape: Shape,
     unpopulated: Option<String>,
     relations: BTreeSet<Oid>,
+    subtables: BTreeSet<Oid>,
+    /// The first slots of the partitioned tables that were named with ONLY.
+    only: BTreeSet<Slot>,
     columns: BTreeSet<(Oid, ColumnId)>,
     relative_literals: Vec<(i32, Expr)>,
     /// The writing WITH queries that have been mentioned.
@@ -155,6 +159,7 @@ struct Nests {
     not_volatile: BTreeSet<Oid>,
     has_triggers: bool,
     tables_read: BTreeSet<Oid>,
+    tables_written: BTreeSet<Oid>,
 }
 
 /// What binding found out about a whole statement.
@@ -170,6 +175,10 @@ pub struct Bound {
     pub literals: Vec<Literal>,
     /// The catalog entries that it relies on.
     pub relations: Vec<Oid>,
+    /// Those beneath its partitioned tables, which need no locks (SUB-2).
+    pub subtables: Vec<Oid>,
+    /// With their subtables.
+    pub tables_written: Vec<Oid>,
     /// A materialized view that it reads, and that has yet to be filled.
     unpopulated: Option<String>,
     /// The columns that its own text names. Those of a view are numbered from one.
@@ -276,6 +285,8 @@ impl<'a> Binder<'a> {
                 .filter_map(|&ty| Some(catalog.domain_of(ty?)?.oid))
                 .collect(),
             columns: BTreeSet::new(),
+            subtables: BTreeSet::new(),
+            only: BTreeSet::new(),
             relative_literals: Vec::new(),
             writes_read: Vec::new(),
             fields: BTreeMap::new(),
@@ -328,8 +339,11 @@ impl<'a> Binder<'a> {
 
     /// Notes that one more part of the statement writes `table`.
     pub fn note_target(&mut self, table: Oid) {
-        self.shape.targets.push(table);
-        for trigger in &self.catalog.table(table).triggers {
+        self.shape.targets.push(self.catalog.root_of(table));
+        let (tree, catalog) = (self.catalog.tree_of(table), self.catalog);
+        self.subtables.extend(&tree[1..]);
+        self.nests.tables_written.extend(&tree);
+        for trigger in tree.iter().flat_map(|&it| &catalog.table(it).triggers) {
             self.nests.has_triggers = true;
             self.nests.may_write |= trigger.is_before || trigger.uses().count() > 1;
             let mut routines = trigger.uses().filter_map(|oid| self.catalog.routine(oid));
@@ -338,7 +352,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn note_read(&mut self, table: Oid) {
-        self.nests.tables_read.insert(table);
+        self.nests.tables_read.extend(self.catalog.tree_of(table));
     }
 
     /// NEST-1 and NEST-5, in `crate::routine`.
@@ -351,7 +365,7 @@ impl<'a> Binder<'a> {
         let may_write = may_write || *may_read && !self.shape.targets.is_empty();
         let read = tables_read.iter().filter(|_| may_write);
         (may_write || *has_triggers).then(|| Footprint {
-            tables: tables_read.iter().chain(&self.shape.targets).copied().collect(),
+            tables: tables_read.iter().chain(&self.nests.tables_written).copied().collect(),
             indexes: read.flat_map(|&table| self.catalog.table(table).stores()).collect(),
             has_all_indexes: may_write && *may_read,
             is_cursor: false,
@@ -456,6 +470,8 @@ impl<'a> Binder<'a> {
             literals: literals.into_values().collect(),
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
             shape: self.shape,
+            subtables: self.subtables.difference(&self.relations).copied().collect(),
+            tables_written: self.nests.tables_written.into_iter().collect(),
             relations: self.relations.into_iter().collect(),
             unpopulated: self.unpopulated,
             columns: self.columns.into_iter().collect(),

@@ -149,7 +149,11 @@ impl<'a> Binder<'a> {
                 }
                 let row = self.table_row(&table);
                 let now = TableRow { table: self.catalog.table(table.oid).clone(), ..row };
-                let item = Item { hidden: vec![ctid(&row)], ..table_item(self.catalog, &row) };
+                self.note_only(name.inh, &row);
+                let item = Item {
+                    hidden: vec![ctid(&row), tableoid(&row, true)],
+                    ..table_item(self.catalog, &row)
+                };
                 let mut item = declared(item, table_item(self.catalog, &now).columns);
                 self.keep_places(table.oid, &mut item.columns);
                 self.note_route(&row);
@@ -256,10 +260,14 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
         self.note_read(row.table.oid);
+        Ok(Relation::Table(Arc::new(self.table_source(row)?)))
+    }
+
+    pub(super) fn table_source(&mut self, row: &TableRow) -> Result<TableSource> {
         let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
-        Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
+        Ok(TableSource { row: row.clone(), indexes, subtables: self.subtable_sources(row)? })
     }
 
     fn index_shape(
@@ -345,7 +353,18 @@ fn ctid(row: &TableRow) -> Output {
     Output { name: "ctid".to_owned(), expr: Expr::slot(row.key(), Type::Bytea), origin: None }
 }
 
-fn column_expr(catalog: &Catalog, row: &TableRow, position: usize) -> Expr {
+/// A row that a query reads may be the padding of an outer join.
+pub(super) fn tableoid(row: &TableRow, may_be_padded: bool) -> Output {
+    let own = Expr::constant(row.table.oid.into(), Type::Oid);
+    let expr = match (row.table.is_partitioned(), may_be_padded) {
+        (true, _) => Expr::slot(row.origin(), Type::Oid),
+        (false, true) => own.unless_null(Expr::slot(row.key(), Type::Bytea)),
+        (false, false) => own,
+    };
+    Output { name: "tableoid".to_owned(), expr, origin: None }
+}
+
+pub(super) fn column_expr(catalog: &Catalog, row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
     let collation = catalog.collation_of(column);
     Expr::slot(row.slot(position), column.ty)

@@ -213,6 +213,7 @@ impl Binder<'_> {
         let lists: Vec<_> = if is_split { call.args.chunks(1).collect() } else { vec![&call.args] };
         for list in lists {
             let (function, arguments) = self.resolve(call, list)?;
+            self.note_set_function(&function);
             let written = function.name().trim_start_matches("_pg_ascii_");
             let lone = [(alias.filter(|_| !is_split).unwrap_or(written), function.result)];
             let mut slots = Vec::new();

@@ -21,6 +21,8 @@ pub struct Target {
     /// What the statement calls it.
     name: String,
     through: Option<Through>,
+    /// It was not named with ONLY.
+    has_subtables: bool,
 }
 
 /// A view that only picks rows and columns of one table.
@@ -99,14 +101,31 @@ impl Binder<'_> {
                 has_alias: name.alias.is_some(),
             });
         }
+        let has_subtables = name.inh;
         let name = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname).clone();
-        Ok(Target { table: self.catalog.table(table.oid).clone(), seen: table, name, through })
+        Ok(Target {
+            table: self.catalog.table(table.oid).clone(),
+            seen: table,
+            name,
+            through,
+            has_subtables,
+        })
     }
 
     /// Puts it in the present scope.
-    pub fn add_target(&mut self, Target { table, name, through, .. }: &Target) -> TableRow {
+    pub fn add_target(
+        &mut self,
+        Target { table, name, through, has_subtables, .. }: &Target,
+    ) -> TableRow {
         let Some(Through { view, schema, row, columns, .. }) = through else {
-            return self.add_table(table, Some(name));
+            let row = self.add_table(table, Some(name));
+            self.note_only(*has_subtables, &row);
+            let items = &mut self.scope_mut().items;
+            items
+                .last_mut()
+                .into_iter()
+                .for_each(|it| it.hidden.push(super::table::tableoid(&row, false)));
+            return row;
         };
         self.scope_mut().items.push(Item {
             name: name.clone(),

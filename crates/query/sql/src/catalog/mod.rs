@@ -16,6 +16,7 @@ mod labels;
 mod lookup;
 mod narrowings;
 mod object;
+mod partitioning;
 mod record;
 mod relation;
 mod role;
@@ -46,6 +47,7 @@ pub use lookup::{Lookups, UNRECORDED};
 pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
 use narrowings::Narrowings;
 pub use object::Object;
+pub use partitioning::{Attachment, Partitioning, RangeDatum, Strategy, Subtable, SubtableBound};
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{

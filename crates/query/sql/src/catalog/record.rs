@@ -55,6 +55,9 @@ enum Extension {
     PresentFormulas,
     Log(super::ChangeLog),
     FormerLabels(ColumnId),
+    // Since format 13.
+    Partitioning(super::Partitioning),
+    Attachment(super::Attachment),
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -109,6 +112,11 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                 Extension::Policy(policy) => table.policies.push(*policy),
                 Extension::BoundBody(_) | Extension::Unlogged(_) | Extension::Settings(_) => {}
                 Extension::Clauses(clauses) => table.clauses = clauses,
+                Extension::Partitioning(mut partitioning) => {
+                    partitioning.change_subtables(|_| {});
+                    table.partitioning = Some(Arc::new(partitioning));
+                }
+                Extension::Attachment(attachment) => table.attachment = Some(attachment),
             }
         }
     }
@@ -163,6 +171,7 @@ impl Extension {
             CheckedKeys => Format::TEN,
             Compared(_) | PresentFormulas | Log(_) | FormerLabels(_) => Format::TWELVE,
             Settings(_) => Format::TWELVE,
+            Partitioning(_) | Attachment(_) => Format::THIRTEEN,
         }
     }
 }
@@ -197,6 +206,8 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
                 .then(|| Extension::Clauses(table.clauses.clone())),
         )
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
+        .chain(table.partitioning.as_deref().cloned().map(Extension::Partitioning))
+        .chain(table.attachment.clone().map(Extension::Attachment))
         .chain(table.compared.clone().map(Extension::Compared))
         .chain(table.has_present_formulas.then_some(Extension::PresentFormulas))
         .chain(table.logging.0.map(Extension::Log))
@@ -223,6 +234,8 @@ mod tests {
                 forces_row_security: false,
                 clauses: Default::default(),
                 logging: Default::default(),
+                partitioning: None,
+                attachment: None,
                 policies: Vec::new(),
                 oid: Oid::FIRST_USER,
                 schema: Oid::PUBLIC,

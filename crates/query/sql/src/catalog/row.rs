@@ -20,7 +20,7 @@ const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Decodes the `wanted` columns of a stored row into their places in `values`.
 pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Value]) -> Result<()> {
-    let mut cells = cells::Finder::new(stored);
+    let mut cells = Cells::of(stored);
     for (column, value) in table.columns.iter().zip(values) {
         if !wanted.overlaps(ColumnSet::of(column.id)) {
             continue;
@@ -34,6 +34,28 @@ pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Val
         }
     }
     Ok(())
+}
+
+/// Finds a row's cells. That is quickest in ascending order, which a [reordered](Table::ordered_like) table does not keep to.
+pub struct Cells<'a> {
+    row: &'a [u8],
+    finder: cells::Finder<'a>,
+    last: ColumnId,
+}
+
+impl<'a> Cells<'a> {
+    #[inline]
+    pub fn of(row: &'a [u8]) -> Cells<'a> {
+        Cells { row, finder: cells::Finder::new(row), last: ColumnId(0) }
+    }
+
+    #[inline]
+    pub fn find(&mut self, column: ColumnId) -> Option<Option<&'a [u8]>> {
+        if column < std::mem::replace(&mut self.last, column) {
+            self.finder = cells::Finder::new(self.row);
+        }
+        self.finder.find(column)
+    }
 }
 
 /// Builds rows, and keeps its buffers from one to the next.
@@ -61,7 +83,9 @@ impl Encoder {
         self.row.clear();
         self.row.reserve(USUAL_ROW_BYTES);
         self.cell.reserve(USUAL_ROW_BYTES);
+        let (mut last, mut is_sorted) = (ColumnId(0), true);
         for (column, value) in cells {
+            is_sorted &= std::mem::replace(&mut last, column.id) < column.id;
             self.cell.clear();
             if !value.is_null() {
                 cell::encode(value, &mut self.cell);
@@ -70,6 +94,12 @@ impl Encoder {
                 self.row.reserve_exact(self.cell.len() + KEPT_BYTES_MAX);
             }
             cells::push(&mut self.row, (column.id, (!value.is_null()).then_some(&self.cell)));
+        }
+        if !is_sorted {
+            let unsorted = std::mem::take(&mut self.row);
+            let mut all = Vec::from_iter(cells::iter(&unsorted));
+            all.sort_unstable_by_key(|cell| cell.0);
+            all.into_iter().for_each(|cell| cells::push(&mut self.row, cell));
         }
         self.cell.clear();
         self.cell.shrink_to(KEPT_BYTES_MAX);

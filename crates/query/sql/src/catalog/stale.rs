@@ -176,7 +176,7 @@ impl Table {
             && !self.foreign_keys.iter().any(|key| key.parent == self.oid && updates(key))
     }
 
-    pub(super) fn needs_building(&self) -> bool {
+    pub(crate) fn needs_building(&self) -> bool {
         self.indexes.iter().any(|index| index.needs_building())
     }
 

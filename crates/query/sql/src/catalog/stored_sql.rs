@@ -176,6 +176,9 @@ fn list_table<'a>(table: &'a Arc<Table>, mut add: impl FnMut(Object, &'a str, Fo
             add(Object::Index(oid, index.oid), &it.sql, over(table, Type::Bool));
         }
     }
+    for it in table.partitioning.iter().flat_map(|it| it.formulas()) {
+        add(Object::Table(oid), &it.sql, over(table, Type::Text));
+    }
     for trigger in &table.triggers {
         if let Some(it) = &trigger.condition {
             add(Object::Trigger(oid, trigger.oid), &it.sql, Form::Condition(table));
@@ -203,22 +206,28 @@ impl Table {
     pub(crate) fn texts_mut(
         &mut self,
     ) -> (impl Iterator<Item = &mut Formula>, impl Iterator<Item = &mut Arc<View>>) {
-        let indexed = self.indexes.iter_mut().flat_map(|index| {
-            let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
-                PartSource::Expression(formula) => Some(formula),
-                PartSource::Column(_) => None,
-            });
-            parts.chain(&mut index.predicate)
-        });
+        let indexed = self
+            .indexes
+            .iter_mut()
+            .flat_map(|index| of_parts(&mut index.parts).chain(&mut index.predicate));
+        let key = self.partitioning.iter_mut().flat_map(|it| of_parts(&mut Arc::make_mut(it).key));
         let formulas = (self.columns.iter_mut().filter_map(of_column))
             .chain(self.checks.iter_mut().map(|it| &mut it.condition))
             .chain(indexed)
+            .chain(key)
             .chain(self.triggers.iter_mut().flat_map(|it| &mut it.condition));
         let views = (self.policies.iter_mut())
             .flat_map(|it| it.using.iter_mut().chain(&mut it.check))
             .chain(self.materialized.iter_mut().map(|it| &mut it.view));
         (formulas, views)
     }
+}
+
+fn of_parts(parts: &mut [super::IndexPart]) -> impl Iterator<Item = &mut Formula> {
+    parts.iter_mut().filter_map(|part| match &mut part.source {
+        PartSource::Expression(formula) => Some(formula),
+        PartSource::Column(_) => None,
+    })
 }
 
 fn of_column(column: &mut Column) -> Option<&mut Formula> {

@@ -15,7 +15,7 @@ pub struct Table {
     pub name: String,
     /// Where the rows are kept: by the key of [`Table::clustered`], or else by a hidden number.
     pub rows: IndexId,
-    /// The live columns, by ascending id. A row in memory is their values in this order.
+    /// The live columns, by ascending id unless it is [ordered like](Table::ordered_like) another. A row in memory is their values in this order.
     pub columns: Vec<Column>,
     /// Ids start at one and double as PostgreSQL's `attnum`.
     pub next_column: ColumnId,
@@ -53,6 +53,12 @@ pub struct Table {
     pub clauses: InertClauses,
     #[serde(skip)]
     pub logging: super::Logging,
+    /// From format 13.
+    #[serde(skip)]
+    pub partitioning: Option<Arc<super::Partitioning>>,
+    /// From format 13.
+    #[serde(skip)]
+    pub attachment: Option<super::Attachment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -365,6 +371,8 @@ impl Table {
             forces_row_security: false,
             clauses: InertClauses::default(),
             logging: super::Logging::default(),
+            partitioning: None,
+            attachment: None,
             policies,
         }
     }
@@ -372,6 +380,7 @@ impl Table {
     /// Where a live column's value stands in a row.
     pub fn position(&self, id: ColumnId) -> usize {
         let found = self.columns.binary_search_by_key(&id, |column| column.id);
+        let found = found.ok().or_else(|| self.columns.iter().position(|column| column.id == id));
         found.expect("the catalog refers to live columns alone")
     }
 
@@ -438,14 +447,15 @@ impl Table {
         self.secondary().map(|index| index.entries).chain([self.rows]).collect()
     }
 
-    /// Its defaults, generated columns, checks, and the expressions of its indexes.
+    /// Its defaults, generated columns, checks, and the expressions of its indexes and of its partition key.
     pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
         let defaults = self.columns.iter().filter_map(|column| match &column.default {
             Some(ColumnDefault::Expression(formula)) => Some(formula),
             _ => column.generation(),
         });
         let conditions = self.checks.iter().map(|check| &check.condition);
-        defaults.chain(self.indexes.iter().flat_map(Index::formulas)).chain(conditions)
+        let key = self.partitioning.iter().flat_map(|it| it.formulas());
+        defaults.chain(self.indexes.iter().flat_map(Index::formulas)).chain(conditions).chain(key)
     }
 
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
@@ -462,7 +472,7 @@ impl Table {
     }
 
     /// Those of its indexes, its constraints and its triggers.
-    pub(super) fn part_oids(&self) -> impl Iterator<Item = Oid> {
+    pub(crate) fn part_oids(&self) -> impl Iterator<Item = Oid> {
         self.indexes
             .iter()
             .map(|index| index.oid)
@@ -478,6 +488,11 @@ impl<'a> Constraint<'a> {
             Constraint::Check(check) => check.oid,
             Constraint::Foreign(key) => key.oid,
         }
+    }
+
+    /// What a subtable knows it by: see [`Table::inherited_from`].
+    pub fn part(self) -> Oid {
+        if let Constraint::Key(index, _) = self { index.oid } else { self.oid() }
     }
 
     pub fn name(self) -> &'a str {

@@ -112,6 +112,11 @@ fn select_from_table(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<as
         }
         error
     })?;
+    if table.is_partitioned() {
+        let message = format!("cannot copy from partitioned table \"{}\"", table.name);
+        return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+            .with_hint("Try the COPY (SELECT ...) TO variant."));
+    }
     let positions = super::positions(&table, copy)?.into_iter();
     Ok(select(positions.map(|position| &*table.columns[position].name).collect()))
 }

@@ -219,7 +219,8 @@ impl CopyIn {
         {
             return Ok(());
         }
-        let (writer, row) = (&load.writer, frame.row_mut(&load.target));
+        let leaf = load.writer.route(context, frame.row(&load.target))?;
+        let (writer, row) = (leaf.as_deref().unwrap_or(&load.writer), frame.row_mut(&load.target));
         if writer.has_triggers() && !writer.before_row(context, INSERT, None, Some(row)).await? {
             return Ok(());
         }
@@ -228,7 +229,12 @@ impl CopyIn {
         if frame.snapshot.is_some() {
             Box::pin(writer.insert(context, frame.row(&load.target), &mut self.buffers)).await?;
         } else {
-            self.bulk.push(context, &load.writer, line, frame.row(&load.target))?;
+            self.bulk.push(
+                context,
+                (&load.writer, leaf.as_ref()),
+                line,
+                frame.row(&load.target),
+            )?;
         }
         self.rows += 1;
         Ok(())

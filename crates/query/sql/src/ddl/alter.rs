@@ -45,6 +45,7 @@ impl Editor<'_, '_> {
         }
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
+        self.is_only = !name.inh;
         self.is_putting_off = false;
         self.foreseen = commands.iter().flat_map(|it| self.parents_named_in(it)).collect();
         let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {
@@ -55,7 +56,17 @@ impl Editor<'_, '_> {
             if self.is_putting_off && !self.can_follow_unsaved(command) {
                 self.save_now(oid).await?;
             }
-            if self.switch_triggers(oid, command)?
+            if let Relation::Table(table) = self.relation(oid) {
+                let table = table.clone();
+                group.iter().try_for_each(|it| self.admit_among_relatives(&table, it))?;
+                if table.is_partitioned()
+                    && !matches!(tree::inner(&command.def), Some(NodeEnum::PartitionCmd(_)))
+                {
+                    self.reserve_for_tree(oid, &table).await?;
+                }
+            }
+            if self.alter_subtables(oid, command).await?
+                || self.switch_triggers(oid, command)?
                 || self.switch_row_security(oid, command.subtype())?
                 || self.tune(oid, command)?
                 || self.set_inert_clause(oid, command)?
@@ -68,14 +79,19 @@ impl Editor<'_, '_> {
                         let keys =
                             table.foreign_keys.len() + self.catalog.references_to(oid).count();
                         self.reserve_ids(self.catalog.ids_left() + keys as u32).await?;
-                        self.retype(oid, group)?
+                        for table in self.catalog.tree_of(oid) {
+                            self.retype(table, group)?;
+                        }
                     }
-                    _ => self.alter_once(oid, command).await?,
+                    _ => self.alter_tree(oid, command).await?,
                 },
                 other if is_for(command.subtype(), other) => {
                     return Err(unsupported(command.subtype(), other.kind()));
                 }
                 other => return Err(other.is_not("a table")),
+            }
+            if self.catalog.table(oid).is_partitioned() {
+                self.order_jobs(oid);
             }
             self.save_or_put_off(oid).await?;
         }
@@ -175,6 +191,23 @@ impl Editor<'_, '_> {
         self.change_table(table, |table| change(&mut table.columns[position].tuning));
     }
 
+    /// Constraints and new columns find their own way to the subtables, and drops cascade to them.
+    async fn alter_tree(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<()> {
+        self.alter_once(oid, command).await?;
+        let is_handed_down = matches!(
+            command.subtype(),
+            Kind::AtColumnDefault
+                | Kind::AtSetNotNull
+                | Kind::AtDropNotNull
+                | Kind::AtDropExpression
+                | Kind::AtSetStatistics
+        );
+        for subtable in self.subtables_meant(oid).into_iter().filter(|_| is_handed_down) {
+            self.alter_once(subtable, command).await?;
+        }
+        Ok(())
+    }
+
     async fn alter_once(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<()> {
         let (table, name) = (self.table(oid), &command.name);
         let cascade = command.behavior() == DropBehavior::DropCascade;
@@ -243,7 +276,35 @@ impl Editor<'_, '_> {
     async fn add_column(&mut self, oid: Oid, definition: &ast::ColumnDef) -> Result<()> {
         let rest = self.define_column(oid, definition)?;
         self.finish_column(oid, &rest)?;
-        let (table, position) = (self.table(oid), rest.position);
+        let (table, subtables) = (self.table(oid), self.subtables_meant(oid));
+        let column = &table.columns[rest.position];
+        if matches!(column.default, Some(ColumnDefault::Identity { .. })) && !subtables.is_empty() {
+            let message = "cannot recursively add identity column to table that has child tables";
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        let is_null = self.fill_column(oid, rest.position).await?;
+        for subtable in subtables {
+            let position = self.inherit_column(subtable, &table, column)?;
+            self.change_table(subtable, |own| {
+                own.columns[position].default = own.default_from(&table, column)
+            });
+            self.fill_column(subtable, position).await?;
+        }
+        for constraint in &rest.constraints {
+            self.save_or_put_off(oid).await?;
+            let earlier = self.jobs.len();
+            self.add_constraint(oid, constraint)?;
+            // A null needs no parent.
+            if is_null && constraint.contype() == ast::ConstrType::ConstrForeign {
+                self.jobs.truncate(earlier);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the old rows their values in a new column, and says whether those are all NULL.
+    async fn fill_column(&mut self, oid: Oid, position: usize) -> Result<bool> {
+        let table = self.table(oid);
         let column = &table.columns[position];
         let fill = {
             let mut binder = self.binder();
@@ -277,16 +338,7 @@ impl Editor<'_, '_> {
                 self.jobs.push(Job { table: oid, task: Task::NotNull(column.id) });
             }
         }
-        for constraint in &rest.constraints {
-            self.save_or_put_off(oid).await?;
-            let earlier = self.jobs.len();
-            self.add_constraint(oid, constraint)?;
-            // A null needs no parent.
-            if is_null && constraint.contype() == ast::ConstrType::ConstrForeign {
-                self.jobs.truncate(earlier);
-            }
-        }
-        Ok(())
+        Ok(is_null)
     }
 
     fn set_default(
@@ -395,7 +447,7 @@ fn is_for(kind: Kind, relation: Relation<'_>) -> bool {
         Relation::View(_) => kind == Kind::AtColumnDefault,
         Relation::Composite(_) => false,
         Relation::Index(..) => {
-            matches!(kind, Kind::AtSetStatistics | Kind::AtSetTableSpace | Kind::AtAttachPartition)
+            matches!(kind, Kind::AtSetStatistics | Kind::AtSetTableSpace)
         }
         Relation::Table(_) => matches!(
             kind,

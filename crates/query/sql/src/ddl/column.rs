@@ -15,7 +15,7 @@ use crate::expr::{Collation, Expr};
 use crate::tree::{self, each};
 
 const COLUMNS_MAX: u16 = 1600;
-const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
+pub const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
 /// What is left of a definition once its column exists. It may speak of later columns.
 pub struct Rest<'a> {
@@ -48,14 +48,31 @@ impl Editor<'_, '_> {
         };
         admit_compression(&definition.compression, ty)?;
         let position = self.change_table(table, |t| append(t, &definition.colname, ty, typmod))?;
+        let (rest, not_null) = self.read_clauses(table, position, definition, serial.is_some())?;
+        let (collation, domain) = self.collation_and_domain(definition, ty)?;
+        self.change_table(table, |table| {
+            let column = &mut table.columns[position];
+            (column.not_null, column.collation, column.domain) = (not_null, collation, domain);
+        });
+        Ok(rest)
+    }
+
+    /// Also says whether they make the column NOT NULL.
+    pub fn read_clauses<'d>(
+        &self,
+        table: Oid,
+        position: usize,
+        definition: &'d ast::ColumnDef,
+        is_serial: bool,
+    ) -> Result<(Rest<'d>, bool)> {
         let of_table =
             format!("column \"{}\" of table \"{}\"", definition.colname, self.table(table).name);
         let conflict =
             |what: &str| Error::new(SqlState::SYNTAX_ERROR, format!("{what} for {of_table}"));
         let mut rest =
-            Rest { position, source: serial.map(|_| Source::Serial), constraints: vec![] };
+            Rest { position, source: is_serial.then_some(Source::Serial), constraints: vec![] };
         admit_timing(&definition.constraints)?;
-        let (mut null, mut not_null) = (false, serial.is_some());
+        let (mut null, mut not_null) = (false, is_serial);
         for clause in each!(Constraint in definition.constraints) {
             match clause.contype() {
                 ConstrType::ConstrNull => null = true,
@@ -77,12 +94,7 @@ impl Editor<'_, '_> {
         if null && not_null {
             return Err(conflict("conflicting NULL/NOT NULL declarations"));
         }
-        let (collation, domain) = self.collation_and_domain(definition, ty)?;
-        self.change_table(table, |table| {
-            let column = &mut table.columns[position];
-            (column.not_null, column.collation, column.domain) = (not_null, collation, domain);
-        });
-        Ok(rest)
+        Ok((rest, not_null))
     }
 
     pub fn column_type(&self, definition: &ast::ColumnDef) -> Result<(Type, Typmod)> {

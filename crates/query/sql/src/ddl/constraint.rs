@@ -55,6 +55,22 @@ impl Editor<'_, '_> {
         let table = self.table(oid);
         let condition =
             self.check_condition(&table, tree::given(constraint.raw_expr.as_deref())?)?;
+        // A new subtable may repeat a check of its parent's.
+        let is_repeated = |it: &Check| {
+            it.name == constraint.conname
+                && table.inherited_from(it.oid).is_some()
+                && self.mean_the_same(&table, &it.condition, &condition)
+        };
+        if self.base.entry(oid).is_none()
+            && !constraint.is_no_inherit
+            && table.checks.iter().any(is_repeated)
+        {
+            self.remark(format!(
+                "merging constraint \"{}\" with inherited definition",
+                constraint.conname
+            ));
+            return Ok(());
+        }
         let only = match condition.columns[..] {
             [id] => vec![&*table.column(id).name],
             _ => Vec::new(),
@@ -66,17 +82,16 @@ impl Editor<'_, '_> {
             validated: !constraint.skip_validation,
             comment: None,
         };
-        self.jobs
-            .extend(check.validated.then_some(Job { table: oid, task: Task::Check(check.oid) }));
+        if constraint.is_no_inherit && table.is_partitioned() {
+            let message =
+                format!("cannot add NO INHERIT constraint to partitioned table \"{}\"", table.name);
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         self.change_clauses(oid, |it| {
             it.uninherited.retain(|&oid| table.checks.iter().any(|it| it.oid == oid));
             it.uninherited.extend(constraint.is_no_inherit.then_some(check.oid));
         });
-        self.change_table(oid, |table| {
-            table.checks.push(check);
-            table.checks.sort_by(|a, b| a.name.cmp(&b.name));
-        });
-        Ok(())
+        self.put_check(oid, check)
     }
 
     fn add_key(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
@@ -163,6 +178,9 @@ impl Editor<'_, '_> {
             let message = format!("index \"{name}\" does not exist");
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         };
+        if table.inherited_from(index.oid).is_some() {
+            return Err(Error::unsupported("USING an index that is attached to a partitioned one"));
+        }
         if index.constraint.is_some() {
             let message = format!("index \"{name}\" is already associated with a constraint");
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
@@ -243,10 +261,7 @@ impl Editor<'_, '_> {
         };
         admit_types(&table, &key, &parent)?;
         admit_actions(&table, &key)?;
-        self.jobs
-            .extend(key.validated.then_some(Job { table: oid, task: Task::ForeignKey(key.oid) }));
-        self.change_table(oid, |table| table.foreign_keys.push(key));
-        Ok(())
+        self.put_foreign_key(oid, key)
     }
 
     pub fn validate_constraint(&mut self, oid: Oid, name: &str) -> Result<()> {
@@ -258,7 +273,22 @@ impl Editor<'_, '_> {
             Ok::<_, Error>((Task::ForeignKey(key.oid), replace(&mut key.validated, true)))
         })?;
         self.jobs.extend((!was_valid).then_some(Job { table: oid, task }));
-        Ok(())
+        self.heirs_of_constraint(oid, name)
+            .iter()
+            .try_for_each(|(table, name)| self.validate_constraint(*table, name))
+    }
+
+    /// Those in the table's own subtables, by their tables and their names.
+    pub fn heirs_of_constraint(&self, oid: Oid, name: &str) -> Vec<(Oid, String)> {
+        let own = self.catalog.table(oid).constraints().find(|it| it.name() == name);
+        let named = |(table, heir)| {
+            let found = self.catalog.table(table).constraints().find(|it| it.part() == heir)?;
+            Some((table, found.name().to_owned()))
+        };
+        own.into_iter()
+            .flat_map(|it| self.catalog.heirs(oid, it.part()))
+            .filter_map(named)
+            .collect()
     }
 
     pub fn alter_constraint(&mut self, oid: Oid, alter: &ast::AtAlterConstraint) -> Result<()> {
@@ -267,11 +297,23 @@ impl Editor<'_, '_> {
                 "altering more of a constraint than when it is checked",
             ));
         }
-        self.change_table(oid, |table| {
-            let key = foreign_key_named(table, &alter.conname, "a foreign key constraint")?;
-            key.timing = timing(alter.deferrable, alter.initdeferred);
-            Ok(())
-        })
+        let mut table = Table::clone(&self.table(oid));
+        let key = foreign_key_named(&mut table, &alter.conname, "a foreign key constraint")?.oid;
+        if table.inherited_from(key).is_some() {
+            let message = format!(
+                "cannot alter constraint \"{}\" on relation \"{}\"",
+                alter.conname, table.name
+            );
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("You may alter the constraint it derives from, instead."));
+        }
+        for (table, key) in self.catalog.all_heirs(oid, key).into_iter().chain([(oid, key)]) {
+            self.change_table(table, |table| {
+                let meant = table.foreign_keys.iter_mut().filter(|it| it.oid == key);
+                meant.for_each(|it| it.timing = timing(alter.deferrable, alter.initdeferred));
+            });
+        }
+        Ok(())
     }
 }
 

@@ -36,7 +36,9 @@ impl Object {
                 users = [users_of(catalog, oid), naming(catalog, &indexes)].concat();
                 users.retain(|user| user.entry() != oid);
                 users.extend(
-                    catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
+                    catalog
+                        .references_to_rows_of(oid)
+                        .map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
                 );
             }
             Object::Column(oid, id) => {
@@ -83,8 +85,36 @@ impl Object {
             | Object::Trigger(..)
             | Object::Policy(..) => {}
         }
+        parts.extend(self.counterparts(catalog));
         let parts = parts.into_iter().map(|part| (part, Bond::Part));
         parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
+    }
+}
+
+impl Object {
+    /// What goes with it among a partitioned table and its subtables.
+    fn counterparts(self, catalog: &Catalog) -> Vec<Object> {
+        let heirs = |table, part, like: fn(Oid, Oid) -> Object| {
+            catalog.heirs(table, part).map(|it| like(it.0, it.1)).collect()
+        };
+        match self {
+            Object::Table(oid) => catalog.table(oid).subtables().map(Object::Table).collect(),
+            // SUB-1.
+            Object::Column(oid, id) => {
+                let table = catalog.table(oid);
+                let is_in_key =
+                    table.partitioning.iter().flat_map(|it| it.inputs()).any(|it| it == id);
+                let relatives = table.subtables().chain(table.parent());
+                let columns =
+                    relatives.map(|it| Object::Column(it, catalog.table(it).namesake(table, id)));
+                columns.chain(is_in_key.then_some(Object::Table(oid))).collect()
+            }
+            Object::Index(table, part) => heirs(table, part, Object::Index),
+            Object::Check(table, part) => heirs(table, part, Object::Check),
+            Object::ForeignKey(table, part) => heirs(table, part, Object::ForeignKey),
+            Object::Trigger(table, part) => heirs(table, part, Object::Trigger),
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use rookery_syntax::ast::{self, DropBehavior, Node, NodeEnum, ObjectType};
 use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::dependency::{Bond, Object};
-use super::editor::{Editor, find};
+use super::editor::{Editor, find, table_in};
 use super::job::Task;
 use super::maintenance::refuse_in_block;
 use crate::catalog::{Catalog, ColumnDefault, Entry, Oid, Relation, Table};
@@ -21,6 +21,11 @@ impl Editor<'_, '_> {
         let mut objects = Vec::new();
         for name in &statement.objects {
             match self.find_to_drop(statement.remove_type(), name) {
+                Ok(Object::Index(table, _))
+                    if statement.concurrent && self.catalog.table(table).is_partitioned() =>
+                {
+                    return Err(Error::unsupported("dropping a partitioned index concurrently"));
+                }
                 Ok(object) => objects.push(object),
                 Err(error) => {
                     let is_missing = error.message.ends_with("does not exist");
@@ -28,6 +33,7 @@ impl Editor<'_, '_> {
                 }
             }
         }
+        objects.iter().try_for_each(|&it| self.refuse_if_inherited(it))?;
         self.remove(&objects, statement.behavior() == DropBehavior::DropCascade)
     }
 
@@ -164,6 +170,9 @@ impl Editor<'_, '_> {
 
     pub fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
         self.permitted.extend(doomed.iter().map(|it| it.entry()));
+        self.permitted.extend(
+            doomed.iter().flat_map(|it| self.catalog.ancestors(it.entry())).map(|it| it.oid),
+        );
         let keyless = self.catalog.erase(doomed);
         let narrowed = doomed.iter().filter(|it| matches!(it, Object::Attribute(..)));
         self.conform_values(&Vec::from_iter(narrowed.map(|it| it.entry())))?;
@@ -208,7 +217,10 @@ impl Catalog {
 
     /// Gives the tables that have lost the key by which their rows are kept.
     pub(super) fn erase(&mut self, doomed: &BTreeSet<Object>) -> Vec<Oid> {
-        let mut tables = BTreeSet::<Oid>::new();
+        let subtables = doomed
+            .iter()
+            .filter_map(|it| if let Object::Table(oid) = it { table_in(self, *oid) } else { None });
+        let mut tables = BTreeSet::from_iter(subtables.filter_map(Table::parent));
         // The later attributes of a type go first, so that the others keep their positions.
         for &object in doomed.iter().rev() {
             match object {
@@ -259,6 +271,16 @@ impl Catalog {
             for column in &mut table.columns {
                 column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
             }
+            if let Some(partitioning) = &mut table.partitioning {
+                Arc::make_mut(partitioning).change_subtables(|all| {
+                    all.retain(|it| !doomed.contains(&Object::Table(it.oid)))
+                });
+            }
+            let parts = BTreeSet::from_iter(table.part_oids());
+            table
+                .attachment
+                .iter_mut()
+                .for_each(|it| it.inherited.retain(|own, _| parts.contains(own)));
             keyless.extend((was_clustered && table.clustered().is_none()).then_some(oid));
             self.put(Entry::Table(Arc::new(table)));
         }

@@ -69,6 +69,8 @@ pub struct Editor<'a, 'c> {
     pub is_putting_off: bool,
     /// The tables that later parts of its statement will lock.
     pub foreseen: BTreeSet<Oid>,
+    /// The statement names its table with ONLY, and so leaves the subtables alone.
+    pub is_only: bool,
     pub(super) has_written: bool,
 }
 
@@ -85,6 +87,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         let mut editor = Editor {
             context,
             is_concurrent: false,
+            is_only: false,
             may_go_online: false,
             is_putting_off: false,
             foreseen: BTreeSet::new(),
@@ -154,7 +157,15 @@ impl<'a, 'c> Editor<'a, 'c> {
         let (base, edited) = (&*self.base, &self.catalog);
         let neighbours = changed.iter().flat_map(|&oid| neighbours(base, edited, oid));
         let computing = computing_with(base, edited, changed);
-        neighbours.chain(changed.iter().copied()).chain(computing).collect()
+        let rebounded =
+            changed.iter().flat_map(|&oid| super::subtable::rebounded(base, edited, oid));
+        let mut held: BTreeSet<_> =
+            neighbours.chain(changed.iter().copied()).chain(computing).chain(rebounded).collect();
+        // SUB-2.
+        held.extend(Vec::from_iter(
+            held.iter().flat_map(|&oid| base.ancestors(oid)).map(|it| it.oid),
+        ));
+        held
     }
 
     /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them.
@@ -489,6 +500,10 @@ pub(super) async fn write(
 }
 
 pub async fn lock(context: &mut Context<'_>, entry: Oid) -> Result<()> {
+    // SUB-2.
+    if let Some(parent) = table_in(context.catalog(), entry).and_then(Table::parent) {
+        Box::pin(lock(context, parent)).await?;
+    }
     context.kv.lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
     Box::pin(context.conclude_searches_of(entry)).await
 }
@@ -543,8 +558,12 @@ fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
     });
     let is_settled = |key: &_| !moved && old_keys.contains(key) && new_keys.contains(key);
     let parents = old_keys.iter().chain(&new_keys).filter(|key| !is_settled(key));
-    let children = before.references_to(oid).filter(|_| moved).map(|(child, _)| child.oid);
-    parents.map(|key| key.parent).chain(children).collect()
+    let children = moved
+        .then(|| before.references_to_rows_of(oid))
+        .into_iter()
+        .flatten()
+        .map(|(child, _)| child.oid);
+    parents.flat_map(|key| before.tree_of(key.parent)).chain(children).collect()
 }
 
 async fn discard_unused(

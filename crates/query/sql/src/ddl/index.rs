@@ -48,6 +48,12 @@ impl Editor<'_, '_> {
             other => return Err(other.is_not("a table or materialized view")),
         };
         self.require_owner(table.oid)?;
+        self.is_only = create.relation.as_ref().is_some_and(|it| !it.inh);
+        if create.concurrent && table.is_partitioned() {
+            let message =
+                format!("cannot create index on partitioned table \"{}\" concurrently", table.name);
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
         let parts = each!(IndexElem in create.index_params)
             .map(|element| self.part(&table, method, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
@@ -174,6 +180,9 @@ impl Editor<'_, '_> {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
         }
+        if table.is_partitioned() {
+            return self.add_partitioned_index(&table, index);
+        }
         if !index.is_valid {
             index.is_abandoned = self.can_build_online(&table, &index);
             self.context.session.leave(match index.is_abandoned {
@@ -236,7 +245,12 @@ impl Editor<'_, '_> {
     /// For the statements that rebuild every index in PostgreSQL.
     pub fn revive_indexes(&mut self, table: Oid, wanted: impl Fn(&Index) -> bool) {
         self.change_table(table, |table| {
-            table.indexes.iter_mut().filter(|index| wanted(index)).for_each(Index::set_valid);
+            let has_rows = !table.is_partitioned();
+            table
+                .indexes
+                .iter_mut()
+                .filter(|index| has_rows && wanted(index))
+                .for_each(Index::set_valid);
         });
     }
 
@@ -274,13 +288,31 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
+        self.reindex_table(&table, only, is_concurrent)
+    }
+
+    fn reindex_table(
+        &mut self,
+        table: &Table,
+        only: Option<Oid>,
+        is_concurrent: bool,
+    ) -> Result<()> {
+        if table.is_partitioned() {
+            refuse_in_block(self.context, "REINDEX of a partitioned table")?;
+        }
+        for subtable in Vec::from_iter(table.subtables().map(|it| self.table(it))) {
+            let heir = only.and_then(|it| subtable.heir_of(it));
+            if heir.is_some() == only.is_some() {
+                self.reindex_table(&subtable, heir, is_concurrent)?;
+            }
+        }
         let unfilled = table.indexes.iter().filter(|it| it.method == Method::Gin && !it.has_terms);
         for old in table
             .buildable()
             .chain(unfilled)
             .filter(|index| only.is_none_or(|oid| oid == index.oid))
         {
-            if is_concurrent && !of_index && !old.is_valid {
+            if is_concurrent && only.is_none() && !old.is_valid {
                 let name = format!("{}.{}", self.catalog.schema(table.schema).name, old.name);
                 let message =
                     format!("cannot reindex invalid index \"{name}\" concurrently, skipping");
@@ -310,6 +342,9 @@ impl Editor<'_, '_> {
 
     pub fn rebuild(&mut self, table: Oid, index: Oid) -> Result<()> {
         let old = self.table(table);
+        if old.is_partitioned() {
+            return Ok(());
+        }
         if let Some(stale) = old.indexes.iter().find(|it| it.oid == index && it.is_stale) {
             self.require_still_immutable(&old, stale)?;
         }

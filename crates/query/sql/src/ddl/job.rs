@@ -11,6 +11,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 
 use super::former_table::FormerTable;
 use super::reading::{ParentSearch, Rows};
+use super::subtable::BoundTest;
 use crate::Context;
 use crate::bind::Clause;
 use crate::catalog::{Check, Oid, Table, row};
@@ -40,6 +41,7 @@ pub enum Task {
     NotNull(ColumnId),
     Check(Oid),
     ForeignKey(Oid),
+    Bound(BoundTest),
 }
 
 /// New values for some columns, computed from the row as it was.
@@ -167,7 +169,7 @@ impl Job {
                     build(context, table, index, pass).await?;
                 }
             }
-            task @ (Task::NotNull(_) | Task::Check(_)) => {
+            task @ (Task::NotNull(_) | Task::Check(_) | Task::Bound(_)) => {
                 let Some(test) = RowTest::of(context, table, task)? else { return Ok(()) };
                 let mut rows = pass.rows(table, table.rows, test.inputs);
                 while rows.next(context).await?.is_some() {
@@ -202,6 +204,7 @@ pub struct RowTest {
 enum Rule {
     NotNull(usize),
     Check(Check, Expr),
+    Bound(BoundTest),
 }
 
 impl RowTest {
@@ -210,6 +213,9 @@ impl RowTest {
         Ok(match *task {
             Task::NotNull(id) => {
                 Some(RowTest { inputs: ColumnSet::of(id), rule: Rule::NotNull(table.position(id)) })
+            }
+            Task::Bound(ref test) => {
+                Some(RowTest { inputs: test.membership.inputs, rule: Rule::Bound(test.clone()) })
             }
             Task::Check(oid) if let Some(check) = table.checks.iter().find(|it| it.oid == oid) => {
                 let mut binder = context.formula_binder();
@@ -232,6 +238,8 @@ impl RowTest {
         let (check, condition) = match &self.rule {
             Rule::NotNull(position) => return refuse_null(context, table, *position, values),
             Rule::Check(check, condition) => (check, condition),
+            Rule::Bound(test) if test.membership.admits(context, values)? => return Ok(()),
+            Rule::Bound(test) => return Err(on_table(test.violation(table), context, table)),
         };
         if condition.eval_row(context, values)?.as_bool() != Some(false) {
             return Ok(());

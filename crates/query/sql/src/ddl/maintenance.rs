@@ -9,7 +9,7 @@ use rookery_value::{Error, Notice, Result, SqlState};
 use super::editor::find;
 use crate::Context;
 use crate::catalog::privilege::{DELETE, INSERT, SELECT, TRUNCATE, UPDATE};
-use crate::catalog::{Entry, Oid, Relation, Table, Timing, UNRECORDED};
+use crate::catalog::{Catalog, Entry, Oid, Relation, Table, Timing, UNRECORDED};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
 use crate::tree::{self, each};
@@ -87,18 +87,34 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
                 break oid;
             }
         };
-        if let Some(Entry::Table(table)) = context.catalog().entry(oid)
-            && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
-        {
-            let (rows, access) = (table.rows, Access::of_table(lock.mode == EXCLUSIVE));
-            if wait == Wait::Yes {
-                context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
-            } else if !context.kv.try_lock_range(rows, &KeyRange::ALL, access).await.sql()? {
+        let tree = if name.inh { context.catalog().tree_of(oid) } else { vec![oid] };
+        for &table in &tree {
+            if table != oid && !lock_entry(context, table, held_mode, wait).await?
+                || !lock_rows(context, table, lock.mode, wait).await?
+            {
                 return Err(refusal());
             }
         }
     }
     Ok(())
+}
+
+async fn lock_rows(context: &mut Context<'_>, oid: Oid, mode: i32, wait: Wait) -> Result<bool> {
+    let Some(Entry::Table(table)) = context.catalog().entry(oid) else { return Ok(true) };
+    let (stores, access) = match mode {
+        SHARE..ACCESS_EXCLUSIVE => (vec![table.rows], Access::of_table(mode == EXCLUSIVE)),
+        // A statement on its parent does not lock its entry (SUB-2).
+        ACCESS_EXCLUSIVE if table.parent().is_some() => (table.stores(), Access::EXCLUSIVE),
+        _ => return Ok(true),
+    };
+    for store in stores {
+        if wait == Wait::Yes {
+            context.kv.lock_range(store, &KeyRange::ALL, access).await.sql()?;
+        } else if !context.kv.try_lock_range(store, &KeyRange::ALL, access).await.sql()? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn lock_entry(
@@ -237,9 +253,24 @@ pub async fn set_constraints(
             let message = format!("constraint \"{name}\" is not deferrable");
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
-        chosen.extend(found.iter().map(|&(oid, _)| oid));
+        chosen.extend(found.iter().flat_map(|&(oid, _)| with_heirs(context.catalog(), oid)));
     }
     context.set_constraints(Some(&chosen[..]).filter(|some| !some.is_empty()), set.deferred).await
+}
+
+/// A constraint or a constraint trigger, and those that subtables have for it.
+fn with_heirs(catalog: &Catalog, oid: Oid) -> Vec<Oid> {
+    let own = catalog.constraint(oid).map(|(table, it)| (table.oid, it.part()));
+    let own = own.or_else(|| Some((catalog.trigger(oid)?.0.oid, oid)));
+    let heirs = own.into_iter().flat_map(|(table, part)| catalog.all_heirs(table, part));
+    let named = |(table, part)| {
+        catalog
+            .table(table)
+            .index(part)
+            .and_then(|it| it.constraint.as_ref())
+            .map_or(part, |it| it.oid)
+    };
+    heirs.map(named).chain([oid]).collect()
 }
 
 /// All of that name in the first schema that has any.

@@ -4,8 +4,7 @@
 //! that the change calls for, such as building an index. The editor works out from the copy what
 //! to lock, write and discard, so no statement has to.
 //!
-//! Left out: inherited and partitioned tables, exclusion
-//! constraints, indexes other than ordered ones, and ranges.
+//! Left out: inherited and typed tables.
 
 mod alter;
 mod archive;
@@ -28,6 +27,7 @@ mod generated;
 mod grant;
 mod index;
 mod inert_clauses;
+mod inheritance;
 mod inversion;
 mod job;
 mod maintenance;
@@ -35,6 +35,7 @@ mod naming;
 mod online;
 mod orphans;
 mod ownership;
+mod partition_bound;
 mod policy;
 mod reading;
 mod rename;
@@ -46,6 +47,7 @@ mod routine;
 mod sequence;
 mod storage_options;
 mod stored_settings;
+mod subtable;
 mod table;
 mod temporary;
 mod trigger;

@@ -12,6 +12,7 @@ use super::drop::require_kind;
 use super::editor::Editor;
 
 use super::naming::admit_constraint_name;
+use super::partition_bound::invalid_table;
 use crate::catalog::{
     Composite, Entry, InstalledExtension, Oid, Relation, Routine, Schema, Trigger, is_temporary,
 };
@@ -26,6 +27,11 @@ impl Editor<'_, '_> {
         if rename.rename_type() == ObjectType::ObjectTrigger {
             let (table, trigger) =
                 self.find_trigger(tree::given(rename.relation.as_ref())?, old)?;
+            if self.table(table).inherited_from(trigger.oid).is_some() {
+                return Err(Error::unsupported(
+                    "renaming a trigger that a partition has inherited",
+                ));
+            }
             return self.put_trigger(table, Trigger { name: new.clone(), ..trigger });
         }
         if rename.rename_type() == ObjectType::ObjectRole {
@@ -61,13 +67,9 @@ impl Editor<'_, '_> {
         match rename.rename_type() {
             ObjectType::ObjectColumn | ObjectType::ObjectAttribute => {
                 self.require_owner(self.relation(oid).entry())?;
-                let before = self.catalog.clone();
-                self.rename_column(oid, old, new)?;
-                self.follow_field(&before, oid, old, new)
+                self.rename_column_in_tree(oid, name, old, new)
             }
-            ObjectType::ObjectTabconstraint => {
-                self.rename_constraint(self.find_table(name)?.oid, old, new)
-            }
+            ObjectType::ObjectTabconstraint => self.rename_constraint_in_tree(oid, name, old, new),
             ObjectType::ObjectTable | ObjectType::ObjectIndex => self.rename_relation(oid, new),
             kind => {
                 require_kind(self.relation(oid), kind).and_then(|()| self.rename_relation(oid, new))
@@ -94,6 +96,29 @@ impl Editor<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    fn rename_column_in_tree(
+        &mut self,
+        oid: Oid,
+        name: &ast::RangeVar,
+        old: &str,
+        new: &str,
+    ) -> Result<()> {
+        let tree = self.catalog.tree_of(oid);
+        if self.catalog.ancestors(oid).next().is_some()
+            && self.table(oid).position_of(old).is_some()
+        {
+            return invalid_table(format!("cannot rename inherited column \"{old}\""));
+        }
+        if tree.len() > 1 && !name.inh {
+            return invalid_table(format!(
+                "inherited column \"{old}\" must be renamed in child tables too"
+            ));
+        }
+        let before = self.catalog.clone();
+        tree.iter().try_for_each(|&it| self.rename_column(it, old, new))?;
+        tree.iter().try_for_each(|&it| self.follow_field(&before, it, old, new))
     }
 
     fn rename_column(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {
@@ -123,6 +148,27 @@ impl Editor<'_, '_> {
             Relation::Composite(own) => self.rename_attribute(Composite::clone(own), old, new),
             other => Err(other.is_not("a table or view")),
         }
+    }
+
+    fn rename_constraint_in_tree(
+        &mut self,
+        oid: Oid,
+        name: &ast::RangeVar,
+        old: &str,
+        new: &str,
+    ) -> Result<()> {
+        let table = self.find_table(name)?;
+        let check = table.checks.iter().find(|it| it.name == *old);
+        let heirs = check.map(|it| self.catalog.all_heirs(oid, it.oid)).unwrap_or_default();
+        if check.is_some_and(|it| table.inherited_from(it.oid).is_some())
+            || !heirs.is_empty() && !name.inh
+        {
+            return invalid_table(format!(
+                "inherited constraint \"{old}\" can only be renamed in the parent and all its child tables"
+            ));
+        }
+        let mut tables = [oid].into_iter().chain(heirs.iter().map(|it| it.0));
+        tables.try_for_each(|it| self.rename_constraint(it, old, new))
     }
 
     fn rename_constraint(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {

@@ -241,6 +241,7 @@ impl Editor<'_, '_> {
         for (old, child) in BTreeSet::from_iter(affected.map(|it| (it.0.oid, it.1))) {
             let new = self.catalog.new_oid()?;
             self.permitted.insert(child);
+            self.relink(child, old, new);
             self.change_table(child, |table| {
                 let key = table.foreign_keys.extract_if(.., |it| it.oid == old).next();
                 table.foreign_keys.extend(key.map(|key| ForeignKey { oid: new, ..key }));
@@ -260,6 +261,7 @@ impl Editor<'_, '_> {
         }
         for (dependent, _) in Object::Column(table.oid, column.id).dependents(&self.catalog) {
             let user = match dependent {
+                Object::Column(other, _) if other != table.oid => continue,
                 Object::View(_) | Object::Table(_) => "a view or rule",
                 Object::Column(..) => "a generated column",
                 Object::Policy(..) => "a policy",

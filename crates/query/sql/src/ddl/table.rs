@@ -43,11 +43,22 @@ impl Editor<'_, '_> {
             return Ok(());
         };
         self.change_table(oid, |table| table.options = options);
+        self.is_only = false;
+        let parent =
+            create.partbound.as_ref().map(|_| self.take_columns(oid, create)).transpose()?;
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             match tree::given(element.node.as_ref())? {
                 NodeEnum::ColumnDef(definition) => {
-                    let mut rest = self.define_column(oid, definition)?;
+                    let mut rest = match parent {
+                        Some(_) => self.amend_column(oid, definition)?,
+                        None => self.define_column(oid, definition)?,
+                    };
+                    if columns.iter().any(|it: &column::Rest<'_>| it.position == rest.position) {
+                        let message =
+                            format!("column \"{}\" specified more than once", definition.colname);
+                        return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+                    }
                     constraints.append(&mut rest.constraints);
                     columns.push(rest);
                 }
@@ -57,6 +68,10 @@ impl Editor<'_, '_> {
             }
         }
         columns.iter().try_for_each(|rest| self.finish_column(oid, rest))?;
+        create.partspec.iter().try_for_each(|it| self.partition_by(oid, it))?;
+        if let Some((parent, bound)) = parent.zip(create.partbound.as_ref()) {
+            self.attach(&parent, oid, bound)?;
+        }
         if constraints.len() > RULES_MAX {
             return Err(too_many_rules());
         }
@@ -65,7 +80,7 @@ impl Editor<'_, '_> {
             self.add_constraint(oid, &constraint)?;
         }
         // There are no rows to do them to.
-        self.jobs.clear();
+        self.jobs.retain(|job| job.table != oid);
         Ok(())
     }
 
@@ -310,9 +325,19 @@ impl Editor<'_, '_> {
     }
 
     pub async fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
-        let named =
-            each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
-        let mut tables: BTreeSet<Oid> = named.collect::<Result<_>>()?;
+        let (mut tables, mut subtables) = (BTreeSet::new(), BTreeSet::new());
+        for name in each!(RangeVar in truncate.relations) {
+            let table = self.find_table(name)?;
+            if table.is_partitioned() && !name.inh {
+                return Err(Error::new(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    "cannot truncate only a partitioned table",
+                ));
+            }
+            self.permit(table.oid, privilege::TRUNCATE)?;
+            tables.extend(self.catalog.tree_of(table.oid));
+            subtables.extend(self.catalog.tree_of(table.oid).split_off(1));
+        }
         while let Some((child, parent)) = self.outside_reference(&tables) {
             if truncate.behavior() != DropBehavior::DropCascade {
                 let (child, parent) = (&child.name, &parent.name);
@@ -326,7 +351,8 @@ impl Editor<'_, '_> {
             self.remark(format!("truncate cascades to table \"{}\"", child.name));
             tables.insert(child.oid);
         }
-        tables.iter().try_for_each(|&oid| self.permit(oid, privilege::TRUNCATE))?;
+        tables.difference(&subtables).try_for_each(|&oid| self.permit(oid, privilege::TRUNCATE))?;
+        self.permitted.extend(subtables);
         let has_triggers = self.begin_truncating(&tables).await?;
         // PostgreSQL checks no constraint here, and so does not vouch for a unique index.
         tables.iter().for_each(|&oid| self.revive_indexes(oid, |index| !index.unique));
@@ -370,7 +396,7 @@ impl Editor<'_, '_> {
 
     /// A table that is not among `tables`, and the one of them that it refers to.
     fn outside_reference(&self, tables: &BTreeSet<Oid>) -> Option<(Arc<Table>, Arc<Table>)> {
-        let mut references = tables.iter().flat_map(|&oid| self.catalog.references_to(oid));
+        let mut references = tables.iter().flat_map(|&oid| self.catalog.references_to_rows_of(oid));
         let (child, key) = references.find(|(child, _)| !tables.contains(&child.oid))?;
         Some((child.clone(), self.table(key.parent)))
     }
@@ -404,9 +430,7 @@ fn in_order(mut constraints: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
 }
 
 fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
-    Err(if create.partspec.is_some() || create.partbound.is_some() {
-        Error::unsupported("table partitioning")
-    } else if !create.inh_relations.is_empty() {
+    Err(if !create.inh_relations.is_empty() && create.partbound.is_none() {
         Error::unsupported("table inheritance")
     } else if create.of_typename.is_some() {
         Error::unsupported("a typed table")

@@ -74,21 +74,39 @@ impl Editor<'_, '_> {
         }
         each!(TriggerTransition in create.transition_rels)
             .try_for_each(|it| add_transition(&mut new, it))?;
+        if new.is_for_rows
+            && new.transition_tables != [None, None]
+            && (table.is_partitioned() || table.parent().is_some())
+        {
+            return Err(Error::unsupported(
+                "a ROW trigger with transition tables on a partitioned table or a partition",
+            ));
+        }
         if let Some(node) = &create.when_clause {
             new.condition = Some(self.trigger_condition(&table, &new, node)?);
         }
-        if let Some(old) = table
-            .triggers
-            .iter()
-            .find(|it| create.replace && it.name == new.name && it.timing.is_none())
-        {
-            (new.oid, new.comment) = (old.oid, old.comment.clone());
+        if create.replace {
+            self.take_place(&table, &mut new)?;
         }
         self.permit(table.oid, crate::catalog::privilege::TRIGGER)?;
         if self.catalog.routine(new.function).is_some() {
             self.catalog.require(self.role, new.function, crate::catalog::privilege::EXECUTE)?;
         }
-        self.put_trigger(table.oid, new)
+        self.put_trigger_in_tree(table.oid, new, create.replace)
+    }
+
+    /// OR REPLACE.
+    fn take_place(&mut self, table: &Table, new: &mut Trigger) -> Result<()> {
+        if let Some(old) = table.triggers.iter().find(|it| {
+            it.name == new.name && it.timing.is_none() && table.inherited_from(it.oid).is_none()
+        }) {
+            (new.oid, new.comment) = (old.oid, old.comment.clone());
+            if old.is_for_rows && !new.is_for_rows {
+                let heirs = self.catalog.all_heirs(table.oid, old.oid).into_iter();
+                self.erase(&heirs.map(|it| crate::catalog::Object::Trigger(it.0, it.1)).collect())?;
+            }
+        }
+        Ok(())
     }
 
     fn trigger_function(&self, path: &[&str]) -> Result<Oid> {
@@ -147,6 +165,18 @@ impl Editor<'_, '_> {
 
     /// Adds one, or replaces the one with its oid.
     pub fn put_trigger(&mut self, table: Oid, trigger: Trigger) -> Result<()> {
+        self.put_trigger_in_tree(table, trigger, false)
+    }
+
+    /// If it `may_replace`, it takes the place of a subtable's own trigger of its name.
+    pub fn put_trigger_in_tree(
+        &mut self,
+        table: Oid,
+        trigger: Trigger,
+        may_replace: bool,
+    ) -> Result<()> {
+        let own = self.table(table);
+        own.subtables().try_for_each(|it| self.inherit_trigger(it, &own, &trigger, may_replace))?;
         self.change_table(table, |table| {
             table.triggers.retain(|it| it.oid != trigger.oid);
             match table.triggers.binary_search_by(|it| it.name.cmp(&trigger.name)) {
@@ -185,8 +215,8 @@ impl Editor<'_, '_> {
         let Relation::Table(table) = self.relation(oid) else { return Ok(false) };
         // In PostgreSQL, ALL takes in the triggers that enforce foreign keys.
 
-        let is_linked =
-            !table.foreign_keys.is_empty() || self.catalog.references_to(oid).next().is_some();
+        let is_linked = !table.foreign_keys.is_empty()
+            || self.catalog.references_to_rows_of(oid).next().is_some();
         let enabled = match command.subtype() {
             AtEnableTrig | AtEnableTrigAll | AtEnableTrigUser => 'O',
             AtEnableAlwaysTrig => 'A',
@@ -199,9 +229,19 @@ impl Editor<'_, '_> {
         if !command.name.is_empty() && !table.triggers.iter().any(is_meant) {
             return Err(missing(&table.name, &command.name));
         }
-        self.change_table(oid, |table| {
-            table.triggers.iter_mut().filter(|it| is_meant(it)).for_each(|it| it.enabled = enabled);
-        });
+        let own =
+            Vec::from_iter(table.triggers.iter().filter(|it| is_meant(it)).map(|it| (oid, it.oid)));
+        let heirs =
+            own.iter().filter(|_| !self.is_only).flat_map(|it| self.catalog.all_heirs(oid, it.1));
+        for (table, trigger) in [Vec::from_iter(heirs), own].concat() {
+            self.change_table(table, |table| {
+                table
+                    .triggers
+                    .iter_mut()
+                    .filter(|it| it.oid == trigger)
+                    .for_each(|it| it.enabled = enabled);
+            });
+        }
         Ok(true)
     }
 }

@@ -10,7 +10,7 @@ use rookery_value::Result;
 use super::{Frame, range};
 use crate::Context;
 use crate::expr::{Expr, Op};
-use crate::plan::{Output, Pairing, Plan, Query, Scan, Span, Step};
+use crate::plan::{Arrangement, Output, Pairing, Plan, Query, Scan, Span, Step};
 
 /// If `frame` has counted a run, each step also shows the rows that it gave in all, and a scan with a filter those that it read.
 pub fn describe(
@@ -18,10 +18,10 @@ pub fn describe(
     plan: Option<&Plan>,
     outputs: &[Output],
     costs: bool,
-    frame: &Frame,
+    (context, frame): (&mut Context<'_>, &Frame),
 ) -> Description {
     let lines = title.into_iter().map(str::to_owned).collect();
-    let mut printer = Printer { lines, scans: Vec::new(), costs, frame };
+    let mut printer = Printer { lines, scans: Vec::new(), costs, context, frame };
     plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some())));
     outputs.iter().for_each(|output| printer.subqueries(&output.expr, 1));
     Description { lines: printer.lines, scans: printer.scans }
@@ -58,14 +58,15 @@ impl Description {
     }
 }
 
-struct Printer<'a> {
+struct Printer<'a, 'c> {
+    context: &'a mut Context<'c>,
     lines: Vec<String>,
     scans: Vec<Arc<Scan>>,
     costs: bool,
     frame: &'a Frame,
 }
 
-impl Printer<'_> {
+impl Printer<'_, '_> {
     fn line(&mut self, depth: usize, text: &str) {
         self.lines.push(match depth {
             0 => text.to_owned(),
@@ -77,7 +78,26 @@ impl Printer<'_> {
         if let Step::ReadAhead(over) = &plan.step {
             return self.plan(&over.input, depth);
         }
-        let (mut title, inputs, exprs) = parts(&plan.step);
+        let (mut title, mut inputs, exprs) = parts(&plan.step);
+        if let Step::Subtables(subtables) = &plan.step {
+            let values = subtables.sieve.values.iter().map(|it| {
+                match it.is_pure() && it.slots().is_empty() {
+                    true => it.eval(self.context, self.frame),
+                    false => Err(rookery_value::Error::internal("it is known only later")),
+                }
+            });
+            inputs = subtables.needed(values).iter().flat_map(|&at| &subtables.arms[at]).collect();
+            if let Arrangement::Backward = subtables.arrangement {
+                inputs.reverse();
+            }
+            let _ = write!(
+                title,
+                " on {} ({} of {} subtables)",
+                subtables.table.name,
+                inputs.len(),
+                subtables.arms.len()
+            );
+        }
         if let Step::Scan(scan) = &plan.step {
             self.scans.push(scan.clone());
         }
@@ -141,6 +161,10 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
         }
         Step::Values(values) if values.slots.is_empty() => ("Result", Vec::new()),
         Step::Values(_) => ("Values Scan", Vec::new()),
+        Step::Subtables(plan) => match plan.arrangement {
+            Arrangement::Merged { .. } => ("Merge Append", plan.plans().collect()),
+            _ => ("Append", plan.plans().collect()),
+        },
         Step::Recursion(plan) => ("Recursive Union", plans([&plan.initial, &plan.step])),
         Step::Append(plan) if !plan.order.is_empty() => ("Merge Append", plans(&plan.arms)),
         Step::Append(plan) => ("Append", plans(&plan.arms)),

@@ -35,7 +35,7 @@ pub struct Shape {
     pub nodes: usize,
     /// The WITH queries that change data, and where to keep the rows that they return.
     pub writes: Vec<(CacheId, Arc<Write>)>,
-    /// The table of each part that writes.
+    /// The table of each part that writes, or the root of that if it is a subtable.
     pub targets: Vec<Oid>,
     /// One of them does more than insert.
     pub may_cascade: bool,

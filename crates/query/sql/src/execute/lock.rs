@@ -14,7 +14,7 @@ use super::frame::Charge;
 use super::scan::{is_outdated, row_is_locked};
 use super::search::Search;
 use super::{Appetite, Cursor, Frame, Operator};
-use crate::catalog::row;
+use crate::catalog::{Oid, row};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::{Slot, is_identical};
@@ -26,7 +26,7 @@ pub(super) struct Locking {
     plan: Arc<Over<Locks>>,
     input: Cursor,
     /// The keys of the targets given so far, where a join could find one twice.
-    given: FxHashSet<Value>,
+    given: FxHashSet<(Oid, Value)>,
     charge: Charge,
     /// How many more rows its reader is sure to ask for, if they may be claimed ahead.
     wanted: usize,
@@ -110,11 +110,11 @@ impl Operator for Locking {
         frame: &'a mut Frame,
     ) -> BoxFuture<'a, Result<bool>> {
         Box::pin(async move {
-            let may_repeat = !matches!(self.plan.input.step, Step::Scan(_));
+            let may_repeat = !matches!(self.plan.input.step, Step::Scan(_) | Step::Subtables(_));
             let plan = self.plan.clone();
             let Locks { rows, order } = &plan.task;
             let mut searches = SmallVec::<[_; 1]>::new();
-            for lock in rows {
+            for lock in rows.iter().flat_map(|it| [it].into_iter().chain(it.leaves.values())) {
                 searches.extend(
                     lock.search
                         .map(|it| Search::of(it, lock, (order, self.has_limit), context, frame)),
@@ -128,9 +128,13 @@ impl Operator for Locking {
             'rows: while self.next_candidate(context, frame).await? {
                 searches.iter().for_each(|search| search.come_to(frame));
                 for lock in rows {
+                    let lock = match lock.row.table.is_partitioned() {
+                        true => crate::tree::given(lock.leaves.get(&frame.origin(&lock.row)))?,
+                        false => lock,
+                    };
                     if lock.once && may_repeat {
                         let key = frame[lock.row.key()].clone();
-                        if !self.given.insert(key.clone()) {
+                        if !self.given.insert((lock.row.table.oid, key.clone())) {
                             continue 'rows;
                         }
                         self.charge.add_row(frame, [&key])?;

@@ -40,6 +40,7 @@ mod source;
 mod spill;
 mod stream;
 mod subquery;
+mod subtables;
 mod ties;
 mod window;
 
@@ -143,6 +144,7 @@ impl Plan {
     fn claims_ahead(&self) -> bool {
         match &self.step {
             Step::Scan(scan) => scan.claims_rows(),
+            Step::Subtables(subtables) => subtables.plans().any(Plan::claims_ahead),
             Step::Compute(over) => over.input.claims_ahead(),
             Step::Lock(over) => over.claims_together(),
             _ => false,
@@ -152,6 +154,7 @@ impl Plan {
     fn open_for(&self, appetite: Appetite) -> Cursor {
         let operator: Box<dyn Operator> = match &self.step {
             Step::Scan(plan) => Box::new(scan::Scanning::new(plan, appetite)),
+            Step::Subtables(plan) => Box::new(subtables::Visiting::new(plan, appetite)),
             Step::Values(plan) => Box::new(source::Listing::new(plan)),
             Step::Computed(plan) => Box::new(source::Computing::new(plan)),
             Step::Replay(plan) => Box::new(source::Replaying::new(plan)),

@@ -7,7 +7,7 @@
 //! row whose `sum(1 / n)` fails. It gives the rows untested instead.
 
 use rookery_function::{Accumulator, Call, Effort};
-use rookery_kv::{ColumnId, PackedRows, cells};
+use rookery_kv::{ColumnId, PackedRows};
 use rookery_value::key::Order;
 use rookery_value::{Result, Settings, Type, Value, cell};
 use serde::{Deserialize, Serialize};
@@ -127,7 +127,7 @@ impl Pipeline {
 
     #[inline]
     fn decode(&self, positions: &[usize], stored: &[u8], row: &mut [Value]) -> Result<()> {
-        let mut cells = cells::Finder::new(stored);
+        let mut cells = crate::catalog::row::Cells::of(stored);
         for &position in positions {
             let (id, ty, missing) = &self.columns[position];
             row[position] = match cells.find(*id).unwrap_or(missing.as_deref()) {

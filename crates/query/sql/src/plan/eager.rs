@@ -8,12 +8,22 @@ use std::sync::Arc;
 
 use rookery_value::key;
 
-use super::{Consumer, Grouping, Join, Plan, Scan, Step};
+use super::{Arrangement, Consumer, Grouping, Join, Plan, Scan, Step, Subtables};
 use crate::expr::{Expr, SlotSet};
 
 impl Grouping {
     /// `read` has the slots that `input` reads or that are read above the grouping, unless `input` is volatile.
     pub(super) fn offer_to(&self, input: &mut Plan, read: Option<SlotSet>, keeps_order: bool) {
+        if let Step::Subtables(subtables) = &mut input.step
+            && let Some(Subtables { arms, arrangement: Arrangement::Forward, .. }) =
+                Arc::get_mut(subtables)
+        {
+            let arms = arms
+                .iter_mut()
+                .flatten()
+                .filter(|it| !keeps_order && matches!(it.step, Step::Scan(_) | Step::Subtables(_)));
+            return arms.for_each(|arm| self.offer_to(arm, read.clone(), false));
+        }
         let is_direct = matches!(input.step, Step::Scan(_));
         let calls = || self.calls.iter().map(|(_, call)| call);
         let exprs = || self.keys.iter().chain(calls().flat_map(|call| call.exprs()));

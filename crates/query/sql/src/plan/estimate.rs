@@ -331,6 +331,22 @@ impl Planner<'_> {
         Estimate { rows: keys * share, cost, ordered: chosen.ordered, ..Estimate::of_rows(keys) }
     }
 
+    pub(super) fn estimate_table(
+        &self,
+        source: &TableSource,
+        conditions: &[Expr],
+        wish: InterestingOrder,
+    ) -> Estimate {
+        if let Some(subtables) = &source.subtables {
+            return self.estimate_subtables((source, subtables), conditions, wish);
+        }
+        let path = self.path(source, conditions, wish);
+        match self.union(source, &path, conditions, wish) {
+            Some(union) => union.estimate,
+            None => self.estimate_path(source, &path, conditions, wish),
+        }
+    }
+
     /// One run of `relation` under `conditions`.
     pub(super) fn estimate(
         &self,
@@ -341,13 +357,7 @@ impl Planner<'_> {
         self.effort.update(|effort| effort + ESTIMATE_EFFORT + conditions.len());
         let estimate = match relation {
             _ if self.is_spent() => Estimate::of_rows(TABLE_ROWS_MIN),
-            Relation::Table(source) => {
-                let path = self.path(source, conditions, wish);
-                match self.union(source, &path, conditions, wish) {
-                    Some(union) => union.estimate,
-                    None => self.estimate_path(source, &path, conditions, wish),
-                }
-            }
+            Relation::Table(source) => self.estimate_table(source, conditions, wish),
             Relation::Source(source)
                 if let Some(arms) = self.estimate_arms(source, conditions, wish) =>
             {

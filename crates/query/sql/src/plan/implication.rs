@@ -121,8 +121,10 @@ pub(super) fn formulas_of(inputs: &[&Relation]) -> Vec<Expr> {
     for input in inputs {
         input.walk(&mut |part| {
             let Relation::Table(source) = part else { return };
-            let all = source.indexes.iter().flat_map(|it| it.parts.iter().chain(&it.predicate));
-            all.for_each(|expr| add(expr, &mut formulas));
+            let all = source.all_indexes().flat_map(|it| it.parts.iter().chain(&it.predicate));
+            let keys =
+                source.tree().into_iter().flat_map(|it| &it.subtables).flat_map(|it| &it.key);
+            all.chain(keys).for_each(|expr| add(expr, &mut formulas));
         });
     }
     formulas

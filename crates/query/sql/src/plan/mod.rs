@@ -37,6 +37,7 @@ mod semi_join;
 mod simplify;
 mod stage;
 mod step;
+mod subtables;
 mod union;
 
 pub use covered::Covered;
@@ -58,3 +59,4 @@ pub use step::{
     Join, Locks, Lookup, Output, Over, Pairing, Plan, Query, Recursion, Replay, RowLock, Rows,
     RowsKey, Scan, SearchOrder, Shared, Sort, Step, Values,
 };
+pub use subtables::{Arrangement, Positions, SubtableSources, Subtables};

@@ -360,7 +360,7 @@ const ORDINARY_DAYS: std::ops::Range<i64> = -2_451_000..106_751_000;
 
 /// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
 /// index. These are wider bounds on the column itself, within which the real test is then made.
-fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
+pub(super) fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
     let (comparison, cast, value) = match condition.as_apply() {
         Some((Op::Compare(test), [left, right])) if left.reads_any(own) => (*test, left, right),
         Some((Op::Compare(test), [left, right])) => (test.flipped(), right, left),

@@ -61,6 +61,7 @@ impl Plan {
     fn claims_nothing(&self) -> bool {
         match &self.step {
             Step::Scan(scan) => scan.is_plain,
+            Step::Subtables(subtables) => subtables.plans().all(Plan::claims_nothing),
             Step::Values(_) | Step::Computed(_) => true,
             Step::Join(join) => join.left.claims_nothing() && join.right.claims_nothing(),
             Step::Filter(over) => over.input.claims_nothing(),

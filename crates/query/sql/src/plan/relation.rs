@@ -25,7 +25,8 @@ pub enum JoinKind {
     Full,
 }
 
-/// The slots of one mention of a table: its columns in order, then a row's key and stored bytes.
+/// The slots of one mention of a table: its columns in order, then a row's key and stored bytes,
+/// and if it is partitioned the oid of the row's leaf.
 #[derive(Clone, Debug)]
 pub struct TableRow {
     pub table: Arc<Table>,
@@ -35,6 +36,8 @@ pub struct TableRow {
 pub struct TableSource {
     pub row: TableRow,
     pub indexes: Vec<IndexShape>,
+    /// If it is partitioned, and was not named with ONLY.
+    pub subtables: Option<super::SubtableSources>,
 }
 
 /// One of a table's indexes, as expressions over the slots of one mention of it.
@@ -56,9 +59,22 @@ pub struct Source {
     pub arms: Vec<(Relation, Vec<Output>)>,
 }
 
+impl TableSource {
+    /// Its own, and those of all its subtables.
+    pub(super) fn all_indexes(&self) -> impl Iterator<Item = &IndexShape> {
+        self.tree().into_iter().flat_map(|it| &it.indexes)
+    }
+
+    /// Itself, and all beneath it.
+    pub(super) fn tree(&self) -> Vec<&TableSource> {
+        let beneath = self.subtables.iter().flat_map(|it| &it.each).flat_map(TableSource::tree);
+        [self].into_iter().chain(beneath).collect()
+    }
+}
+
 impl TableRow {
     pub fn slot_count(table: &Table) -> usize {
-        table.columns.len() + 2
+        table.columns.len() + 2 + usize::from(table.is_partitioned())
     }
 
     pub fn slot(&self, position: usize) -> Slot {
@@ -71,6 +87,10 @@ impl TableRow {
 
     pub fn stored(&self) -> Slot {
         self.slot(self.table.columns.len() + 1)
+    }
+
+    pub fn origin(&self) -> Slot {
+        self.slot(self.table.columns.len() + 2)
     }
 
     pub fn slots(&self) -> SlotSet {
@@ -175,7 +195,7 @@ impl Relation {
         let mut is_indexed = false;
         self.walk(&mut |part| {
             if let Relation::Table(source) = part {
-                is_indexed |= source.indexes.iter().any(|index| index.parts.contains(key));
+                is_indexed |= source.all_indexes().any(|index| index.parts.contains(key));
             }
         });
         is_indexed
@@ -188,7 +208,7 @@ impl Relation {
         self.walk(&mut |part| {
             may |= match part {
                 Relation::Table(source) => {
-                    let mut parts = source.indexes.iter().flat_map(|index| &index.parts);
+                    let mut parts = source.all_indexes().flat_map(|index| &index.parts);
                     tested.contains(&source.row.key()) || parts.any(|it| it.reads_any(&tested))
                 }
                 Relation::Source(source) => {

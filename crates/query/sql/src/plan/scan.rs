@@ -23,6 +23,7 @@
 //! L8. The locks of L3, and those of L1 on rows that fail a condition, only avert deadlocks. A scan that an idle writer
 //!     holds up does without them, and comes before that writer, unless it would pick one of its rows (`execute::read_around`).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet};
@@ -88,6 +89,56 @@ impl Planner<'_> {
     /// Whether it is read with SKIP LOCKED.
     pub(super) fn is_searched(&self, source: &TableSource) -> bool {
         self.claim_on(source).is_some_and(|claim| claim.contention == Contention::Skip)
+    }
+
+    /// A claim on a partitioned table is met if those on all its subtables are.
+    pub(super) fn begin_subtables(&mut self, source: &TableSource) {
+        let claim = self.claims.iter_mut().rfind(|open| open.lock.row.first == source.row.first);
+        claim.into_iter().for_each(|it| it.met = true);
+    }
+
+    /// Plans a subtable, under a claim of its own if its parent has one.
+    pub(super) fn within_subtable(
+        &mut self,
+        parent: &TableSource,
+        subtable: &TableSource,
+        plan: impl FnOnce(&mut Self) -> Planned,
+    ) -> Planned {
+        let Some(at) = self.claims.iter().rposition(|open| open.lock.row.first == parent.row.first)
+        else {
+            return plan(self);
+        };
+        let (row, table) = (subtable.row.clone(), &subtable.row.table);
+        // If the table is planned twice, its lock step serves both plans.
+        let earlier = self.claims[at].lock.leaves.get(&table.oid).and_then(|it| it.search);
+        let is_searched = self.is_searched(parent) && !table.is_partitioned();
+        let search = is_searched.then(|| earlier.unwrap_or_else(|| self.new_cache()));
+        self.searched.extend(search.map(|_| table.rows));
+        let model = &mut self.claims[at].lock;
+        let leaves = if table.is_partitioned() {
+            std::mem::take(&mut model.leaves)
+        } else {
+            BTreeMap::new()
+        };
+        let lock = RowLock {
+            access: table.access_for(&model.row.table, model.access),
+            decoded: table.columns_for(&model.row.table, model.decoded),
+            watched: model.watched.clone(),
+            row,
+            search,
+            leaves,
+            ..*model
+        };
+        self.claims.push(OpenClaim { lock, met: false });
+        let planned = plan(self);
+        let OpenClaim { lock, met } = self.claims.pop().expect("it was just added");
+        let claim = &mut self.claims[at];
+        claim.met &= met;
+        match table.is_partitioned() {
+            true => claim.lock.leaves = lock.leaves,
+            false => _ = claim.lock.leaves.insert(table.oid, lock),
+        }
+        planned
     }
 
     pub(super) fn scan(
@@ -186,19 +237,25 @@ impl Planner<'_> {
             let decoded = row.column_set(&demand.needed);
             demand.needed.retain(|&slot| row.position(slot).is_none() || watched.contains(&slot));
             demand.needed.insert(row.key());
+            demand.needed.extend(row.table.is_partitioned().then(|| row.origin()));
             let access = access | Access::read(decoded);
             let search = (contention == Contention::Skip).then(|| self.new_cache());
             self.searched.extend(search.map(|_| row.table.rows));
-            let lock = RowLock { row, access, decoded, contention, once, watched, search };
+            let lock = RowLock {
+                row,
+                access,
+                decoded,
+                contention,
+                once,
+                watched,
+                search,
+                leaves: BTreeMap::new(),
+            };
             self.claims.push(OpenClaim { lock, met: false });
         }
         let Planned { plan: input, ordered } = self.meet(input, Demand { direct: true, ..demand });
         let unmet = self.claims.drain(outer_claims..).filter(|claim| !claim.met);
-        // A picked row gets a lock of its own, even if that of L3 would do.
-        let picked = |lock: RowLock| match lock.access.writes().is_empty() {
-            true => lock,
-            false => RowLock { access: lock.access | Access::read(ColumnSet::KEY_MARK), ..lock },
-        };
+
         let task = Locks { rows: unmet.map(|claim| picked(claim.lock)).collect(), order };
         if task.rows.is_empty() {
             return Planned { plan: input, ordered };
@@ -219,6 +276,13 @@ impl Scan {
     pub fn claims_rows(&self) -> bool {
         !self.reads_entries() && self.access.reads().overlaps(ColumnSet::KEY_MARK)
     }
+}
+
+/// A picked row gets a lock of its own, even if that of L3 would do.
+fn picked(lock: RowLock) -> RowLock {
+    let mark = if lock.access.writes().is_empty() { ColumnSet::NONE } else { ColumnSet::KEY_MARK };
+    let leaves = lock.leaves.into_iter().map(|(oid, it)| (oid, picked(it))).collect();
+    RowLock { access: lock.access | Access::read(mark), leaves, ..lock }
 }
 
 fn guards(row: &TableRow, path: &Path, filter: &[Expr]) -> Vec<Expr> {

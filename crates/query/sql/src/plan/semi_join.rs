@@ -336,6 +336,9 @@ impl Planner<'_> {
         let (probes, others): (Vec<_>, Vec<_>) =
             demand.conditions.iter().cloned().partition(is_probe);
         let estimate = || {
+            if source.subtables.is_some() {
+                return self.estimate_table(source, &others, demand.wish);
+            }
             self.estimate_path(
                 source,
                 &self.path(source, &others, demand.wish),
@@ -386,7 +389,10 @@ impl Planner<'_> {
         Planned { plan, ordered }
     }
 
-    fn read_table(&mut self, source: &TableSource, demand: Demand) -> Planned {
+    pub(super) fn read_table(&mut self, source: &TableSource, demand: Demand) -> Planned {
+        if let Some(subtables) = &source.subtables {
+            return self.read_subtables((source, subtables), demand);
+        }
         let path = self.path(source, &demand.conditions, demand.wish);
         match self.union(source, &path, &demand.conditions, demand.wish) {
             Some(union) => self.unite(source, union, demand),

@@ -1,5 +1,6 @@
 //! Plans. They are immutable, shared between threads, and hold nothing of any one run.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -23,6 +24,7 @@ pub struct Plan {
 #[derive(Clone)]
 pub enum Step {
     Scan(Arc<Scan>),
+    Subtables(Arc<super::Subtables>),
     Values(Arc<Values>),
     Computed(Arc<Computed>),
     Replay(Arc<Replay>),
@@ -170,6 +172,8 @@ pub struct RowLock {
     pub watched: Vec<Slot>,
     /// And where its search is kept.
     pub search: Option<CacheId>,
+    /// If the table is partitioned: the same for each leaf that is read, to be used in place of this.
+    pub leaves: BTreeMap<Oid, RowLock>,
 }
 
 pub struct Values {

@@ -81,6 +81,8 @@ impl<'a> Class<'a> {
     pub(super) fn kind(self) -> &'static str {
         match self {
             Class::Own(Relation::Table(table)) if table.materialized.is_some() => "m",
+            Class::Own(Relation::Table(table)) if table.is_partitioned() => "p",
+            Class::Own(Relation::Index(table, _)) if table.is_partitioned() => "I",
             Class::Own(Relation::Table(_)) => "r",
             Class::Own(Relation::Index(..)) => "i",
             Class::Own(Relation::Sequence(_)) => "S",

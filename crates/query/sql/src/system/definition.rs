@@ -47,9 +47,10 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
     let predicate =
         index.predicate.as_ref().map(|predicate| spell(context, table, predicate, pretty));
     format!(
-        "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}{}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
+        if table.is_partitioned() { "ONLY " } else { "" },
         if pretty { names.shortest(class) } else { names.qualified(class) },
         index.method.name(),
         parts.collect::<Vec<_>>().join(", "),
@@ -74,7 +75,12 @@ pub fn index_column(
     }
 }
 
-fn index_part(context: &Context<'_>, table: &Table, part: &IndexPart, pretty: bool) -> String {
+pub(super) fn index_part(
+    context: &Context<'_>,
+    table: &Table,
+    part: &IndexPart,
+    pretty: bool,
+) -> String {
     match &part.source {
         PartSource::Column(id) => columns(table, &[*id]),
         PartSource::Expression(formula) if spelling::is_call(formula) => {

@@ -128,6 +128,14 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if let Some(entry) = catalog.entry(relation.oid()) {
         stored_sql_depends(catalog, entry, &mut depend);
     }
+    match (relation, class.parent()) {
+        (Relation::Index(table, _), Some(parent)) => {
+            depend(own, (PG_CLASS, parent, 0), "P");
+            depend(own, (PG_CLASS, table.oid, 0), "S");
+        }
+        (_, Some(parent)) => depend(own, (PG_CLASS, parent, 0), "a"),
+        (_, None) => {}
+    }
     match relation {
         Relation::Index(table, index) => {
             if let Some(constraint) = &index.constraint {
@@ -214,6 +222,7 @@ fn stored_sql_depends(
             Object::Index(_, oid) => (PG_CLASS, oid, 0),
             Object::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
             Object::Policy(_, oid) => (PG_POLICY, oid, 0),
+            Object::Table(oid) if catalog.table(oid).is_partitioned() => (PG_CLASS, oid, 0),
             Object::View(oid) | Object::Table(oid) => (PG_REWRITE, oid, 0),
             other => address(catalog, other.entry()),
         };

@@ -10,14 +10,11 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 15] = [
+const OF_ABSENT_OBJECTS: [&str; 12] = [
     "pg_get_ruledef(oid, bool = false) -> text",
-    "pg_get_partkeydef(oid) -> text",
-    "pg_get_partition_constraintdef(oid) -> text",
     "pg_get_statisticsobjdef(oid) -> text",
     "pg_get_statisticsobjdef_columns(oid) -> text",
     "pg_get_replica_identity_index(regclass) -> regclass",
-    "pg_partition_root(regclass) -> regclass",
     "pg_statistics_obj_is_visible(oid) -> bool",
     "pg_operator_is_visible(oid) -> bool",
     "pg_opfamily_is_visible(oid) -> bool",
@@ -40,6 +37,7 @@ pub fn functions() -> Vec<Effect> {
         types::functions(),
         super::routine::functions(),
         super::trigger::functions(),
+        super::partitioning::functions(),
         absent.into(),
     ]
     .into_iter()
@@ -99,7 +97,10 @@ fn of_names() -> Vec<Effect> {
 fn of_definitions() -> Vec<Effect> {
     vec![
         Effect::of_catalog("pg_get_expr(text, oid, bool = false) -> text", |a, c| {
-            Ok(spelling::spell(c, oid(&a[1]), text(&a[0]), flag(a, 2)).into())
+            let bound = super::partitioning::spell_bound(c, text(&a[0]));
+            Ok(bound
+                .unwrap_or_else(|| spelling::spell(c, oid(&a[1]), text(&a[0]), flag(a, 2)))
+                .into())
         }),
         Effect::of_catalog("pg_get_constraintdef(oid, bool = false) -> text", |a, c| {
             let found = c.catalog().constraint(oid(&a[0]));

@@ -186,8 +186,8 @@ fn schemata(context: &Context<'_>, sheet: &mut Sheet) {
 fn tables_and_views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let kind = match class.kind() {
         _ if context.names().is_foreign(class.schema()) => return,
-        "r" if context.names().is_temporary(class.schema()) => "LOCAL TEMPORARY",
-        "r" => "BASE TABLE",
+        "r" | "p" if context.names().is_temporary(class.schema()) => "LOCAL TEMPORARY",
+        "r" | "p" => "BASE TABLE",
         "v" => "VIEW",
         _ => return,
     };
@@ -197,7 +197,7 @@ fn tables_and_views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
 }
 
 fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    if !matches!(class.kind(), "r" | "v") || context.names().is_foreign(class.schema()) {
+    if !matches!(class.kind(), "r" | "p" | "v") || context.names().is_foreign(class.schema()) {
         return;
     }
     let writable = writable_columns(context, class);

@@ -36,6 +36,7 @@ mod name;
 mod operator;
 mod operator_class;
 mod operator_tables;
+mod partitioning;
 mod privilege;
 mod procedure_oids;
 mod relation;
@@ -57,6 +58,7 @@ pub use fields::Field;
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
 pub use operator_class::{admit_class, has_default_class};
+pub use partitioning::subtable_condition;
 use row_type::relation_of;
 
 use crate::Context;
@@ -85,6 +87,7 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         operator_tables::tables,
         types::tables,
         relation::tables,
+        partitioning::tables,
         routine::tables,
         trigger::tables,
         dependency::tables,

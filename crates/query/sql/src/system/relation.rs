@@ -25,11 +25,11 @@ pub fn tables() -> Vec<SystemTable> {
              relowner oid, relam oid, relfilenode oid, reltablespace oid = 0, relpages int4,
              reltuples float4, relallvisible int4 = 0, reltoastrelid oid = 0, relhasindex bool,
              relisshared bool = f, relpersistence char, relkind char, relnatts int2,
-             relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
+             relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool,
              relrowsecurity bool, relforcerowsecurity bool, relispopulated bool,
-             relreplident char, relispartition bool = f, relrewrite oid = 0, relfrozenxid oid = 0,
+             relreplident char, relispartition bool, relrewrite oid = 0, relfrozenxid oid = 0,
              relminmxid oid = 0, relacl _text, reloptions _text,
-             relpartbound text = null",
+             relpartbound text",
             pg_class,
         ),
         each(
@@ -103,7 +103,7 @@ fn views() -> [SystemTable; 5] {
              hasrules bool, hastriggers bool, rowsecurity bool",
             "SELECT nspname, relname, pg_get_userbyid(relowner), NULL::name, relhasindex,
                     relhasrules, relhastriggers, relrowsecurity
-             FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r'",
+             FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')",
         ),
         query(
             12043,
@@ -200,6 +200,7 @@ pub fn size(context: &Context<'_>, class: Class<'_>) -> IndexSize {
 /// As in PostgreSQL, it changes when the relation is rewritten.
 fn file_node(class: Class<'_>) -> Oid {
     match class {
+        _ if class.is_partitioned() => Oid(0),
         Class::Own(Relation::Table(table)) => Oid(table.rows.0),
         Class::Own(Relation::Index(table, index)) if index.entries != table.rows => {
             Oid(index.entries.0)
@@ -232,12 +233,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         Class::Own(Relation::Sequence(own)) => own.owner.map(|it| &**context.catalog().table(it.0)),
         _ => table,
     };
-    // PostgreSQL enforces foreign keys with triggers, and psql looks for none without them.
-    let is_linked = table.is_some_and(|table| {
-        !table.foreign_keys.is_empty()
-            || !table.triggers.is_empty()
-            || context.catalog().has_children(table.oid)
-    });
+    let is_linked = table.is_some_and(|it| has_triggers(context.catalog(), it));
     sheet.push(values![
         class.oid(),
         class.name(),
@@ -265,6 +261,7 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         table.map_or(0, |table| table.checks.len()) as i64,
         matches!(kind, "v" | "m"),
         is_linked,
+        !class.parts(context).is_empty(),
         table.is_some_and(|table| table.has_row_security),
         table.is_some_and(|table| table.forces_row_security),
         table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
@@ -274,9 +271,19 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             Some(ReplicaIdentity::Index(_)) => "i",
             Some(ReplicaIdentity::Nothing) | None => "n",
         },
+        class.parent().is_some(),
         acl_of(context, class.oid()),
         list_of(options),
+        class.stored_bound(),
     ]);
+}
+
+/// PostgreSQL enforces foreign keys with triggers, and psql looks for none without them.
+fn has_triggers(catalog: &crate::catalog::Catalog, table: &crate::catalog::Table) -> bool {
+    !table.foreign_keys.is_empty()
+        || !table.triggers.is_empty()
+        || catalog.has_children(table.oid)
+        || catalog.ancestors(table.oid).any(|it| catalog.has_children(it.oid))
 }
 
 fn list_of(options: &[String]) -> Option<Value> {
@@ -314,7 +321,7 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             if is_dropped { 0 } else { target },
             ty.length(),
             number,
-            i32::from(ty.is_array() && class.kind() == "r"),
+            i32::from(ty.is_array() && matches!(class.kind(), "r" | "p")),
             typmod.0,
             by_value,
             alignment,
@@ -333,6 +340,9 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
                 .map(|it| shown(context, it)),
             tuning.and_then(|it| list_of(&it.options)),
         ]);
+        if table.is_some_and(|it| it.parent().is_some()) {
+            sheet.amend("attislocal attinhcount", values![false, 1]);
+        }
         domain.inspect(|&it| sheet.amend("atttypid atttypmod", values![it, -1]));
     }
 }
@@ -404,7 +414,21 @@ fn pg_constraint(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         super::domain::constraints(context, sheet);
     }
     let Some(table) = class.as_table() else { return };
-    table.constraints().for_each(|it| constraint_row(table, it, sheet));
+    for constraint in table.constraints() {
+        constraint_row(table, constraint, sheet);
+        let Some((parent, theirs)) = context.catalog().lineage(table, constraint.part()).nth(1)
+        else {
+            continue;
+        };
+        let theirs = parent.constraints().find(|it| it.part() == theirs);
+        if let Some(theirs) = theirs {
+            let shown = if matches!(theirs, Constraint::Check(_)) { Oid(0) } else { theirs.oid() };
+            sheet.amend(
+                "conparentid conislocal coninhcount connoinherit",
+                values![shown, false, 1, false],
+            );
+        }
+    }
 }
 
 pub fn constraint_row(

@@ -25,7 +25,7 @@ pub fn relation_of(ty: Oid) -> Oid {
 
 impl Class<'_> {
     pub fn has_row_type(self) -> bool {
-        matches!(self.kind(), "r" | "v" | "m" | "c")
+        matches!(self.kind(), "r" | "p" | "v" | "m" | "c")
     }
 }
 

@@ -71,6 +71,8 @@ fn pg_trigger(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             old,
             new,
         ]);
+        let theirs = class.as_table().and_then(|it| it.inherited_from(trigger.oid));
+        theirs.inspect(|&it| sheet.amend("tgparentid", values![it]));
     }
 }
 

@@ -2,12 +2,14 @@
 
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Value};
+use rustc_hash::FxHashMap;
 
 use super::TableWriter;
-use super::writer::Change;
+use super::routing::Course;
+use super::writer::{Change, Departure};
 use crate::Context;
 use crate::bind::{Binder, Clause, Target, is_star};
-use crate::catalog::{Column, ColumnDefault, Table};
+use crate::catalog::{Column, ColumnDefault, Oid, Table};
 use crate::execute::Frame;
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::TableRow;
@@ -18,7 +20,9 @@ pub struct Assignments {
     /// The subqueries of `(a, b) = (SELECT ..)`, each run once for a row.
     shared: Vec<(Slot, Expr)>,
     values: Vec<(usize, Expr)>,
+    /// If the table is partitioned, its `access` does for all leaves.
     pub change: Change,
+    leaves: FxHashMap<Oid, Change>,
     /// For the new row. The statement fills them in, since they depend on what else it reads.
     pub checks: super::RowChecks,
 }
@@ -80,11 +84,33 @@ impl Assignments {
             values.push((position, binder.assign(expr, column)?));
         }
         binder.require_command(written, row, crate::catalog::privilege::UPDATE, &positions);
-        let mut change = writer.change(positions);
+        let mut change = writer.change(positions.clone());
         change.of_domain.extend(
             values.iter().filter(|it| it.1.is_of_domain_of(&table.columns[it.0])).map(|it| it.0),
         );
-        Ok(Assignments { shared, values, checks: super::RowChecks(Vec::new()), change })
+        let mut leaves = FxHashMap::default();
+        for leaf in writer.leaves(binder.catalog()) {
+            let leaf = leaf?;
+            let mut own = leaf.change(positions.clone());
+            (own.of_domain, own.departure) =
+                (change.of_domain.clone(), Departure::Within(table.oid));
+            change.access = change.access | table.access_for(&leaf.table, own.access);
+            leaves.insert(leaf.table.oid, own);
+        }
+        Ok(Assignments { shared, values, checks: super::RowChecks(Vec::new()), change, leaves })
+    }
+
+    /// For the writer of its table, or of a leaf of that.
+    #[inline]
+    pub fn change_of(&self, writer: &TableWriter) -> &Change {
+        self.leaves.get(&writer.table.oid).unwrap_or(&self.change)
+    }
+
+    pub fn forbid_moves(&mut self) {
+        self.leaves
+            .values_mut()
+            .chain([&mut self.change])
+            .for_each(|it| it.departure = Departure::RefusedToUpsert);
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
@@ -109,21 +135,24 @@ impl Assignments {
         buffers: &mut super::Buffers,
     ) -> Result<bool> {
         // As in PostgreSQL, a policy comes after the BEFORE triggers, and before the constraints and the write.
-        let mut widened = None;
+        let (change, mut widened) = (self.change_of(writer), None);
         if writer.has_triggers() {
-            widened = writer.before_update(context, &self.change, frame.row(row), new).await?;
+            widened = writer.before_update(context, change, frame.row(row), new).await?;
             if widened.is_none() {
                 return Ok(false);
             }
         }
-        let changes = (&self.change, widened.as_ref().unwrap_or(&self.change));
-        if !self.checks.is_empty() {
+        let changes = (change, widened.as_ref().unwrap_or(change));
+        let (values, snapshot) = (frame.row(row), frame.snapshot.as_deref());
+        let old = super::writer::Found { key, stored, values, snapshot };
+        let course = writer.steer(context, changes, old, new, buffers).await?;
+        if !self.checks.is_empty() && !matches!(course, Course::Cancelled) {
             writer.generate(context, new, Some(changes.1))?;
             self.checks.enforce_on(context, frame, row, new).await?;
         }
         let (values, snapshot) = (frame.row(row), frame.snapshot.as_deref());
         let old = super::writer::Found { key, stored, values, snapshot };
-        writer.finish_update(context, changes, old, new, buffers).await.map(|()| true)
+        writer.finish_update(context, (changes.0, changes.1, course), old, new, buffers).await
     }
 
     /// Makes `new` the row that is in the frame, with the assignments done.

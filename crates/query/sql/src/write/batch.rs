@@ -1,5 +1,7 @@
 //! Rows that wait together, so that a split tenant checks or finds all their keys in a round or two.
 
+use std::sync::Arc;
+
 use rookery_kv::{Access, ColumnSet, Read, Sees, Stretch};
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -12,17 +14,20 @@ pub(super) const ROWS_MIN: usize = 8;
 pub(super) const READS_MAX: usize = 1024;
 pub(super) const BYTES_MAX: usize = 1 << 20;
 
+/// With the writer of its leaf, if its table is partitioned.
+type Row = (Vec<Value>, Option<Arc<TableWriter>>);
+
 /// Rows that were completed.
 #[derive(Default)]
 pub struct Batch {
-    rows: Vec<Vec<Value>>,
+    rows: Vec<Row>,
     bytes: usize,
 }
 
 impl Batch {
-    pub fn push(&mut self, values: &[Value]) {
+    pub fn push(&mut self, values: &[Value], leaf: Option<Arc<TableWriter>>) {
         self.bytes += values.iter().map(Value::memory_bytes).sum::<usize>();
-        self.rows.push(values.to_vec());
+        self.rows.push((values.to_vec(), leaf));
     }
 
     pub fn is_full(&self) -> bool {
@@ -34,11 +39,11 @@ impl Batch {
         &mut self,
         context: &mut Context<'_>,
         writer: &TableWriter,
-    ) -> Result<Vec<Vec<Value>>> {
+    ) -> Result<Vec<Row>> {
         let (rows, mut reads) = (std::mem::take(&mut self.rows), Vec::new());
         self.bytes = 0;
-        for values in &rows {
-            writer.list_checks(context, values, &mut reads);
+        for (values, leaf) in &rows {
+            leaf.as_deref().unwrap_or(writer).list_checks(context, values, &mut reads);
         }
         context.prefetch_reads(reads).await?;
         Ok(rows)

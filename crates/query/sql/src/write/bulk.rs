@@ -3,13 +3,18 @@
 //! If none of their keys is taken, they are locked, looked for and written together. Otherwise they
 //! go in one by one, and so meet the same errors in the same order as if they had never waited here.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use rookery_kv::{ColumnSet, PackedRows};
 use rookery_value::{Error, Result, Value};
 
 use super::{Buffers, TableWriter, batch};
 use crate::Context;
-use crate::catalog::row;
+use crate::catalog::{Oid, row};
 use crate::error::KvResult;
+
+const BYTES_IN_LEAVES_MAX: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Bulk {
@@ -17,6 +22,10 @@ pub struct Bulk {
     /// The line that each row came from.
     lines: Vec<u64>,
     buffers: Buffers,
+    /// If the table is partitioned its rows are here, by their leaves.
+    leaves: BTreeMap<Oid, (Arc<TableWriter>, Bulk)>,
+    bytes_in_leaves: usize,
+    has_full_leaf: bool,
 }
 
 impl Bulk {
@@ -24,10 +33,21 @@ impl Bulk {
     pub fn push(
         &mut self,
         context: &mut Context<'_>,
-        writer: &TableWriter,
+        (writer, leaf): (&TableWriter, Option<&Arc<TableWriter>>),
         line: u64,
         values: &[Value],
     ) -> Result<()> {
+        if let Some(leaf) = leaf {
+            let (_, own) = self
+                .leaves
+                .entry(leaf.table.oid)
+                .or_insert_with(|| (leaf.clone(), Bulk::default()));
+            let before = own.rows.size().bytes;
+            own.push(context, (leaf, None), line, values)?;
+            self.bytes_in_leaves += (own.rows.size().bytes - before) as usize;
+            self.has_full_leaf |= own.is_full();
+            return Ok(());
+        }
         let Buffers { encoder, row_key, .. } = &mut self.buffers;
         writer.place(context, values, row_key)?;
         self.rows.push(row_key, encoder.row(&writer.table, values));
@@ -36,7 +56,7 @@ impl Bulk {
     }
 
     pub fn is_full(&self) -> bool {
-        self.rows.is_full()
+        self.rows.is_full() || self.has_full_leaf || self.bytes_in_leaves > BYTES_IN_LEAVES_MAX
     }
 
     /// An error comes with the line of the row that met it.
@@ -45,6 +65,10 @@ impl Bulk {
         context: &mut Context<'_>,
         writer: &TableWriter,
     ) -> std::result::Result<(), (Error, u64)> {
+        (self.bytes_in_leaves, self.has_full_leaf) = (0, false);
+        for (leaf, mut own) in std::mem::take(&mut self.leaves).into_values() {
+            own.insert_all(context, &leaf).await?;
+        }
         let inserted = self.insert_all(context, writer).await;
         self.rows.clear();
         self.lines.clear();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_value::{Result, Value};
 
-use crate::catalog::Oid;
+use crate::catalog::{Catalog, Oid};
 use crate::execute::Frame;
 
 /// Empty for most statements, which then allocate nothing for it.
@@ -20,7 +20,7 @@ struct Record {
     shared_tables: Vec<Oid>,
     keys: BTreeMap<Oid, BTreeSet<Vec<u8>>>,
     /// The key of the target's last row, if a trigger has cancelled its write.
-    cancelled: Option<Value>,
+    cancelled: Option<(Oid, Value)>,
 }
 
 impl ChangedRows {
@@ -33,16 +33,16 @@ impl ChangedRows {
         ChangedRows(is_needed.then(|| Box::new(Record { shared_tables, ..Record::default() })))
     }
 
-    pub(super) fn note_cancelled(&mut self, key: Value) {
+    pub(super) fn note_cancelled(&mut self, key: (Oid, Value)) {
         self.0.get_or_insert_default().cancelled = Some(key);
     }
 
-    pub fn take_cancelled(&mut self) -> Option<Value> {
+    pub fn take_cancelled(&mut self) -> Option<(Oid, Value)> {
         self.0.as_mut()?.cancelled.take()
     }
 
-    pub(super) fn is_shared(&self, table: Oid) -> bool {
-        self.0.as_ref().is_some_and(|it| it.shared_tables.contains(&table))
+    pub(super) fn is_shared(&self, catalog: &Catalog, table: Oid) -> bool {
+        self.0.as_ref().is_some_and(|it| it.shared_tables.contains(&catalog.root_of(table)))
     }
 
     pub(super) fn contains(&self, table: Oid, key: &[u8]) -> bool {

@@ -30,6 +30,8 @@ const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::PROBE_MARK);
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.
     arbiters: Vec<Oid>,
+    /// It has named none, so those that only a subtable has count too.
+    takes_any: bool,
     /// A deferrable index comes after those. As in PostgreSQL, it is an error only for a row that gets that far.
     ends_in_deferrable: bool,
     /// `None` is DO NOTHING.
@@ -87,7 +89,7 @@ impl OnConflict {
                 .collect(),
         };
         if arbiters.iter().any(|it| it.exclusion.is_some()) {
-            return Err(Error::unsupported("an exclusion constraint as an arbiter of ON CONFLICT"));
+            return Err(exclusion_as_arbiter());
         }
         for id in
             arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|index| index.inputs())
@@ -98,7 +100,12 @@ impl OnConflict {
         let usable = Vec::from_iter(usable.map(|index| index.oid));
         let (ends_in_deferrable, arbiters) = (usable.len() < arbiters.len(), usable);
         if !updates {
-            return Ok(OnConflict { arbiters, ends_in_deferrable, update: None });
+            return Ok(OnConflict {
+                takes_any: clause.infer.is_none(),
+                arbiters,
+                ends_in_deferrable,
+                update: None,
+            });
         }
         binder.note_read(target.table.oid);
         let writes_mentioned = binder.writes_mentioned();
@@ -106,6 +113,7 @@ impl OnConflict {
         let mut set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
         set.checks = binder.row_checks(target, &[(UPDATE, RowAge::New), (SELECT, RowAge::Old)])?;
         let checks = binder.row_checks(target, &[(UPDATE, RowAge::Old), (SELECT, RowAge::Old)])?;
+        set.forbid_moves();
         let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
         let filter = filter.transpose()?;
         let mut slots = set.slots();
@@ -117,6 +125,7 @@ impl OnConflict {
             set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
         let runs_writes = binder.writes_mentioned() > writes_mentioned;
         Ok(OnConflict {
+            takes_any: clause.infer.is_none(),
             arbiters,
             ends_in_deferrable,
             update: Some(Upsert { excluded, set, filter, access, checks, runs_writes }),
@@ -139,30 +148,19 @@ impl OnConflict {
         progress: &mut Progress,
         buffers: &mut Buffers,
     ) -> Result<bool> {
-        let mut holder = None;
-        for index in writer.indexes().filter(|index| self.arbiters.contains(&index.index.oid)) {
-            holder = self.probe(context, frame, target, index).await?;
-            if holder.is_some() {
-                break;
-            }
-        }
-        let Some(key) = holder else {
-            if self.ends_in_deferrable {
-                let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
-                               constraints as arbiters";
-                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
-            }
+        let Some(key) = self.holder(context, frame, writer, target).await? else {
             writer.insert(context, frame.row(target), buffers).await?;
             progress.has_written = true;
             return Ok(true);
         };
         let Some(upsert) = &self.update else { return Ok(false) };
         let rows = writer.table.rows;
-        let stored = context.kv.get(rows, &key, upsert.access, Sees::Everything).await.sql()?;
+        let access = writer.table.access_for(&target.table, upsert.access);
+        let stored = context.kv.get(rows, &key, access, Sees::Everything).await.sql()?;
         let stored = stored.ok_or_else(|| Error::internal("an index entry has no row"))?;
         let is_first = !std::mem::replace(&mut progress.has_met_conflict, true);
         let table = writer.table.oid;
-        if progress.has_written || frame.changed.is_shared(table) {
+        if progress.has_written || frame.changed.is_shared(context.catalog(), table) {
             // A row that the statement added, or gave this key, was absent before it.
             let before =
                 context.get_in(frame.snapshot.as_deref(), (rows, &key), Access::EXISTS).await;
@@ -180,7 +178,7 @@ impl OnConflict {
         }
         let mut new = frame.row(target).to_vec();
         frame.row_mut(&upsert.excluded).swap_with_slice(&mut new);
-        row::decode(&writer.table, &stored, upsert.access.reads(), frame.row_mut(target))?;
+        row::decode(&writer.table, &stored, access.reads(), frame.row_mut(target))?;
         // No expression of the statement's may see a row that the policies hide.
         upsert.checks.enforce(context, frame).await?;
         if let Some(filter) = &upsert.filter
@@ -204,12 +202,51 @@ impl OnConflict {
         Ok(true)
     }
 
+    /// The key of the first row that the proposed one conflicts with.
+    async fn holder(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        writer: &TableWriter,
+        target: &TableRow,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut ends_in_deferrable = self.ends_in_deferrable;
+        for index in writer.indexes() {
+            let (own, is_routed) = (&index.index, writer.table.oid != target.table.oid);
+            let is_arbiter = match is_routed {
+                false => self.arbiters.contains(&own.oid),
+                true if self.takes_any && own.exclusion.is_some() => {
+                    return Err(exclusion_as_arbiter());
+                }
+                true if self.takes_any => own.unique && own.is_valid,
+                true => context
+                    .catalog()
+                    .lineage(&writer.table, own.oid)
+                    .any(|it| self.arbiters.contains(&it.1)),
+            };
+            if !is_arbiter {
+                continue;
+            }
+            ends_in_deferrable |= own.timing() != Timing::NotDeferrable;
+            let holder = self.probe(context, frame, (writer, target), index).await?;
+            if holder.is_some() {
+                return Ok(holder);
+            }
+        }
+        if ends_in_deferrable {
+            let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
+                               constraints as arbiters";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        Ok(None)
+    }
+
     /// The key of the row that the proposed one conflicts with in `index`.
     async fn probe(
         &self,
         context: &mut Context<'_>,
         frame: &mut Frame,
-        target: &TableRow,
+        (writer, target): (&TableWriter, &TableRow),
         index: &IndexWriter,
     ) -> Result<Option<Vec<u8>>> {
         let mut key = Vec::new();
@@ -218,15 +255,19 @@ impl OnConflict {
         if entry.is_none_or(|entry| entry.uniqueness != Uniqueness::ByKey) {
             return Ok(None);
         }
-        let is_row = index.index.entries == target.table.rows;
+        let is_row = index.index.entries == writer.table.rows;
         let access = match &self.update {
-            Some(upsert) if is_row => PROBE | upsert.access,
+            Some(upsert) if is_row => PROBE | writer.table.access_for(&target.table, upsert.access),
             None if is_row => PROBE,
             _ => ENTRY_PROBE,
         };
         let found = context.kv.claim_new(index.index.entries, &key, access).await.sql()?;
         Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
     }
+}
+
+fn exclusion_as_arbiter() -> Error {
+    Error::unsupported("an exclusion constraint as an arbiter of ON CONFLICT")
 }
 
 fn second_time() -> Error {

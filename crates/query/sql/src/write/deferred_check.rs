@@ -53,6 +53,8 @@ pub struct Due {
     /// The reads of the first so many have been announced.
     announced: usize,
     pub(super) operations: Vec<Operation>,
+    /// The deletion or insertion that is being done is a part of an update.
+    pub(super) is_moving_row: bool,
 }
 
 impl Due {

@@ -1,5 +1,7 @@
 //! INSERT.
 
+use std::sync::Arc;
+
 use rookery_syntax::ast::{self, OverridingKind};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -37,6 +39,8 @@ pub struct Insert {
     /// See [`super::writer::Change::of_domain`].
     of_domain: Vec<usize>,
     on_conflict: Option<OnConflict>,
+    /// The table or one of its subtables has.
+    has_triggers: bool,
     checks: super::RowChecks,
     pub(super) returning: Vec<Output>,
 }
@@ -45,6 +49,8 @@ pub struct Insert {
 struct Source {
     cursor: Option<Cursor>,
     taken: usize,
+    /// That of the last row, if the table is partitioned.
+    leaf: Option<Arc<TableWriter>>,
 }
 
 /// The columns that a statement gives values for.
@@ -105,7 +111,9 @@ impl Insert {
         };
         let of_domain =
             listed.positions.iter().enumerate().filter(is_of_domain).map(|it| *it.1).collect();
+        let tree = binder.catalog().tree_of(written.table.oid);
         Ok(Insert {
+            has_triggers: tree.iter().any(|&it| !binder.catalog().table(it).triggers.is_empty()),
             writer,
             of_domain,
             checks,
@@ -125,7 +133,8 @@ impl Insert {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut buffers, mut progress) = (Buffers::default(), Progress::default());
-        let mut source = Source { cursor: self.query.as_ref().map(Plan::open), taken: 0 };
+        let mut source =
+            Source { cursor: self.query.as_ref().map(Plan::open), taken: 0, leaf: None };
         let is_lone = self.query.is_none() && self.rows.len() == 1;
         self.writer.begin(context, INSERT).await?;
         if let Some(event) = self.on_conflict.as_ref().and_then(OnConflict::event) {
@@ -144,13 +153,14 @@ impl Insert {
             return Box::pin(self.run_in_batches(context, frame, source, tally)).await;
         }
         while self.compute_next(context, frame, &mut source).await? {
+            let writer = source.leaf.as_deref().unwrap_or(&self.writer);
             let written = match &self.on_conflict {
                 None => {
-                    self.writer.insert(context, frame.row(&self.target), &mut buffers).await?;
+                    writer.insert(context, frame.row(&self.target), &mut buffers).await?;
                     true
                 }
                 Some(clause) => {
-                    let (writer, target) = (&self.writer, &self.target);
+                    let target = &self.target;
                     let upsert =
                         clause.write(context, frame, writer, target, &mut progress, &mut buffers);
                     Box::pin(upsert).await?
@@ -178,7 +188,12 @@ impl Insert {
             context.take_turns(WRITE_STEPS).await;
             let computed = self.compute_next(context, frame, &mut source).await;
             if let Ok(true) = computed {
-                bulk.push(context, &self.writer, tally.count, frame.row(&self.target))?;
+                bulk.push(
+                    context,
+                    (&self.writer, source.leaf.as_ref()),
+                    tally.count,
+                    frame.row(&self.target),
+                )?;
                 tally.record(context, frame).await?;
                 if !bulk.is_full() {
                     continue;
@@ -205,15 +220,19 @@ impl Insert {
         loop {
             let computed = self.compute_next(context, frame, &mut source).await;
             if let Ok(true) = computed {
-                batch.push(frame.row(&self.target));
+                batch.push(frame.row(&self.target), source.leaf.take());
                 if !batch.is_full() {
                     continue;
                 }
             }
             // Also after an error, since an earlier row's comes first.
             if !computed.as_ref().is_err_and(is_conflict) {
-                for mut values in batch.take(context, &self.writer).await? {
-                    self.writer.insert(context, &values, &mut buffers).await?;
+                for (mut values, leaf) in batch.take(context, &self.writer).await? {
+                    leaf.as_deref()
+                        .unwrap_or(&self.writer)
+                        .insert(context, &values, &mut buffers)
+                        .await?;
+                    frame.set_origin(&self.target, leaf.map(|it| it.table.oid));
                     frame.row_mut(&self.target).swap_with_slice(&mut values);
                     tally.record(context, frame).await?;
                 }
@@ -233,16 +252,17 @@ impl Insert {
     ) -> Result<bool> {
         while self.propose_next(context, frame, source).await? {
             frame[self.target.stored()] = Value::Int(0);
+            source.leaf = self.writer.route(context, frame.row(&self.target))?;
+            frame.set_origin(&self.target, source.leaf.as_ref().map(|it| it.table.oid));
+            let writer = source.leaf.as_deref().unwrap_or(&self.writer);
             let row = frame.row_mut(&self.target);
-            if !self.writer.has_triggers()
-                || self.writer.before_row(context, INSERT, None, Some(row)).await?
+            if !writer.has_triggers() || writer.before_row(context, INSERT, None, Some(row)).await?
             {
                 if !self.checks.is_empty() {
-                    self.writer.generate(context, row, None)?;
+                    writer.generate(context, row, None)?;
                     Box::pin(self.checks.enforce(context, frame)).await?;
                 }
-                return self
-                    .writer
+                return writer
                     .complete(context, frame.row_mut(&self.target), &self.of_domain)
                     .map(|()| true);
             }
@@ -268,7 +288,7 @@ impl Insert {
             let value = expr.value(context, frame).await?;
             // A trigger may use the value before the row does.
             if matches!(value, Value::Uuid(_))
-                && !self.writer.has_triggers()
+                && !self.has_triggers
                 && matches!(expr.as_apply(), Some((Op::Call(call), [])) if RANDOM_UUIDS.contains(&call.name()))
             {
                 let mut random = Vec::new();

@@ -13,10 +13,10 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::deferred_check::DeferredCheck;
-use super::writer::Found;
+use super::writer::{Departure, Found};
 use super::{Buffers, TableWriter, batch, default_of, violation};
 use crate::Context;
-use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
+use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Oid, Table, Timing, row};
 use crate::error::KvResult;
 use crate::execute::{Footprint, Frame, Snapshot};
 use crate::expr::{Expr, is_identical};
@@ -38,6 +38,10 @@ pub struct Link {
     to_parent: Route,
     /// See [`may_lie`].
     is_in_doubt: bool,
+    /// The table that the key was declared on. A cascade may move a child among its subtables.
+    top: (Oid, String),
+    /// The table that the key points at, and all beneath it that are above `parent`.
+    targets: Vec<Oid>,
     /// The first pins the most columns, and no other pins only columns that an earlier one does.
     to_children: Vec<Route>,
 }
@@ -82,7 +86,41 @@ enum Doubt {
 
 impl Link {
     pub fn new(catalog: &Catalog, child: &Arc<Table>, key: &ForeignKey) -> Link {
-        let parent = catalog.table(key.parent);
+        Link::between(catalog, child, key, catalog.table(key.parent))
+    }
+
+    /// For the rows of `parent`, which is the table that the key points at, or one beneath that.
+    pub fn from_parent(
+        catalog: &Catalog,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        parent: &Arc<Table>,
+    ) -> Link {
+        let target = catalog.table(key.parent);
+        let parent_columns =
+            key.parent_columns.iter().map(|&id| parent.namesake(target, id)).collect();
+        let is_meant =
+            |it: &&Index| catalog.lineage(parent, it.oid).any(|it| it.1 == key.parent_index);
+        let parent_index =
+            parent.indexes.iter().find(is_meant).expect("a foreign key keeps its index").oid;
+        let mut targets = Vec::from_iter(catalog.ancestors(parent.oid).map(|it| it.oid));
+        targets.truncate(targets.iter().position(|&it| it == key.parent).map_or(0, |at| at + 1));
+        let key = ForeignKey { parent: parent.oid, parent_columns, parent_index, ..key.clone() };
+        Link { targets, ..Link::between(catalog, child, &key, parent) }
+    }
+
+    /// Whether a parent that moves among the subtables beneath `table` is still one of its parents.
+    pub(super) fn refers_above(&self, table: Oid) -> bool {
+        self.targets.contains(&table)
+    }
+
+    fn between(
+        catalog: &Catalog,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        parent: &Arc<Table>,
+    ) -> Link {
+        let top = catalog.lineage(child, key.oid).last().map_or(&**child, |it| it.0);
         let columns = key.columns.iter().zip(&key.parent_columns);
         let index = parent.indexes.iter().find(|index| index.oid == key.parent_index);
         let to_parent = Route::through(index.expect("a foreign key keeps its index"), |part| {
@@ -114,6 +152,8 @@ impl Link {
             parent_columns: key.parent_columns.iter().copied().collect(),
             pairs: columns.map(|(&a, &b)| (child.position(a), parent.position(b))).collect(),
             is_in_doubt: index.is_some_and(may_lie),
+            top: (top.oid, top.name.clone()),
+            targets: Vec::new(),
             to_parent,
             to_children,
         }
@@ -172,7 +212,7 @@ impl Link {
     }
 
     pub fn read_for(&self, context: &Context<'_>, values: &[Value]) -> Result<Option<Read>> {
-        Ok(self.needed_parent(context, values)?.map(|key| self.read_of_parent(&key, true)))
+        Ok(self.needed_parent(context, values)?.map(|key| self.read_of_parent(context, &key, true)))
     }
 
     pub fn parent_entries(&self) -> rookery_kv::IndexId {
@@ -186,10 +226,31 @@ impl Link {
         }
     }
 
-    fn read_of_parent(&self, parent: &[Value], expects_row: bool) -> Read {
+    /// If the parent is partitioned, the entries of the leaf that would have this key. Its partition keys are all among the key's columns.
+    fn entries_of_leaf(&self, context: &Context<'_>, key: &[Value]) -> Option<rookery_kv::IndexId> {
+        self.parent.partitioning.as_ref()?;
+        let (catalog, mut index) = (context.catalog(), self.key.parent_index);
+        let mut table = catalog.table(self.parent.oid);
+        while let Some(partitioning) = &table.partitioning {
+            let value = |part: &IndexPart| {
+                let name = &table.column(part.column()?).name;
+                let place =
+                    self.pairs.iter().position(|it| self.parent.columns[it.1].name == *name)?;
+                Some(key[place].clone())
+            };
+            let found =
+                partitioning.find(&partitioning.key.iter().map(value).collect::<Option<Key>>()?)?;
+            table = catalog.table(partitioning.subtables()[found].oid);
+            index = table.heir_of(index)?;
+        }
+        Some(table.index(index)?.entries)
+    }
+
+    fn read_of_parent(&self, context: &Context<'_>, parent: &[Value], expects_row: bool) -> Read {
         let mut key = Vec::new();
         self.to_parent.encode(parent, &mut key);
-        let (index, access, sees) = (self.to_parent.entries, Access::REFERENCE, Sees::Everything);
+        let index = self.entries_of_leaf(context, parent).unwrap_or(self.to_parent.entries);
+        let (access, sees) = (Access::REFERENCE, Sees::Everything);
         Read { index, key, access, sees, expects_row }
     }
 
@@ -222,8 +283,11 @@ impl Link {
         let needed = keys.iter().flat_map(Expr::slots).collect();
         // The statement may have rewritten the table, and may have yet to build its indexes.
         context.kv.begin_statement();
-        let table =
-            Relation::Table(Arc::new(TableSource { row: row.clone(), indexes: Vec::new() }));
+        let table = Relation::Table(Arc::new(TableSource {
+            row: row.clone(),
+            indexes: Vec::new(),
+            subtables: None,
+        }));
         let distinct = table.then(Stage::Group(Grouping { keys, calls: Vec::new() }));
         let mut cursor = Planner::new(None).plan(distinct, needed, false).open();
         let (mut frame, mut buffer) =
@@ -237,7 +301,9 @@ impl Link {
                 return Ok(());
             }
             context
-                .prefetch_reads(keys.iter().map(|key| self.read_of_parent(key, true)).collect())
+                .prefetch_reads(
+                    keys.iter().map(|key| self.read_of_parent(context, key, true)).collect(),
+                )
                 .await?;
             for key in keys {
                 context.take_turns(CHILD_STEPS).await;
@@ -288,7 +354,9 @@ impl Link {
         let (mut scans, mut reads) = (BTreeMap::<_, Vec<Scan>>::new(), Vec::new());
         for &(key, is_update) in gone {
             let (scan, action) = (self.scan_children(context, key).await, self.action(is_update));
-            reads.extend((action == Action::Refuse).then(|| self.read_of_parent(key, false)));
+            reads.extend(
+                (action == Action::Refuse).then(|| self.read_of_parent(context, key, false)),
+            );
             if scan.range != KeyRange::ALL {
                 let route = self.route_to_children(context, key).await;
                 let is_exact =
@@ -381,7 +449,10 @@ impl Link {
             new.is_some() || chosen.is_empty() || chosen.contains(&self.child.columns[at].id)
         };
         let places: Vec<_> = (0..self.pairs.len()).filter(|&i| is_set(self.pairs[i].0)).collect();
-        let change = writer.change(places.iter().map(|&place| self.pairs[place].0).collect());
+        let mut change = writer.change(places.iter().map(|&place| self.pairs[place].0).collect());
+        if self.top.0 != self.child.oid {
+            change.departure = Departure::Within(self.top.0);
+        }
         let access = if deletes { Access::EXCLUSIVE } else { change.access };
         let mut values = vec![Value::Null; self.child.columns.len()];
         let mut buffers = Buffers::default();
@@ -468,7 +539,8 @@ impl Link {
             (Action::SetDefault, _) => {
                 let (default, shape) = {
                     let mut binder = context.formula_binder();
-                    let row = binder.add_table(&self.child, None);
+                    let top = context.catalog().table(self.top.0);
+                    let (row, position) = (binder.add_table(top, None), top.require(&column.name)?);
                     (binder.guarded(|it| default_of(it, &row, position))?, binder.finish()?.shape)
                 };
                 default.value(context, &mut Frame::new(&shape, Vec::new())).await
@@ -516,6 +588,7 @@ impl Link {
             Some(crate::catalog::Relation::Index(_, index)) => (index.entries, may_lie(index)),
             _ => (self.to_parent.entries, self.is_in_doubt),
         };
+        let entries = self.entries_of_leaf(context, key).unwrap_or(entries);
         let found = context.kv.get(entries, buffer, Access::REFERENCE, Sees::Everything);
         match found.await.sql()? {
             found if !is_in_doubt => Ok(found.is_some()),
@@ -653,7 +726,7 @@ impl Link {
     }
 
     fn referenced_error(&self, context: &Context<'_>, key: &[Value]) -> Error {
-        let (parent, child, name) = (&self.parent.name, &self.child.name, &self.key.name);
+        let (parent, child, name) = (&self.parent.name, &self.top.1, &self.key.name);
         let message = format!(
             "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on \
              table \"{child}\""

@@ -15,7 +15,7 @@ use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
 use crate::Context;
 use crate::bind::{Binder, Clause, RowAge, Target};
-use crate::catalog::privilege;
+use crate::catalog::{Catalog, privilege};
 
 use crate::execute::Frame;
 use crate::expr::{Expr, SlotSet};
@@ -40,7 +40,7 @@ struct When<T> {
 }
 
 enum Change {
-    Update(Assignments),
+    Update(Box<Assignments>),
     Delete,
 }
 
@@ -72,7 +72,7 @@ impl Merge {
                     Ok(Change::Delete)
                 }
                 _ => Assignments::bind(binder, &writer, &written, &target, &when.target_list)
-                    .map(Change::Update),
+                    .map(|it| Change::Update(Box::new(it))),
             })?);
         }
         // As in PostgreSQL, that counts as reading the table.
@@ -94,7 +94,7 @@ impl Merge {
                 set.checks = binder.row_checks(&target, &commands)?;
             }
         }
-        let mut needed = needed(&writer, &target, &matched, &unmatched);
+        let mut needed = needed(binder.catalog(), &writer, &target, &matched, &unmatched)?;
         let checks = [
             binder.row_checks(&target, &[(privilege::INSERT, RowAge::New)])?,
             binder.row_checks(&target, &[(privilege::UPDATE, RowAge::Old)])?,
@@ -127,20 +127,22 @@ impl Merge {
                 for expr in exprs {
                     values.push(expr.value(context, frame).await?);
                 }
-                if self.writer.has_triggers()
-                    && !self.writer.before_row(context, INSERT, None, Some(&mut values)).await?
+                let leaf = self.writer.route(context, &values)?;
+                let writer = leaf.as_deref().unwrap_or(&self.writer);
+                if writer.has_triggers()
+                    && !writer.before_row(context, INSERT, None, Some(&mut values)).await?
                 {
                     continue;
                 }
                 if !self.checks[0].is_empty() {
-                    self.writer.generate(context, &mut values, None)?;
+                    writer.generate(context, &mut values, None)?;
                     self.checks[0].enforce_on(context, frame, &self.target, &mut values).await?;
                 }
                 let columns = &self.writer.table.columns;
                 let of_domain =
                     (0..columns.len()).filter(|&at| exprs[at].is_of_domain_of(&columns[at]));
-                self.writer.complete(context, &mut values, &Vec::from_iter(of_domain))?;
-                self.writer.insert(context, &values, &mut buffers).await?;
+                writer.complete(context, &mut values, &Vec::from_iter(of_domain))?;
+                writer.insert(context, &values, &mut buffers).await?;
             }
             tally.record(context, frame).await?;
         }
@@ -169,9 +171,14 @@ impl Merge {
         buffers: &mut Buffers,
     ) -> Result<bool> {
         let (key, mut new) = (frame.key(&self.target).to_vec(), Vec::new());
-        let access =
-            if let Change::Update(set) = change { set.change.access } else { Access::EXCLUSIVE };
-        let (table, rows) = (self.writer.table.oid, self.writer.table.rows);
+        let leaf = self.writer.leaf_of(context, frame, &self.target)?;
+        let writer = leaf.as_deref().unwrap_or(&self.writer);
+        let access = if let Change::Update(set) = change {
+            set.change_of(writer).access
+        } else {
+            Access::EXCLUSIVE
+        };
+        let (table, rows) = (writer.table.oid, writer.table.rows);
         let stored = context.get_in(frame.snapshot.as_deref(), (rows, &key), access).await?;
         let Some(stored) = stored.filter(|_| !frame.changed.contains(table, &key)) else {
             let error = Error::new(
@@ -195,14 +202,14 @@ impl Merge {
                 set.store_checked(
                     context,
                     frame,
-                    (&self.writer, &self.target),
+                    (writer, &self.target),
                     (&key, &stored),
                     &mut new,
                     buffers,
                 )
                 .await?
             }
-            Change::Delete => self.writer.delete(context, old, buffers).await?,
+            Change::Delete => writer.delete(context, old, buffers).await?,
         };
         if is_written {
             frame.record_change(table, key)?;
@@ -272,12 +279,14 @@ fn new_row(
 
 /// The slots that the join must fill.
 fn needed(
+    catalog: &Catalog,
     writer: &TableWriter,
     target: &TableRow,
     matched: &[When<Change>],
     unmatched: &[When<Vec<Expr>>],
-) -> SlotSet {
+) -> Result<SlotSet> {
     let mut slots = SlotSet::from([target.key()]);
+    slots.extend(target.table.is_partitioned().then(|| target.origin()));
     let inserting =
         unmatched.iter().flat_map(|when| when.action.iter().flatten().chain(&when.condition));
     inserting
@@ -289,10 +298,10 @@ fn needed(
                 slots.extend(set.slots());
                 need(&mut slots, target, set.change.access.reads());
             }
-            Change::Delete => need(&mut slots, target, writer.delete_inputs()),
+            Change::Delete => need(&mut slots, target, writer.delete_inputs_within(catalog)?),
         }
     }
-    slots
+    Ok(slots)
 }
 
 async fn choose<'a, T>(

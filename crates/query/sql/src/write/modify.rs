@@ -14,7 +14,7 @@ use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, batch, bind_returning, need};
 use crate::Context;
 use crate::bind::{Binder, Clause, RowAge};
-use crate::catalog::privilege;
+use crate::catalog::{Oid, privilege};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Slot};
 use crate::plan::{Output, Plan, TableRow};
@@ -103,12 +103,17 @@ impl Modify {
         returning.iter().for_each(|output| output.expr.add_slots(&mut needed));
         let (reads, writes) = match &assignments {
             Some(set) => (set.change.access.reads(), set.change.access.writes()),
-            None => (writer.delete_inputs(), ColumnSet::ALL),
+            None => (writer.delete_inputs_within(binder.catalog())?, ColumnSet::ALL),
         };
         need(&mut needed, &target, reads);
         let is_steady = !sources.is_volatile()
             && !filter.as_ref().is_some_and(Expr::is_volatile)
-            && !writer.has_triggers();
+            && !writer.has_triggers()
+            && binder
+                .catalog()
+                .descendants(written.table.oid)
+                .iter()
+                .all(|it| it.triggers.is_empty());
         let removes_entries = writer.secondary.iter().any(|index| index.inputs.overlaps(writes));
         let carried =
             (is_steady && removes_entries).then(|| Vec::from_iter(&needed | &target.slots()));
@@ -132,8 +137,7 @@ impl Modify {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut cursor, mut buffers, mut new) = (self.plan.open(), Buffers::default(), Vec::new());
-        let table = self.writer.table.oid;
-        let is_shared = frame.changed.is_shared(table);
+        let is_shared = frame.changed.is_shared(context.catalog(), self.writer.table.oid);
         let event = self.assignments.as_ref().map_or(DELETE, |set| set.change.event());
         self.writer.begin(context, event).await?;
         let (mut ahead, mut rows) = (VecDeque::new(), 0);
@@ -147,13 +151,15 @@ impl Modify {
             _ => cursor.next(context, frame).await?,
         } {
             rows += 1;
+            let leaf = self.writer.leaf_of(context, frame, &self.target)?;
+            let writer = leaf.as_deref().unwrap_or(&self.writer);
+            let table = writer.table.oid;
             if is_shared && frame.changed.contains(table, frame.key(&self.target)) {
                 continue;
             }
             let Some(set) = &self.assignments else {
-                let is_written =
-                    self.writer.delete(context, self.found(frame), &mut buffers).await?;
-                if self.note(frame, is_written, is_shared)? {
+                let is_written = writer.delete(context, self.found(frame), &mut buffers).await?;
+                if self.note(frame, table, is_written, is_shared)? {
                     tally.record(context, frame).await?;
                 }
                 continue;
@@ -161,10 +167,10 @@ impl Modify {
             set.apply(context, frame, &self.target, &mut new).await?;
             let old = self.found(frame);
             let is_written = if set.checks.is_empty() {
-                self.writer.update(context, &set.change, old, &mut new, &mut buffers).await?
+                writer.update(context, set.change_of(writer), old, &mut new, &mut buffers).await?
             } else {
                 let (key, stored, target) =
-                    (old.key.to_vec(), old.stored.to_vec(), (&self.writer, &self.target));
+                    (old.key.to_vec(), old.stored.to_vec(), (writer, &self.target));
                 Box::pin(set.store_checked(
                     context,
                     frame,
@@ -175,12 +181,14 @@ impl Modify {
                 ))
                 .await?
             };
-            if !self.note(frame, is_written, is_shared)? {
+            if !self.note(frame, table, is_written, is_shared)? {
                 continue;
             }
             // RETURNING sees the new row, and then a join that is still at work sees the old again.
             frame.row_mut(&self.target).swap_with_slice(&mut new);
+            let origin = frame.set_origin(&self.target, buffers.moved_to.take());
             tally.record(context, frame).await?;
+            frame.set_origin(&self.target, origin);
             frame.row_mut(&self.target).swap_with_slice(&mut new);
             if let Some(trial) = &self.trial
                 && !context.state.nesting.is_nested()
@@ -193,12 +201,18 @@ impl Modify {
     }
 
     /// A row whose write a trigger has cancelled may yet be written. Returns `is_written`.
-    fn note(&self, frame: &mut Frame, is_written: bool, is_shared: bool) -> Result<bool> {
+    fn note(
+        &self,
+        frame: &mut Frame,
+        table: Oid,
+        is_written: bool,
+        is_shared: bool,
+    ) -> Result<bool> {
         if !is_written {
             let key = frame[self.target.key()].clone();
-            frame.changed.note_cancelled(key);
+            frame.changed.note_cancelled((table, key));
         } else if is_shared {
-            frame.record_change(self.writer.table.oid, frame.key(&self.target).to_vec())?;
+            frame.record_change(table, frame.key(&self.target).to_vec())?;
         }
         Ok(is_written)
     }
@@ -219,7 +233,10 @@ impl Modify {
             && cursor.next(context, frame).await?
         {
             let (Found { key, values, .. }, row) = (self.found(frame), frame.save(carried));
-            self.writer.list_places(context, (key, values), written, &mut reads);
+            let leaf = self.writer.leaf_of(context, frame, &self.target)?;
+            let writer = leaf.as_deref().unwrap_or(&self.writer);
+            let written = writer.table.columns_for(&self.writer.table, written);
+            writer.list_places(context, (key, values), written, &mut reads);
             bytes += row.iter().map(Value::memory_bytes).sum::<usize>();
             rows.push_back(row);
         }

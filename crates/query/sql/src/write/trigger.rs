@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use rookery_kv::ColumnId;
-use rookery_value::{Error, Result, SqlState, Type, Value};
+use rookery_value::{Error, FieldNames, Result, SqlState, Type, Value};
 
 use super::TableWriter;
 use super::deferred_check::DeferredCheck;
 use super::writer::Change;
 use crate::Context;
-use crate::catalog::{Oid, Table, Trigger, TriggerEvent};
+use crate::catalog::{Catalog, Oid, Table, Trigger, TriggerEvent};
 use crate::expr::is_identical;
 use crate::routine::Firing;
 
@@ -57,10 +57,81 @@ fn triggers<'a>(table: &'a Table, (event, set): Event<'a>) -> impl Iterator<Item
     })
 }
 
+/// The triggers that may be shown a writer's rows.
+pub(super) struct Audience {
+    own: Layout,
+    /// Those that have transition tables.
+    ancestors: Vec<Layout>,
+}
+
+/// How a writer's values make a row of some table's type.
+struct Layout {
+    table: Arc<Table>,
+    /// Where each of its columns is among the values.
+    positions: Vec<usize>,
+    names: FieldNames,
+}
+
+impl Audience {
+    pub fn of(catalog: &Catalog, table: &Table) -> Option<Audience> {
+        let layout = |shown: &Arc<Table>| Layout {
+            positions: shown.columns.iter().filter_map(|it| table.position_of(&it.name)).collect(),
+            names: Arc::new(shown.columns.iter().map(|it| (&*it.name).into()).collect()),
+            table: shown.clone(),
+        };
+        let watches =
+            |it: &&Arc<Table>| it.triggers.iter().any(|it| it.transition_tables != [None, None]);
+        let ancestors = Vec::from_iter(catalog.ancestors(table.oid).filter(watches).map(layout));
+        (!table.triggers.is_empty() || !ancestors.is_empty())
+            .then(|| Audience { own: layout(catalog.table(table.oid)), ancestors })
+    }
+}
+
+impl Layout {
+    fn row(&self, values: Option<&[Value]>) -> Result<Value> {
+        let Some(values) = values else { return Ok(Value::Null) };
+        let fields = self
+            .table
+            .columns
+            .iter()
+            .zip(&self.positions)
+            .map(|(it, &at)| (it.ty, values[at].clone()));
+        Value::named_record(fields, Some(self.names.clone()))
+    }
+}
+
 impl TableWriter {
     #[inline]
     pub fn has_triggers(&self) -> bool {
-        !self.table.triggers.is_empty()
+        self.audience.is_some()
+    }
+
+    /// Whether a trigger of an ancestor may have its rows in a transition table.
+    pub(super) fn is_watched(&self) -> bool {
+        self.audience.as_ref().is_some_and(|it| !it.ancestors.is_empty())
+    }
+
+    fn layout(&self) -> &Layout {
+        &self.audience.as_ref().expect("it has triggers").own
+    }
+
+    /// For the transition tables of a statement on a partitioned table.
+    pub(super) fn gather_for_ancestors(
+        &self,
+        context: &mut Context<'_>,
+        event: TriggerEvent,
+        rows: [Option<&[Value]>; 2],
+    ) -> Result<()> {
+        for layout in self.audience.iter().flat_map(|it| &it.ancestors) {
+            for (which, row) in rows.into_iter().enumerate().filter(|it| it.1.is_some()) {
+                if let Some(Value::Array(all)) =
+                    context.operation(layout.table.oid, event).map(|it| &mut it.rows[which])
+                {
+                    Arc::make_mut(all).items.push(layout.row(row)?);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Those that are shown rows, one at a time or in a transition table.
@@ -79,10 +150,7 @@ impl TableWriter {
     }
 
     fn as_row(&self, values: Option<&[Value]>) -> Result<Value> {
-        let types = self.table.columns.iter().map(|column| column.ty);
-        values.map_or(Ok(Value::Null), |it| {
-            Value::named_record(types.zip(it.iter().cloned()), self.names.clone())
-        })
+        self.layout().row(values)
     }
 
     /// Lets the BEFORE triggers change `new`. Returns false if one has cancelled the write.
@@ -94,9 +162,10 @@ impl TableWriter {
         new: Option<&'a mut [Value]>,
     ) -> BoxFuture<'a, Result<bool>> {
         Box::pin(async move {
+            let Layout { table, positions, .. } = self.layout();
             let (old, mut row) = (self.as_row(old)?, self.as_row(new.as_deref())?);
             for trigger in Vec::from_iter(self.row_triggers(event).filter(|it| it.is_before)) {
-                let firing = Firing::new(&self.table, trigger, event.0, [old.clone(), row.clone()]);
+                let firing = Firing::new(table, trigger, event.0, [old.clone(), row.clone()]);
                 let firing = Firing { set: event.1, ..firing };
                 if firing.is_due(context).await? {
                     match firing.run(context).await? {
@@ -109,15 +178,23 @@ impl TableWriter {
             let Some(new) = new else { return Ok(true) };
             match &row {
                 Value::Record(fields, _)
-                    if fields.iter().map(|it| it.0).eq(self
-                        .table
-                        .columns
-                        .iter()
-                        .map(|it| it.ty)) =>
+                    if fields.iter().map(|it| it.0).eq(table.columns.iter().map(|it| it.ty)) =>
                 {
-                    new.iter_mut()
+                    let mut inherited = self
+                        .row_triggers(event)
+                        .filter(|it| it.is_before && table.inherited_from(it.oid).is_some());
+                    let is_routed = event == INSERT
+                        && inherited.next().is_some()
+                        && self.membership.admits(context, new)?;
+                    positions
+                        .iter()
                         .zip(fields.iter())
-                        .for_each(|(value, field)| value.clone_from(&field.1));
+                        .for_each(|(&at, field)| new[at].clone_from(&field.1));
+                    if is_routed && !self.membership.admits(context, new)? {
+                        return Err(Error::unsupported(
+                            "moving a row to another partition during a BEFORE FOR EACH ROW trigger",
+                        ));
+                    }
                     Ok(true)
                 }
                 _ => Err(Error::new(
@@ -157,6 +234,9 @@ impl TableWriter {
         before_keys: bool,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
+            if before_keys && !context.state.duties.due.is_moving_row {
+                self.gather_for_ancestors(context, event.0, [old, new])?;
+            }
             let after = Vec::from_iter(triggers(&self.table, event).filter(|it| !it.is_before));
             if after.is_empty() {
                 return Ok(());
@@ -173,7 +253,7 @@ impl TableWriter {
             for trigger in after {
                 if trigger.is_for_rows
                     && (*trigger.name < *KEY_TRIGGERS) == before_keys
-                    && Firing::new(&self.table, trigger, event.0, rows.clone())
+                    && Firing::new(&self.layout().table, trigger, event.0, rows.clone())
                         .is_due(context)
                         .await?
                 {

@@ -99,3 +99,9 @@ pub fn already_modified(verb: &str) -> Error {
     let hint = "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";
     Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint)
 }
+
+pub fn upsert_moves() -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
+        "The result tuple would appear in a different partition than the original tuple.",
+    )
+}

@@ -11,18 +11,19 @@
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
-use rookery_value::{FieldNames, Result, Value};
+use rookery_value::{Result, Value};
 
 use super::change_log::LoggedChange;
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
 use super::link::Link;
 use super::removal::Searched;
-use super::trigger::{DELETE, Event, INSERT};
+use super::routing::{Course, Membership, Router};
+use super::trigger::{Audience, DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Formula, Table, Timing, TriggerEvent, row};
+use crate::catalog::{Catalog, Formula, Oid, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::execute::Snapshot;
 use crate::expr::{Expr, is_identical};
@@ -41,9 +42,14 @@ pub struct TableWriter {
     /// The table's own foreign keys.
     pub parents: Vec<Link>,
     /// The foreign keys that point at it, the oldest first.
-    children: Vec<Link>,
-    /// Those of its columns, if it has triggers.
-    pub(super) names: Option<FieldNames>,
+    pub(super) children: Vec<Link>,
+    /// The table whose order of columns `table` has.
+    pub(super) model: Oid,
+    /// If it is partitioned.
+    pub(super) router: Option<Router>,
+    pub(super) membership: Membership,
+    /// How its rows are shown to triggers, if any may see them.
+    pub(super) audience: Option<Audience>,
 }
 
 struct Derived {
@@ -63,6 +69,17 @@ pub struct Change {
     may_move: bool,
     /// The positions of the values that are already of their columns' domains, and so need no check.
     pub(super) of_domain: Vec<usize>,
+    pub(super) departure: Departure,
+}
+
+/// What becomes of a row that no longer belongs in its subtable.
+#[derive(Clone, Copy)]
+pub(super) enum Departure {
+    Refused,
+    /// ON CONFLICT has its own error.
+    RefusedToUpsert,
+    /// It moves to another subtable beneath this table.
+    Within(Oid),
 }
 
 impl Change {
@@ -89,10 +106,21 @@ pub struct Buffers {
     pub(super) key: Vec<u8>,
     old_key: Vec<u8>,
     searched: Searched,
+    /// The leaf that an update has last moved a row to.
+    pub(super) moved_to: Option<Oid>,
 }
 
 impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
+        TableWriter::of(catalog, table, table.oid)
+    }
+
+    /// For rows whose columns are in the order of the `model`, which is a relative of the table.
+    pub fn ordered_like(catalog: &Catalog, table: Oid, model: Oid) -> Result<TableWriter> {
+        TableWriter::of(catalog, &catalog.table(table).ordered_like(catalog.table(model)), model)
+    }
+
+    fn of(catalog: &Catalog, table: &Arc<Table>, model: Oid) -> Result<TableWriter> {
         let binder = &mut Binder::new(Names::of_stored_text(catalog, &[]), &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
@@ -115,9 +143,15 @@ impl TableWriter {
             let inputs = formula.columns.iter().copied().collect();
             generated.push((position, Derived { expr, inputs }));
         }
+        let router = table.is_partitioned().then(|| Router::new(binder, row, table)).transpose()?;
+        let membership = Membership::of(binder, row)?;
         let mut bind_index = |index| IndexWriter::new(binder, row, index);
-        let link = |(child, key)| Link::new(catalog, child, key);
-        let mut children = Vec::from_iter(catalog.references_to(table.oid).map(link));
+        // A partitioned table has no rows of its own, but a cascade fires its triggers.
+        let referring = catalog.references_to_rows_of(table.oid);
+        let referring = referring.filter(|it| !it.0.is_partitioned() || !it.0.triggers.is_empty());
+        let mut children = Vec::from_iter(
+            referring.map(|(child, key)| Link::from_parent(catalog, child, key, table)),
+        );
         children.sort_by_key(|link| link.key.oid);
         Ok(TableWriter {
             table: table.clone(),
@@ -126,12 +160,12 @@ impl TableWriter {
             checks,
             generated,
             domains,
-            parents: table.foreign_keys.iter().map(|key| (table, key)).map(link).collect(),
+            parents: table.foreign_keys.iter().map(|key| Link::new(catalog, table, key)).collect(),
             children,
-            names: table
-                .triggers
-                .first()
-                .map(|_| Arc::new(table.columns.iter().map(|it| (&*it.name).into()).collect())),
+            model,
+            router,
+            membership,
+            audience: Audience::of(catalog, table),
         })
     }
 
@@ -157,18 +191,21 @@ impl TableWriter {
         positions.dedup();
         let set = ids(&positions);
         let written = set.iter().copied().collect();
-        if self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written)) {
+        let may_move = self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written));
+        if may_move || self.membership.inputs.overlaps(written) {
             let all = columns_at(&self.table, 0..self.table.columns.len());
             return Change {
                 positions,
                 set,
                 written,
                 access: Access::new(all, all),
-                may_move: true,
+                may_move,
                 of_domain: Vec::new(),
+                departure: Departure::Refused,
             };
         }
         let fired = self.row_triggers((TriggerEvent::Update, &set)).map(|it| it.is_before).max();
+        let fired = fired.or(self.is_watched().then_some(false));
         if let Some(may_set_any) = fired {
             let all = columns_at(&self.table, 0..self.table.columns.len());
             let access = Access::new(all, if may_set_any { all } else { written });
@@ -179,6 +216,7 @@ impl TableWriter {
                 access,
                 may_move: false,
                 of_domain: Vec::new(),
+                departure: Departure::Refused,
             };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
@@ -199,6 +237,7 @@ impl TableWriter {
             access: Access::new(read, written),
             may_move: false,
             of_domain: Vec::new(),
+            departure: Departure::Refused,
         }
     }
 
@@ -206,6 +245,7 @@ impl TableWriter {
     pub fn touches_row_alone(&self, change: &Change) -> bool {
         let mut groups = (self.indexes().map(|index| index.inputs))
             .chain(self.generated.iter().map(|(_, derived)| derived.inputs))
+            .chain([self.membership.inputs])
             .chain(self.parents.iter().map(|link| link.child_columns))
             .chain(self.children.iter().map(|link| link.parent_columns));
         !groups.any(|group| group.overlaps(change.written))
@@ -274,7 +314,7 @@ impl TableWriter {
         let of_domain = if is_replaceable { &[] } else { of_domain };
         match self.flaw(context, values, 0..values.len(), None, of_domain)? {
             Some(error) => Err(violation::with_row(error, context, &self.table, values)),
-            None => Ok(()),
+            None => self.require_membership(context, values),
         }
     }
 
@@ -355,18 +395,28 @@ impl TableWriter {
             }
         }
         let changes = (change, widened.as_ref().unwrap_or(change));
-        self.finish_update(context, changes, old, new, buffers).await.map(|()| true)
+        let course = self.steer(context, changes, old, new, buffers).await?;
+        self.finish_update(context, (changes.0, changes.1, course), old, new, buffers).await
     }
 
     /// What is left of an update once its BEFORE triggers have `widened` it.
     pub(super) async fn finish_update(
         &self,
         context: &mut Context<'_>,
-        (change, widened): (&Change, &Change),
+        (change, widened, course): (&Change, &Change, Course),
         old: Found<'_>,
         new: &mut [Value],
         buffers: &mut Buffers,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        match course {
+            Course::Stays => {}
+            Course::Cancelled => return Ok(false),
+            Course::Moves { leaf, within } => {
+                return Box::pin(self.arrive(context, (&leaf, within), old.values, new, buffers))
+                    .await
+                    .map(|()| true);
+            }
+        }
         if context.has_nested_writes() {
             Box::pin(self.refuse_if_changed(context, old, change.access, "updated")).await?;
         }
@@ -374,11 +424,11 @@ impl TableWriter {
         if self.has_triggers() {
             self.after_row(context, change.event(), [Some(old.values), Some(new)], false).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// NEST-3, in `crate::routine`. Others may have changed the columns that `access` does not name.
-    async fn refuse_if_changed(
+    pub(super) async fn refuse_if_changed(
         &self,
         context: &mut Context<'_>,
         old: Found<'_>,
@@ -418,7 +468,7 @@ impl TableWriter {
             return Err(Box::pin(self.explain(context, error, change, old.key, new)).await?);
         }
         context.before_change(self, old.key).await?;
-        let Buffers { encoder, row_key, key, old_key, searched } = buffers;
+        let Buffers { encoder, row_key, key, old_key, searched, .. } = buffers;
         let rows = self.table.rows;
         if change.may_move {
             self.place(context, new, row_key)?;
@@ -492,6 +542,17 @@ impl TableWriter {
         if context.has_nested_writes() {
             Box::pin(self.refuse_if_changed(context, old, Access::EXCLUSIVE, "deleted")).await?;
         }
+        self.remove(context, old, buffers, |_| true).await.map(|()| true)
+    }
+
+    /// What is left of a deletion after its BEFORE triggers. It sets off the foreign keys that `is_told`.
+    pub(super) async fn remove(
+        &self,
+        context: &mut Context<'_>,
+        old: Found<'_>,
+        buffers: &mut Buffers,
+        is_told: impl Fn(&Link) -> bool + Send + Sync,
+    ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
         context.before_change(self, old.key).await?;
         context.delete(self.table.rows, old.key, old.stored).await?;
@@ -510,12 +571,14 @@ impl TableWriter {
             self.after_row(context, DELETE, [Some(old.values), None], true).await?;
         }
         for link in &self.children {
-            link.parent_written(context, old.values, None).await?;
+            if is_told(link) {
+                link.parent_written(context, old.values, None).await?;
+            }
         }
         if self.has_triggers() {
             self.after_row(context, DELETE, [Some(old.values), None], false).await?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Puts a new row's key in `key`.

@@ -16,6 +16,7 @@ use rookery_value::{Error, Result, SqlState};
 use crate::registry::Registry;
 
 pub use format::{RESERVED_WORDS, quote_identifier};
+pub use hash::{is_hashable, partition_hash};
 
 pub fn register(r: &mut Registry) {
     bytes::register(r);

@@ -59,7 +59,9 @@ impl Editor<'_, '_> {
         let mut is_any_large = false;
         for &oid in entries {
             let table = table_in(self.context.catalog(), oid);
-            if table.is_some_and(|it| self.is_large(it) || it.logging.0.is_some()) {
+            if table.is_some_and(|it| {
+                self.is_large(it) || it.is_partitioned() || it.logging.0.is_some()
+            }) {
                 is_any_large = claim(self.context, oid, Access::EXCLUSIVE, Wait::Yes).await?;
             }
         }

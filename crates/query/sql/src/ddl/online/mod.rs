@@ -102,6 +102,7 @@ impl Editor<'_, '_> {
             }
             Task::Build(oid) => new.rows == old.rows && new.index(*oid).is_some_and(can_follow),
             Task::NotNull(_) => true,
+            Task::Bound(_) => old.parent() != new.parent(),
             Task::Check(oid) => {
                 new.checks.iter().any(|it| it.oid == *oid && !it.condition.calls_routine())
             }

@@ -145,6 +145,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A backup stays while it is young](least-age-of-backups.md)
 - [Archiving what commits did, and not how rows moved](archiving-the-log.md)
 - [Reading a tenant's commits in order](reading-commits-in-order.md)
+- [The change stream](the-change-stream.md)
 - [Restoring a split database only to a clean cut](clean-cuts.md)
 - [What a restore can know](what-a-restore-can-know.md)
 - [The archive's lists of databases](lists-of-databases.md)

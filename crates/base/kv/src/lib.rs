@@ -51,6 +51,8 @@ impl IndexId {
     /// It has no rows. Its keys are locked for the names in the catalog, so what was read under
     /// such a lock is known to be unchanged only while the [`SchemaVersion`] is.
     pub const NAMES: IndexId = IndexId(10);
+    /// From format 13: the change stream's backlog and slots. No statement reads it.
+    pub const STREAM: IndexId = IndexId(11);
     /// Its one row, at a tenant's home, has what was learned of how the tenant's transactions go on.
     /// Its keys are also locked for transactions whose commits must wait for a reader.
     pub const CONTENTION: IndexId = IndexId(14);

@@ -200,6 +200,9 @@ pub trait Transaction: Send {
         old: &'a [u8],
     ) -> BoxFuture<'a, Result<()>>;
 
+    /// Adds a message to what the tenant's change stream will say of this transaction. It is undone as a write is.
+    fn record_change(&mut self, message: Vec<u8>) -> BoxFuture<'_, Result<()>>;
+
     /// Removes a whole index at commit, at a cost that does not grow with its size. The caller
     /// has locked everyone else out through the catalog, and never uses this id again.
     fn discard(&mut self, index: IndexId);

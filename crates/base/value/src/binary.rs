@@ -183,7 +183,7 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Int4 => take_i32(bytes)?.into(),
         Type::Int8 => take_i64(bytes)?.into(),
         Type::Oid | oid_alias!() => u32::from_be_bytes(take(bytes)?).into(),
-        Type::Xid8 => Value::Xid8(u64::from_be_bytes(take(bytes)?)),
+        Type::Xid8 | Type::PgLsn => Value::Xid8(u64::from_be_bytes(take(bytes)?)),
         Type::Float4 => f32::from_be_bytes(take(bytes)?).into(),
         Type::Float8 => f64::from_be_bytes(take(bytes)?).into(),
         Type::Numeric => take_numeric(bytes)?.into(),

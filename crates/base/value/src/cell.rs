@@ -113,7 +113,7 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             str::from_utf8(bytes).ok()?.into(),
         ),
         Type::Bytea | Type::Inet | Type::Cidr | crate::types::range_type!() => bytes.into(),
-        Type::Uuid | Type::Xid8 | Type::Interval | Type::Jsonb | Type::Void => {
+        Type::Uuid | Type::Xid8 | Type::PgLsn | Type::Interval | Type::Jsonb | Type::Void => {
             binary::parse(bytes, ty).ok()?
         }
         Type::Array(_) | Type::Int2Vector | Type::OidVector => {

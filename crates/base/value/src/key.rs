@@ -234,7 +234,7 @@ impl<'b> Reader<'_, 'b> {
             Type::Bool => Value::Bool(self.int()? != 0),
             Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(self.int()?),
             oid_alias!() | Type::Timetz => Value::Int(self.int()?),
-            Type::Xid8 => Value::Xid8(self.int()? as u64),
+            Type::Xid8 | Type::PgLsn => Value::Xid8(self.int()? as u64),
             Type::Enum(_) => Value::Enum(self.int()? as u32, Text::default()),
             Type::Date => Date(self.int()?.try_into().ok()?).into(),
             Type::Time => Time(self.int()?).into(),

@@ -174,6 +174,7 @@ types! {
     Regrole      4096  4097,   4 Numeric  "regrole"      "regrole";
     Regnamespace 4089  4090,   4 Numeric  "regnamespace" "regnamespace";
     Xid8         5069   271,   8 User     "xid8"         "xid8";
+    PgLsn        3220  3221,   8 User     "pg_lsn"       "pg_lsn";
     Bytea          17  1001,  -1 User     "bytea"        "bytea";
     Uuid         2950  2951,  16 User     "uuid"         "uuid";
     Inet          869  1041,  -1 Network  "inet"         "inet";

@@ -39,6 +39,7 @@ pub enum Value {
     /// bytea, and inet and cidr as a [`crate::Network`] packs them.
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
+    /// Or a `pg_lsn`.
     Xid8(u64),
     Date(Date),
     Time(Time),

@@ -40,6 +40,10 @@ pub trait Context {
     fn ancestors_of(&self, _relation: u32) -> Vec<u32> {
         Vec::new()
     }
+
+    fn published_tables(&self, _publication: &str) -> Result<Vec<u32>> {
+        Ok(Vec::new())
+    }
 }
 
 /// A row of `pg_partition_tree`.

@@ -16,7 +16,7 @@ pub struct Signature {
     /// The last parameter repeats.
     pub(crate) variadic: bool,
     pub(crate) result: Pattern,
-    pub(crate) columns: Vec<(&'static str, Type)>,
+    pub columns: Vec<(&'static str, Type)>,
     /// The position of each polymorphic parameter that has a default, and the type of that.
     pub default_types: Vec<(usize, Type)>,
 }

@@ -145,6 +145,10 @@ impl rookery_function::Context for Context<'_> {
         self.partition_tree(relation)
     }
 
+    fn published_tables(&self, publication: &str) -> Result<Vec<u32>> {
+        self.tables_of_publication(publication)
+    }
+
     fn ancestors_of(&self, relation: u32) -> Vec<u32> {
         self.partition_ancestors(relation)
     }

@@ -68,6 +68,7 @@ pub struct TransactionState {
     pub(crate) routine_work: u64,
     /// For the caller to take, and send along with the commit.
     pub notifications: crate::notification::Notifications,
+    pub(crate) described: crate::write::Described,
     /// Each with how many it had taken before.
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
@@ -159,6 +160,11 @@ impl TransactionState {
         self.has_written
     }
 
+    /// Whether it has given the change stream anything to say, even if that was undone.
+    pub fn has_recorded_changes(&self) -> bool {
+        self.described.has_recorded
+    }
+
     /// Whether its rows and its locks are all that its statements have left behind.
     pub fn is_all_in_rows(&self) -> bool {
         self.private.is_none()
@@ -221,6 +227,7 @@ impl Context<'_> {
             self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
         }
         self.state.notifications.truncate(savepoint.notifications);
+        self.state.described.forget();
         self.state.snapshots.undo_since(savepoint.era);
         self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);

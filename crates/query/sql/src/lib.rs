@@ -36,6 +36,7 @@ mod scheme;
 mod sequence;
 mod session;
 mod statistics;
+pub mod stream;
 mod system;
 mod terms;
 mod tree;

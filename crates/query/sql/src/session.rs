@@ -16,7 +16,9 @@ use crate::activity::Sessions;
 use crate::catalog::Oid;
 use crate::{AdvisoryLock, DdlContinuation};
 
-pub trait Session: rookery_function::Context + Sessions + Send + Sync {
+pub trait Session:
+    rookery_function::Context + Sessions + crate::stream::Slots + Send + Sync
+{
     /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 

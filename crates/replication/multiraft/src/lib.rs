@@ -56,6 +56,7 @@ pub use recovery::unproved::UnprovedStarts;
 pub use repartition::fill::{Changes, Fill, FillPart, Paging};
 pub use repartition::shadow::{ShadowStep, Shadowing};
 pub use replica::{CopiedFiles, FilesWanted, IDLE_AFTER, Offered};
+pub use rows::backlog::{Kept, KeptEffect, KeptKey, recorded_key};
 pub use rows::command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use rows::load::{RowWriter, load_tag};
 pub use rows::state::State;

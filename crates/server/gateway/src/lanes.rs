@@ -125,6 +125,7 @@ pub fn seems_to_write(work: &Work<'_>) -> bool {
         | Work::Describe { .. }
         | Work::Fetch(_)
         | Work::Continue
+        | Work::SnapshotForSlot
         | Work::ImportSnapshot(_) => false,
         Work::Inherit(_)
         | Work::Adopt(_)

@@ -21,6 +21,7 @@ mod listening;
 mod monitoring;
 mod outcome;
 mod registry;
+mod replication;
 mod retirement;
 mod route_cache;
 mod session;

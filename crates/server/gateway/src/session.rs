@@ -69,6 +69,8 @@ pub struct Session {
     pub drawn: Drawn,
     pub temporary_schema: Option<String>,
     pub listening: Option<Box<crate::listening::Listening>>,
+    /// Only a replication connection has it.
+    pub replication: Option<Box<crate::replication::Replication>>,
     /// The connection is closed, and only tidying is left.
     pub has_parted: bool,
     /// What the last step left to be done in another transaction.
@@ -103,7 +105,8 @@ impl Session {
         tcp: TcpTuner,
         admission: Admission,
     ) -> Session {
-        let Admission { tenant, settings, unsettled, seat, share, verifier, pool } = admission;
+        let Admission { tenant, settings, unsettled, seat, share, verifier, pool, replicates } =
+            admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
@@ -121,6 +124,7 @@ impl Session {
             drawn: Drawn::default(),
             temporary_schema: None,
             listening: None,
+            replication: replicates.then(Box::default),
             has_parted: false,
             withholds_rows: false,
             sequel: None,
@@ -213,6 +217,9 @@ impl Session {
         }
         self.settle().await?;
         let body = self.admit_message(tag, body)?;
+        if self.replication.is_some() && Box::pin(self.answer_replication(tag, &body)).await? {
+            return Ok(());
+        }
         match tag {
             b'Q' => self.query(body).await,
             b'P' => self.parse(body).await,

@@ -294,11 +294,9 @@ impl Session {
         if self.block.has_queried || self.block.depth() > 0 {
             let message = format!("{WHAT} must be called before any query");
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        } else if !self.settings.current().is_read_only() {
-            return Err(Error::unsupported(format!(
-                "{WHAT} in a transaction that is not READ ONLY"
-            )));
         }
+        // What it read would be out of date. Debezium only reads, but does not say so.
+        self.assign("transaction_read_only", Some("on"), true)?;
         (self.block.has_queried, self.block.has_snapshot) = (true, true);
         self.step(Work::ImportSnapshot(id), Ending::Stay).await.map(drop)
     }

@@ -44,6 +44,7 @@ mod rows;
 mod session;
 pub mod settings;
 mod step;
+pub mod stream;
 mod supervision;
 pub mod survey;
 mod trace;
@@ -76,6 +77,7 @@ use trace::Traces;
 pub struct Backend {
     me: std::sync::Weak<Backend>,
     env: SharedEnv,
+    cluster: Arc<Cluster>,
     coordinator: Arc<Coordinator>,
     shares: Arc<Shares>,
     open_txns: Arc<OpenTransactions>,
@@ -115,6 +117,7 @@ impl Backend {
         let backend = Arc::new_cyclic(|me| Backend {
             me: me.clone(),
             env,
+            cluster: cluster.clone(),
             coordinator,
             shares,
             open_txns,
@@ -247,6 +250,9 @@ impl LeaderService for Backend {
                         reply = format::encode(
                             &self.examine(account, found.as_mut()).await.ok().flatten(),
                         );
+                    }
+                    Action::Stream(ask) => {
+                        reply = Box::pin(self.answer_for_stream(&leader, account, ask)).await;
                     }
                     Action::Wake => {}
                     Action::Resolve(ticket) => {

@@ -82,6 +82,8 @@ pub enum Action<S> {
     TimeOut(StepId),
     /// From format 9, for a split tenant: a step that commits, if at all, after this timestamp. It is answered with [`Reply::encode_at`].
     StepAfter(Timestamp, S),
+    /// From format 13, to a tenant's home.
+    Stream(crate::stream::StreamAsk),
 }
 
 /// A transaction goes by the id of its first step.
@@ -243,6 +245,8 @@ pub enum Work<'a> {
     ImportSnapshot(&'a str),
     /// From format 12, and only in a [`ReplayedStep`].
     Adopt(Box<MadeRows>),
+    /// From format 13. A transaction's first: it has it read the snapshot at which a new slot begins.
+    SnapshotForSlot,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -392,6 +396,8 @@ pub enum Progress {
     Adrift(Box<(Progress, Draws)>),
     /// From format 12, for one that is adrift though it has written. The gateway [takes that off](Reply::take_made_rows).
     Made(Box<(Progress, MadeRows)>),
+    /// From format 13, for [`Work::SnapshotForSlot`], with the id by which others can import it.
+    Snapshot(Box<(rookery_coordinator::StreamSnapshot, u128)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

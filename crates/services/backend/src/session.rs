@@ -472,6 +472,13 @@ impl Sessions for Session<'_, '_> {
     }
 }
 
+impl Session<'_, '_> {
+    pub fn stream_route(&self) -> crate::stream::Route {
+        let AdvisoryLocks { backend, leader, account, .. } = *self.advisory_locks;
+        backend.route_from(leader, account)
+    }
+}
+
 impl rookery_function::Context for Session<'_, '_> {
     fn settings(&self) -> &value::Settings {
         &self.undoable.for_values

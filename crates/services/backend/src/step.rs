@@ -101,6 +101,7 @@ pub(crate) struct Attachment {
     pub local_views: LocalViews,
     /// One is running, or has failed and is not to be tried again for now.
     pub has_chore: std::sync::atomic::AtomicBool,
+    pub stream: crate::stream::Upkeep,
 }
 
 pub(crate) struct Open {
@@ -352,6 +353,7 @@ impl Backend {
                 let mut announce = Box::pin(self.hubs.announce(leader, account, step, all));
                 announcement = Some(budget.charge_polls(announce.as_mut()).await?);
             }
+            self.note_backlog(&open, advisory_locks.account);
             draft.is_committing = true;
             let commit = pin!(self.commit(open, ready));
             let commit = budget.charge_polls(commit);

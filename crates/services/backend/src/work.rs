@@ -166,6 +166,7 @@ impl Worker<'_, '_, '_> {
                     .map(|()| done(""))?
             }
             (Work::ImportSnapshot(id), _) => Box::pin(self.import_snapshot(id, work)).await?,
+            (Work::SnapshotForSlot, _) => Box::pin(self.snapshot_for_slot()).await?,
             (Work::ClaimIdempotencyKey(key), _) => {
                 self.session.undoable.idempotency_key = Some((*key).to_owned());
                 done("")
@@ -182,6 +183,15 @@ impl Worker<'_, '_, '_> {
             _ => Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{id}\""))
                 .with_hint("A snapshot ends with the transaction that exported it, and with the nodes that it was taken at.")),
         }
+    }
+
+    async fn snapshot_for_slot(&mut self) -> Result<Progress> {
+        let snapshot = self.open.kv.snapshot_for_stream().await.map_err(kv_error)?;
+        let id = self.open.kv.kv().export_snapshot().await.map_err(kv_error)?;
+        let id = id
+            .filter(|_| self.begins)
+            .ok_or_else(|| Error::internal("a slot's snapshot comes too late"))?;
+        Ok(Progress::Snapshot(Box::new((snapshot, id))))
     }
 
     /// R1. A transaction's first step confirms its leader, and that is enough for rows. A sequence

@@ -113,7 +113,8 @@ impl Ask {
     ) -> kv::Result<Answer> {
         let Ask::Rows(index, mut range) = self else {
             let state = at.viewed_state()?;
-            let (revision, used_bytes) = (state.revision, state.used_bytes());
+            let (revision, used_bytes) =
+                (state.revision, state.used_bytes() - state.backlog_bytes());
             let sizes = state.index_sizes();
             let named = sizes.keys().flat_map(|&it| [it, it.overflow()]);
             let indexes = named.filter(|it| state.sizes.contains_key(it)).collect();

@@ -18,6 +18,7 @@
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
 
+mod backlog;
 mod contention;
 mod counts;
 mod export;
@@ -46,6 +47,7 @@ use rookery_transaction::{GlobalTxnId, unless_moved};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 
+pub use backlog::{StreamCut, StreamSnapshot};
 pub use contention::{SerialLock, SerialReach};
 pub use export::{Export, Inventory};
 pub use repartition::leader_asks::NEEDS_UPGRADE;

@@ -20,7 +20,7 @@ use crate::route::split::SplitTransaction;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Mark, Op};
 use crate::two_phase::participant::Request;
-use crate::{Coordinator, SEARCH_MAX};
+use crate::{Coordinator, SEARCH_MAX, StreamSnapshot};
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
 pub struct TenantTransaction {
@@ -314,6 +314,18 @@ impl TenantTransaction {
             Kind::Split(split) => {
                 split.pin_anchor();
                 split.branches().await?.import_snapshot(id).await
+            }
+        }
+    }
+
+    /// For one that has read nothing: from now on it reads a snapshot, which is where a change stream can begin.
+    pub async fn snapshot_for_stream(&mut self) -> kv::Result<StreamSnapshot> {
+        self.declare_read_only();
+        match &mut self.kind {
+            Kind::Whole(whole) => StreamSnapshot::of_whole(whole).await,
+            Kind::Split(split) => {
+                split.pin_anchor();
+                StreamSnapshot::of_split(&mut *split.branches().await?).await
             }
         }
     }

@@ -28,6 +28,7 @@
 //! tenant that holds only at the transaction's anchor.
 
 mod atomics;
+mod backlog;
 mod commit;
 mod contention;
 mod leader;
@@ -44,6 +45,7 @@ mod transfer;
 mod usage;
 mod writing;
 
+pub use backlog::{BacklogEnd, BacklogExcerpt, Fragment};
 pub use commit::anchor_guard::{AnchorGuard, YOUTH};
 pub use commit::capture::SnapshotStep;
 pub use commit::outcome::{CommitRecord, CommitToken, NOTE_BYTES_MAX, Resolution, TRANSACTIONS};
@@ -64,8 +66,8 @@ pub use recovery::set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource,
 pub use repartition::shadow::IndexKey;
 pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
 pub use rookery_multiraft::{
-    Change, Changes, Fill, FillPart, Paging, RowWriter, RunId, ShadowStep, Shadowing, State, Tally,
-    Timestamp, Write,
+    Change, Changes, Fill, FillPart, Kept, KeptEffect, KeptKey, Paging, RowWriter, RunId,
+    ShadowStep, Shadowing, State, Tally, Timestamp, Write,
 };
 pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;

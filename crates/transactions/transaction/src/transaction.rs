@@ -133,6 +133,8 @@ pub struct LocalTransaction {
     /// The catalog's version in its stand-in's `candidate`.
     pub(crate) forwarded_candidate: Option<SchemaVersion>,
     calls: usize,
+    /// How many it has written for the change stream, undone ones too.
+    pub(crate) fragments: u64,
 }
 
 enum Mode {
@@ -214,6 +216,7 @@ impl LocalTransaction {
             forwarded_ids: 0..0,
             own_ranges: Vec::new(),
             calls: 0,
+            fragments: 0,
         }
     }
 
@@ -1470,6 +1473,10 @@ impl Transaction for LocalTransaction {
             )
             .await
         })
+    }
+
+    fn record_change(&mut self, message: Vec<u8>) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(self.record_message(message))
     }
 
     fn discard(&mut self, index: IndexId) {

@@ -10,6 +10,7 @@ mod moment;
 
 use rookery_budget::checkpoint;
 
+use crate::Lsn;
 use crate::datetime::ZonedTime;
 use crate::scan::{Scanner, trim};
 use crate::types::{oid_alias, range_type};
@@ -56,6 +57,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
             wrapped.or(u32::try_from(int)).ok().map(Value::from)
         })?,
         Type::Xid8 => Value::Xid8(parse_xid8(text)),
+        Type::PgLsn => Lsn::parse(text).ok_or_else(|| invalid(ty, text))?.into(),
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
         Type::Numeric => Value::Numeric(text.parse()?),
         Type::Inet | Type::Cidr => Network::parse(text, ty)?,
@@ -113,6 +115,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
         Value::Int(0) if ty.is_oid_alias() => out.push(b'-'),
         Value::Int(packed) if ty == Type::Timetz => ZonedTime::unpack(*packed).write(settings, out),
         Value::Int(int) => write_integer(*int, out),
+        Value::Xid8(lsn) if ty == Type::PgLsn => out.extend(Lsn(*lsn).to_string().bytes()),
         Value::Xid8(id) => write_integer(*id, out),
         Value::Float(float) => float::write(*float, ty, settings.extra_float_digits, out),
         Value::Numeric(numeric) => numeric.write(out),

@@ -35,6 +35,15 @@ pub fn register(r: &mut Registry) {
         let row = |word: &str| Value::record([(Type::Text, word.into()), (Type::Char, "R".into())]);
         Ok(fallible_rows(RESERVED_WORDS.split(' ').map(row)))
     });
+    let line = "pg_get_publication_tables(text) -> (relid oid, attrs int2vector, qual text)";
+    r.set(line, |_, a, context| {
+        let all = context.published_tables(a[0].as_str().unwrap_or_default())?;
+        let (attrs, qual) = ((Type::Int2Vector, Value::Null), (Type::Text, Value::Null));
+        let row =
+            move |oid: u32| Value::record([(Type::Oid, oid.into()), attrs.clone(), qual.clone()]);
+        Ok(fallible_rows(all.into_iter().map(row)))
+    })
+    .stable();
     r.set("pg_partition_ancestors(regclass) -> (relid regclass)", |_, a, context| {
         let all = context.ancestors_of(a[0].as_int().unwrap_or_default() as u32);
         Ok(rows(all.into_iter().map(Value::from)))

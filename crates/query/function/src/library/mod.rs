@@ -11,6 +11,7 @@ mod corrected;
 mod crypto;
 mod hstore;
 mod json;
+mod lsn;
 mod network;
 mod number;
 mod order_key;
@@ -58,6 +59,7 @@ pub fn register(r: &mut Registry) {
     cipher::register(r);
     collation::register(r);
     pgp::register(r);
+    lsn::register(r);
     range::register(r);
     collation::register_later(r);
     order_key::register(r);

@@ -284,7 +284,10 @@ impl Binder<'_> {
 
     /// These few read the catalog.
     pub(super) fn note_set_function(&mut self, function: &Call) {
-        self.rely_on_catalog_if(function.name().starts_with("pg_partition_"));
+        self.rely_on_catalog_if(
+            function.name().starts_with("pg_partition_")
+                || function.name() == "pg_get_publication_tables",
+        );
     }
 
     pub(super) fn set_call(&mut self, function: Call, arguments: Vec<Expr>) -> Result<Expr> {

@@ -364,7 +364,13 @@ impl Binder<'_> {
     pub(super) fn declared_fields(&mut self, row: &Expr) -> Result<Option<Vec<Field>>> {
         self.rely_on_type(row.ty);
         let of_set = || self.fields.get(&row.as_slot()?).filter(|it| !it.is_empty()).cloned();
-        let of_call = || row.as_invocation()?.fields.clone();
+        let of_call = || match row.as_apply() {
+            Some((Op::Effect(effect), _)) if row.ty == Type::Record => {
+                let columns = effect.as_ref().columns.iter();
+                Some(columns.map(|&(name, ty)| Field::new(name, ty)).collect())
+            }
+            _ => row.as_invocation()?.fields.clone(),
+        };
         Ok(self
             .fields_of_variable(row)?
             .or_else(|| self.catalog.fields(row.ty))

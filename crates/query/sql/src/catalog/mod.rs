@@ -19,6 +19,7 @@ mod object;
 mod partitioning;
 mod record;
 mod relation;
+mod replication;
 mod role;
 mod routine;
 pub mod row;
@@ -49,6 +50,7 @@ use narrowings::Narrowings;
 pub use object::Object;
 pub use partitioning::{Attachment, Partitioning, RangeDatum, Strategy, Subtable, SubtableBound};
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
+pub use replication::{Actions, Publication, Replication};
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{
     BoundBody, DeclaredType, InstalledExtension, Language, ParameterMode, Routine,

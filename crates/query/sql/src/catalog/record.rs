@@ -144,6 +144,9 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
         Entry::Roles(_) | Entry::Domain(_) | Entry::Collation(_) | Entry::Security(_) => {
             return format::encode_in(Format::SEVEN, &(entry, Vec::<Extension>::new()));
         }
+        Entry::Replication(_) => {
+            return format::encode_in(Format::THIRTEEN, &(entry, Vec::<Extension>::new()));
+        }
         _ => return format::encode(entry),
     };
     let mut extensions = extensions_of(table);

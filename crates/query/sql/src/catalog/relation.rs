@@ -92,6 +92,8 @@ pub enum Entry {
     Security(Arc<super::Security>),
     Collation(Arc<super::DefinedCollation>),
     Domain(Arc<super::Domain>),
+    /// From format 13 on.
+    Replication(Arc<super::Replication>),
 }
 
 /// Whatever has a name within a schema.
@@ -145,6 +147,9 @@ impl Entry {
     pub fn supports(&self) -> Vec<Oid> {
         let mut all = match self {
             Entry::Schema(_) | Entry::Roles(_) => Vec::new(),
+            Entry::Replication(it) => {
+                it.publications.values().flat_map(|it| it.members.keys().copied()).collect()
+            }
             Entry::Security(it) => vec![it.object, super::Roles::ENTRY],
             Entry::Enumeration(it) => vec![it.schema],
             Entry::Extension(it) => vec![it.schema],
@@ -227,6 +232,7 @@ impl Entry {
             Entry::Domain(it) => it.oid,
             Entry::Collation(it) => it.oid,
             Entry::Roles(_) => super::Roles::ENTRY,
+            Entry::Replication(_) => super::Replication::ENTRY,
             Entry::Security(it) => super::Security::entry_of(it.object),
         }
     }
@@ -244,6 +250,7 @@ impl Entry {
             Entry::Schema(_)
             | Entry::Enumeration(_)
             | Entry::Roles(_)
+            | Entry::Replication(_)
             | Entry::Security(_)
             | Entry::Domain(_)
             | Entry::Collation(_)

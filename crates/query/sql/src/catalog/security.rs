@@ -198,7 +198,7 @@ impl Entry {
             Entry::Sequence(_) => Some(Securable::Sequence),
             Entry::Routine(_) => Some(Securable::Routine),
             Entry::Schema(_) => Some(Securable::Schema),
-            Entry::Roles(_) | Entry::Security(_) => None,
+            Entry::Roles(_) | Entry::Security(_) | Entry::Replication(_) => None,
             _ => Some(Securable::Type),
         }
     }

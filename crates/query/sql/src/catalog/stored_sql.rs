@@ -99,6 +99,7 @@ impl Entry {
             | Entry::Composite(_)
             | Entry::Extension(_)
             | Entry::Roles(_)
+            | Entry::Replication(_)
             | Entry::Security(_)
             | Entry::Collation(_) => {}
         }

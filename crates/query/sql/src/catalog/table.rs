@@ -68,7 +68,7 @@ pub struct ComparedColumns {
     pub differing: std::collections::BTreeSet<ColumnId>,
 }
 
-/// What a table says that only PostgreSQL would act on. From format 9 it is kept, to be shown again.
+/// From format 9. What a table says that changes nothing here but its place in the change stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InertClauses {
     pub is_unlogged: bool,

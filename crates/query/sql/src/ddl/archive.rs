@@ -31,6 +31,7 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     whole.entries().filter(goes).for_each(|entry| catalog.remove(entry.oid()));
 
     spare_what_shapes_rows(&whole, &mut catalog);
+    catalog.forget_unpublished();
 
     let parents = catalog.tables().flat_map(|table| &table.foreign_keys).map(|key| key.parent);
     let wanted: BTreeSet<_> = catalog.entries().flat_map(Entry::supports).chain(parents).collect();

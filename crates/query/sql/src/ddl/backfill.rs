@@ -68,6 +68,8 @@ pub enum DdlContinuation {
     Build {
         index: Oid,
     },
+    /// From format 13.
+    Capture(super::CaptureStep),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -106,7 +108,9 @@ impl DdlContinuation {
             refresh_sizes(context).await;
         }
         let patience: BoxFuture<()> = match self {
-            DdlContinuation::Log(_) | DdlContinuation::Build { .. } => Box::pin(pending()),
+            DdlContinuation::Log(_)
+            | DdlContinuation::Build { .. }
+            | DdlContinuation::Capture(_) => Box::pin(pending()),
             _ => context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures),
         };
         let step = Box::pin(async move {
@@ -118,6 +122,7 @@ impl DdlContinuation {
                 DdlContinuation::CompareColumns(step) => step.run(context, failures).await,
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
                 DdlContinuation::Log(step) => step.run(context, failures).await,
+                DdlContinuation::Capture(step) => step.run(context).await,
                 DdlContinuation::Build { index } => build(context, index).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,

@@ -44,6 +44,9 @@ impl Editor<'_, '_> {
                 comment,
                 ..self.find_collation(name)?
             }),
+            (ObjectPublication, [name]) => {
+                self.change_publication(name, |it| it.comment = comment)?
+            }
             (ObjectRole, [name]) => {
                 let role = self.role_named(name)?;
                 self.require_manageable(role)?;

@@ -233,6 +233,7 @@ impl<'a, 'c> Editor<'a, 'c> {
     pub async fn save(&mut self) -> Result<()> {
         let before = self.base.clone();
         self.assign_owners(&before);
+        self.catalog.forget_unpublished();
         self.derive_companions(&before).await?;
         let everything = before.entries().chain(self.catalog.entries()).map(Entry::oid);
         let changed: BTreeSet<Oid> =
@@ -246,6 +247,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));
         let discarded = Box::pin(self.pass_online(&changed)).await?;
+        Box::pin(self.heed_capture(&changed)).await?;
         self.secure(&changed).await?;
         self.has_written = true;
         self.end_logs(&changed);
@@ -297,6 +299,13 @@ impl<'a, 'c> Editor<'a, 'c> {
         };
         if changed.iter().filter_map(|&oid| self.catalog.entry(oid)).any(is_temporary) {
             self.context.refuse_if_restricted("create or change a temporary object")?;
+        }
+        let typed =
+            changed.iter().filter_map(|&oid| self.catalog.entry(oid)).flat_map(Entry::typed_parts);
+        if typed.into_iter().any(|(_, ty)| ty.element().unwrap_or(ty) == rookery_value::Type::PgLsn)
+        {
+            let format = rookery_runtime::format::Format::THIRTEEN;
+            self.context.names().require_format(format, "the type pg_lsn")?;
         }
         self.admit_reshaped(before, changed)?;
         self.admit_inert_clauses(changed)?;
@@ -532,6 +541,9 @@ fn only_loses_parents(before: &Catalog, after: &Catalog, oid: Oid) -> bool {
 /// C3: the tables whose foreign keys are affected by what became of `oid`. Or the object whose grants it has,
 /// or the tables whose values it describes.
 fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
+    if oid == crate::catalog::Replication::ENTRY {
+        return before.captured_differently(after);
+    }
     if after.domain(oid).is_some() {
         return before.columns_of_domain(oid).map(|it| it.0.oid).collect();
     }

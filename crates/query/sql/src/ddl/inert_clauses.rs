@@ -1,5 +1,5 @@
-//! UNLOGGED, REPLICA IDENTITY, CLUSTER ON and NO INHERIT. They change nothing here, but are held to PostgreSQL's rules, so
-//! that a dump with them restores there.
+//! UNLOGGED, REPLICA IDENTITY, CLUSTER ON and NO INHERIT. They change nothing here but the change stream, and are
+//! held to PostgreSQL's rules, so that a dump with them restores there.
 
 use std::collections::BTreeSet;
 
@@ -60,6 +60,19 @@ impl Editor<'_, '_> {
             }
             (Kind::AtDropCluster, _) => clauses.clustered_on = None,
             _ if clauses.is_unlogged == (kind == Kind::AtSetUnLogged) => {}
+            _ if self
+                .catalog
+                .replication()
+                .publications
+                .values()
+                .any(|it| it.members.contains_key(&oid)) =>
+            {
+                let message = format!(
+                    "cannot change table \"{}\" to unlogged because it is part of a publication",
+                    self.relation(oid).name()
+                );
+                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
             _ => {
                 clauses.is_unlogged = !clauses.is_unlogged;
                 let owned =

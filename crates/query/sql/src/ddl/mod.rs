@@ -37,6 +37,7 @@ mod orphans;
 mod ownership;
 mod partition_bound;
 mod policy;
+mod publication;
 mod reading;
 mod rename;
 mod reshape;
@@ -72,6 +73,7 @@ pub use generated::compare_again;
 pub use index::rebuild_stale;
 pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
+pub use publication::CaptureStep;
 pub(crate) use verification::next_check;
 
 /// The parameters of CREATE TABLE AS.
@@ -201,6 +203,11 @@ async fn edit(
         NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh).await?,
         NodeEnum::ViewStmt(create) => editor.create_view(create)?,
         NodeEnum::CreateSchemaStmt(create) => editor.create_schema(create)?,
+        NodeEnum::CreatePublicationStmt(create) => editor.create_publication(create)?,
+        NodeEnum::AlterPublicationStmt(alter) => editor.alter_publication(alter)?,
+        NodeEnum::DropStmt(it) if it.remove_type() == ObjectType::ObjectPublication => {
+            editor.drop_publications(it)?
+        }
         NodeEnum::DropStmt(statement) => editor.drop_named(statement)?,
         NodeEnum::RenameStmt(rename) => editor.rename(rename)?,
         NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
@@ -230,6 +237,7 @@ async fn edit(
 }
 
 /// The tag of a statement that is supported.
+#[allow(clippy::too_many_lines, reason = "one arm for each statement")]
 fn command(statement: &NodeEnum) -> Option<&'static str> {
     let alter = |kind| Some(commands_for(kind)?[0]);
     Some(match statement {
@@ -292,6 +300,8 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::ReassignOwnedStmt(_) => "REASSIGN OWNED",
         NodeEnum::CreatePolicyStmt(_) => "CREATE POLICY",
         NodeEnum::AlterPolicyStmt(_) => "ALTER POLICY",
+        NodeEnum::CreatePublicationStmt(_) => "CREATE PUBLICATION",
+        NodeEnum::AlterPublicationStmt(_) => "ALTER PUBLICATION",
         NodeEnum::LockStmt(_) => "LOCK TABLE",
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => "VACUUM",
         NodeEnum::VacuumStmt(_) => "ANALYZE",
@@ -319,6 +329,7 @@ fn commands_for(kind: ObjectType) -> Option<[&'static str; 2]> {
         ObjectType::ObjectDomain => ["ALTER DOMAIN", "DROP DOMAIN"],
         ObjectType::ObjectRole => ["ALTER ROLE", "DROP ROLE"],
         ObjectType::ObjectPolicy => ["ALTER POLICY", "DROP POLICY"],
+        ObjectType::ObjectPublication => ["ALTER PUBLICATION", "DROP PUBLICATION"],
         ObjectType::ObjectTrigger => ["ALTER TRIGGER", "DROP TRIGGER"],
         ObjectType::ObjectExtension => ["ALTER EXTENSION", "DROP EXTENSION"],
         _ => return None,

@@ -124,6 +124,11 @@ impl Editor<'_, '_> {
     }
 
     pub fn set_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<()> {
+        if alter.object_type() == ast::ObjectType::ObjectPublication {
+            let path = tree::dotted(tree::given(alter.object.as_deref())?);
+            let heir = tree::given(alter.newowner.as_ref())?;
+            return self.give_publication_away(tree::given(path.first())?, heir);
+        }
         let object =
             self.find_securable(alter.object_type(), tree::given(alter.object.as_deref())?)?;
         self.give_away(object, tree::given(alter.newowner.as_ref())?)
@@ -184,11 +189,14 @@ impl Editor<'_, '_> {
     }
 
     pub fn reassign_owned(&mut self, reassign: &ast::ReassignOwnedStmt) -> Result<()> {
-        let (_, objects) = self.belongings(&reassign.roles)?;
+        let (roles, objects) = self.belongings(&reassign.roles)?;
         let heir = self.find_role(tree::given(reassign.newrole.as_ref())?)?;
         self.require_member(heir)?;
         objects.into_iter().for_each(|it| self.transfer(it, heir));
-        Ok(())
+        self.change_replication(|it| {
+            let owned = it.publications.values_mut().filter(|it| roles.contains(&it.owner));
+            owned.for_each(|it| it.owner = heir);
+        })
     }
 
     pub fn drop_owned(&mut self, statement: &ast::DropOwnedStmt) -> Result<()> {
@@ -197,6 +205,7 @@ impl Editor<'_, '_> {
             objects.iter().filter_map(|&it| Object::of_entry(self.catalog.entry(it)?)),
         );
         self.remove(&objects, statement.behavior() == ast::DropBehavior::DropCascade)?;
+        self.change_replication(|it| it.publications.retain(|_, it| !roles.contains(&it.owner)))?;
         let strip = |acl: &mut Acl| {
             acl.0.retain(|it| !roles.contains(&it.grantee) && !roles.contains(&it.grantor))
         };

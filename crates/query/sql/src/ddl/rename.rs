@@ -34,6 +34,10 @@ impl Editor<'_, '_> {
             }
             return self.put_trigger(table, Trigger { name: new.clone(), ..trigger });
         }
+        if rename.rename_type() == ObjectType::ObjectPublication {
+            let path = tree::dotted(tree::given(rename.object.as_deref())?);
+            return self.rename_publication(tree::given(path.first())?, new);
+        }
         if rename.rename_type() == ObjectType::ObjectRole {
             return self.rename_role(old, new);
         }

@@ -146,9 +146,15 @@ impl Editor<'_, '_> {
             return Ok(());
         }
         match name {
-            "superuser" | "isreplication" if is_on => {
-                Err(denied("no role of a database can be a superuser or replicate"))
-            }
+            "superuser" if is_on => Err(denied("no role of a database can be a superuser")),
+            "isreplication" if is_on == self.catalog.may_replicate(role) => Ok(()),
+            "isreplication" if !self.is_owner() || role == Roles::OWNER => Err(denied(
+                "must be the database's owner to change another role's replication attribute",
+            )),
+            "isreplication" => self.change_replication(|it| {
+                it.replicators.remove(&role);
+                it.replicators.extend(is_on.then_some(role));
+            }),
             "bypassrls"
                 if !self.is_owner()
                     && is_on != self.catalog.roles().has(role, |it| it.bypasses_row_security) =>
@@ -309,6 +315,9 @@ impl Editor<'_, '_> {
         {
             uses.push("default privileges".into());
         }
+        let publications =
+            catalog.replication().publications.iter().filter(|it| it.1.owner == role);
+        uses.extend(publications.map(|it| format!("owner of publication {}", it.0)));
         if !uses.is_empty() {
             let message = format!(
                 "role \"{}\" cannot be dropped because some objects depend on it",
@@ -317,6 +326,7 @@ impl Editor<'_, '_> {
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_detail(uses.join("\n")));
         }
+        self.change_replication(|it| _ = it.replicators.remove(&role))?;
         self.change_roles(|roles| {
             roles.by_oid.remove(&role);
             roles.settings.retain(|scope, _| scope.role != role);

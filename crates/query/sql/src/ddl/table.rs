@@ -365,9 +365,13 @@ impl Editor<'_, '_> {
             let counter = SequenceId(self.context.kv.unique_id().sql()?);
             self.change_sequence(oid, |sequence| sequence.counter = counter);
         }
-        if has_triggers {
+        if has_triggers || self.catalog.replication().capture.is_some() {
             self.save().await?;
-            self.context.settle().await?;
+            let cascades = truncate.behavior() == DropBehavior::DropCascade;
+            self.context.capture_truncation(tables, cascades, truncate.restart_seqs).await?;
+            if has_triggers {
+                self.context.settle().await?;
+            }
             self.rebase();
         }
         Ok(())

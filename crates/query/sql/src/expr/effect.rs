@@ -26,6 +26,7 @@ static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
         crate::notification::functions(),
         system::functions(),
         system::monitoring::functions(),
+        system::replication::functions(),
     ]
     .into_iter()
     .flatten()

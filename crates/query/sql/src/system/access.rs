@@ -23,7 +23,7 @@ pub fn tables() -> Vec<SystemTable> {
     vec![
         whole(12000, "pg_roles",
             "rolname name, rolsuper bool = f, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
-             rolreplication bool = f, rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz,
+             rolreplication bool, rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz,
              rolbypassrls bool, rolconfig _text, oid oid", pg_roles),
         whole(1261, "pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool", |context, sheet| {
             for (&member, role) in &context.catalog().roles().by_oid {
@@ -143,6 +143,7 @@ fn pg_roles(context: &Context<'_>, sheet: &mut Sheet) {
             role.creates_roles,
             role.creates_databases,
             role.can_log_in,
+            context.catalog().may_replicate(oid),
             role.valid_until.map(Timestamp),
             role.bypasses_row_security,
             settings.and_then(|it| configuration(context, it)),

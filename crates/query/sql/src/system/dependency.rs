@@ -92,6 +92,11 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             .schemas()
             .for_each(|(oid, _, comment)| describe((PG_NAMESPACE, oid, 0), comment));
     }
+    if class.oid() == super::replication::PG_PUBLICATION {
+        for it in context.catalog().replication().publications.values() {
+            describe((class.oid(), it.oid, 0), it.comment.as_deref());
+        }
+    }
     if class.oid() == PG_TYPE {
         for entry in context.catalog().entries() {
             described(entry)

@@ -10,11 +10,10 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 12] = [
+const OF_ABSENT_OBJECTS: [&str; 11] = [
     "pg_get_ruledef(oid, bool = false) -> text",
     "pg_get_statisticsobjdef(oid) -> text",
     "pg_get_statisticsobjdef_columns(oid) -> text",
-    "pg_get_replica_identity_index(regclass) -> regclass",
     "pg_statistics_obj_is_visible(oid) -> bool",
     "pg_operator_is_visible(oid) -> bool",
     "pg_opfamily_is_visible(oid) -> bool",
@@ -88,9 +87,6 @@ fn of_names() -> Vec<Effect> {
             Ok(c.names().is_foreign(oid(&a[0])).into())
         }),
         Effect::of_catalog("pg_get_serial_sequence(text, text) -> text", serial_sequence),
-        Effect::of_catalog("pg_relation_is_publishable(regclass) -> bool", |a, c| {
-            Ok(class(a, c).map(|class| class.as_table().is_some()).into())
-        }),
     ]
 }
 
@@ -206,7 +202,7 @@ fn flag(arguments: &[Value], position: usize) -> bool {
 }
 
 /// The relation of the first argument.
-fn class<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<Class<'a>> {
+pub(super) fn class<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<Class<'a>> {
     context.names().class(oid(&arguments[0]))
 }
 
@@ -244,7 +240,12 @@ fn description<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<&'a 
     let (names, object) = (context.names(), oid(&arguments[0]));
     let asked =
         arguments.get(1).map(|table| names.resolve("pg_catalog", text(table)).map(Class::oid).ok());
+    let mut publications = names.catalog.replication().publications.values();
     let comments = [
+        (
+            super::replication::PG_PUBLICATION,
+            publications.find(|it| it.oid == object).and_then(|it| it.comment.as_deref()),
+        ),
         (PG_CLASS, names.class(object).and_then(Class::comment)),
         names.catalog.entry(object).and_then(described).unwrap_or((PG_CLASS, None)),
         (PG_TRIGGER, names.catalog.trigger(object).and_then(|it| it.1.comment.as_deref())),

@@ -40,6 +40,7 @@ mod partitioning;
 mod privilege;
 mod procedure_oids;
 mod relation;
+pub mod replication;
 mod routine;
 mod row_type;
 pub mod spelling;
@@ -56,7 +57,7 @@ pub(crate) use derived::Derived;
 pub use extension_function::{oid_of_extension_function, oid_of_operator_function};
 pub use fields::Field;
 pub use function::functions;
-pub use name::{depends_on_catalog, is_named};
+pub use name::{depends_on_catalog, has_names, is_named};
 pub use operator_class::{admit_class, has_default_class};
 pub use partitioning::subtable_condition;
 use row_type::relation_of;
@@ -76,7 +77,7 @@ const FIRST_VIEW: Oid = Oid(12000);
 const ABSENT: &str = "\
     pg_authid pg_available_extension_versions pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
     pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_parameter_acl \
-    pg_prepared_statements pg_publication_tables pg_replication_* pg_rules pg_shadow \
+    pg_prepared_statements pg_replication_origin* pg_rules pg_shadow \
     pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
 static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
@@ -93,6 +94,7 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         dependency::tables,
         information_schema::tables,
         monitoring::tables,
+        replication::tables,
     ];
     let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
     tables.sort_by_key(|table| table.oid);

@@ -17,7 +17,7 @@ pub fn is_named(ty: Type) -> bool {
     ty.element().unwrap_or(ty).is_oid_alias()
 }
 
-fn has_names(value: &Value, ty: Type) -> bool {
+pub fn has_names(value: &Value, ty: Type) -> bool {
     rookery_budget::checkpoint();
     match value {
         Value::Record(fields, _) => fields.iter().any(|(ty, field)| has_names(field, *ty)),

@@ -146,7 +146,7 @@ impl<'a> Names<'a, '_> {
     }
 
     /// A type's schema and `typname`.
-    pub(super) fn type_path(self, ty: Type) -> (Oid, String) {
+    pub fn type_path(self, ty: Type) -> (Oid, String) {
         match self.catalog.enumeration(ty) {
             Some(own) if ty.is_array() => (own.schema, format!("_{}", own.name)),
             Some(own) => (own.schema, own.name.clone()),

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::{ColumnSet, PackedRows};
+use rookery_kv::PackedRows;
 use rookery_value::{Error, Result, Value};
 
 use super::{Buffers, TableWriter, batch};
 use crate::Context;
-use crate::catalog::{Oid, row};
+use crate::catalog::{Actions, Oid, row};
 use crate::error::KvResult;
 
 const BYTES_IN_LEAVES_MAX: usize = 4 << 20;
@@ -93,10 +93,11 @@ impl Bulk {
             || !writer.secondary.is_empty()
             || !writer.parents.is_empty()
             || writer.is_logged()
+            || writer.publishing.captures(Actions::INSERT)
         {
             let inputs = (writer.indexes().map(|index| index.inputs))
                 .chain(writer.parents.iter().map(|link| link.child_columns))
-                .fold(ColumnSet::NONE, |all, group| all | group);
+                .fold(writer.captured_inputs(Actions::INSERT), |all, group| all | group);
             let mut values = vec![Value::Null; table.columns.len()];
             for (at, ((row_key, stored), &line)) in self.rows.iter().zip(&self.lines).enumerate() {
                 let insert = async {

@@ -10,6 +10,7 @@
 mod assignment;
 mod batch;
 mod bulk;
+mod capture;
 mod change_log;
 mod changed;
 mod conflict;
@@ -37,6 +38,7 @@ use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
 pub use bulk::Bulk;
+pub use capture::Described;
 pub use change_log::LoggedChange;
 pub use changed::ChangedRows;
 pub use deferred_check::{DeferredChecks, Due};

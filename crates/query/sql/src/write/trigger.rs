@@ -146,6 +146,11 @@ impl TableWriter {
     /// Call it before a statement's first row, even if it will have none.
     #[inline]
     pub async fn begin(&self, context: &mut Context<'_>, event: Event<'_>) -> Result<()> {
+        match event.0 {
+            TriggerEvent::Update => self.require_identity(crate::catalog::Actions::UPDATE)?,
+            TriggerEvent::Delete => self.require_identity(crate::catalog::Actions::DELETE)?,
+            _ => {}
+        }
         if self.has_triggers() { context.begin_operation(&self.table, event).await } else { Ok(()) }
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, cells};
 use rookery_value::{Result, Value};
 
+use super::capture::Publishing;
 use super::change_log::LoggedChange;
 use super::deferred_check::DeferredCheck;
 use super::entry::{Entry, IndexWriter, Uniqueness};
@@ -23,7 +24,7 @@ use super::trigger::{Audience, DELETE, Event, INSERT};
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Formula, Oid, Table, Timing, TriggerEvent, row};
+use crate::catalog::{Actions, Catalog, Formula, Oid, Table, Timing, TriggerEvent, row};
 use crate::error::KvResult;
 use crate::execute::Snapshot;
 use crate::expr::{Expr, is_identical};
@@ -50,6 +51,7 @@ pub struct TableWriter {
     pub(super) membership: Membership,
     /// How its rows are shown to triggers, if any may see them.
     pub(super) audience: Option<Audience>,
+    pub(super) publishing: Publishing,
 }
 
 struct Derived {
@@ -166,6 +168,7 @@ impl TableWriter {
             router,
             membership,
             audience: Audience::of(catalog, table),
+            publishing: Publishing::of(catalog, table),
         })
     }
 
@@ -229,6 +232,7 @@ impl TableWriter {
         let read = (groups.filter(|group| group.overlaps(written)))
             .chain(unproven.map(|(check, _)| check.inputs))
             .chain(computed.map(|(_, derived)| derived.inputs))
+            .chain([self.captured_inputs(Actions::UPDATE)])
             .fold(ColumnSet::NONE, |all, group| all | group);
         Change {
             positions,
@@ -252,6 +256,7 @@ impl TableWriter {
             && self.domains.is_empty()
             && !self.has_triggers()
             && !self.is_logged()
+            && !self.publishing.captures(Actions::UPDATE)
     }
 
     /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
@@ -272,7 +277,7 @@ impl TableWriter {
         }
         (self.secondary.iter().map(|index| index.inputs))
             .chain(self.children.iter().map(|link| link.parent_columns))
-            .fold(self.recorded(), |all, group| all | group)
+            .fold(self.recorded() | self.captured_inputs(Actions::DELETE), |all, group| all | group)
     }
 
     /// The position and the formula of each generated column.
@@ -356,6 +361,9 @@ impl TableWriter {
         context.take_turns(WRITE_STEPS).await;
         if self.is_logged() {
             Box::pin(self.log_change(context, LoggedChange { row_key, former: None })).await?;
+        }
+        if self.publishing.captures(Actions::INSERT) {
+            Box::pin(self.capture(context, None, Some(values))).await?;
         }
         for index in &self.secondary {
             index.require_executable(context, values)?;
@@ -486,8 +494,8 @@ impl TableWriter {
             context.state.snapshots.note_update(rows, old.key, old.stored, patch);
             context.spill_images().await;
         }
-        if self.is_logged() {
-            Box::pin(self.log_update(context, old, row_key, change.written)).await?;
+        if self.is_logged() || self.publishing.heeds_updates() {
+            Box::pin(self.note_update(context, old, (row_key, new), change.written)).await?;
         }
         for index in &self.secondary {
             let is_kept = |&at: &usize| {
@@ -529,6 +537,22 @@ impl TableWriter {
         Ok(())
     }
 
+    /// For those who follow the table's changes.
+    async fn note_update(
+        &self,
+        context: &mut Context<'_>,
+        old: Found<'_>,
+        (row_key, new): (&[u8], &[Value]),
+        written: ColumnSet,
+    ) -> Result<()> {
+        self.log_update(context, old, row_key, written).await?;
+        self.require_identity(Actions::UPDATE)?;
+        if self.publishing.captures(Actions::UPDATE) {
+            self.capture(context, Some(old.values), Some(new)).await?;
+        }
+        Ok(())
+    }
+
     /// Returns false if a trigger has cancelled it.
     pub async fn delete(
         &self,
@@ -554,11 +578,15 @@ impl TableWriter {
         is_told: impl Fn(&Link) -> bool + Send + Sync,
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
+        self.require_identity(Actions::DELETE)?;
         context.before_change(self, old.key).await?;
         context.delete(self.table.rows, old.key, old.stored).await?;
         if self.is_logged() {
             let change = LoggedChange { row_key: old.key, former: Some(old.stored) };
             Box::pin(self.log_change(context, change)).await?;
+        }
+        if self.publishing.captures(Actions::DELETE) {
+            Box::pin(self.capture(context, Some(old.values), None)).await?;
         }
         for index in &self.secondary {
             if index.index.has_terms {

@@ -20,6 +20,7 @@ use rookery_storage::{self as storage, Entry, Order, Reach, Store, StoreBatch, S
 use rustc_hash::FxBuildHasher;
 
 use crate::repartition::fold::write_through;
+use crate::rows::backlog::kept_rows;
 use crate::rows::state::{Prefix, decode};
 use crate::{Change, Command, Commit, Position, RunId, State};
 
@@ -66,7 +67,9 @@ impl Applier<'_> {
                 if command.commit().is_some_and(Commit::changes_content) {
                     self.state.revision = revision_after((entry.term, entry.index), &entry.data);
                 }
+                let kept = kept_rows(&command);
                 self.command(command)?;
+                self.keep(entry.index, kept);
                 commands += 1;
             }
             self.state.applied = Position { term: entry.term, index: entry.index };
@@ -91,7 +94,7 @@ impl Applier<'_> {
                 let mut buffer = Vec::new();
                 for writes in writes.chunk_by(|one, next| one.index == next.index) {
                     let prefix = self.rows().run(run).index(writes[0].index);
-                    for write in writes {
+                    for write in writes.iter().filter(|it| !it.is_recorded()) {
                         push(self.batch, &prefix, write.key, write.change.to_staged(&mut buffer));
                     }
                 }
@@ -111,7 +114,7 @@ impl Applier<'_> {
             self.write_out()?;
             commit.runs.iter().try_for_each(|&run| self.publish(run))?;
         }
-        for write in &commit.writes {
+        for write in commit.writes.iter().filter(|it| !it.is_recorded()) {
             let prefix = self.state.prefix(self.partition, write.index);
             push(self.batch, &prefix, write.key, write.change);
             if let Some(overlay) = self.overlay(write.index) {

@@ -167,6 +167,7 @@ impl Commit<'_> {
         self.part == Part::Prepare
             || !self.runs.is_empty()
             || !self.discards.is_empty()
+            || self.streamed_bytes() > 0
             || self.writes.iter().any(|write| write.index.is_content())
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state: a partition's rows, the commands that change them, and views of them.
 
 pub mod apply;
+pub mod backlog;
 pub mod command;
 pub mod load;
 pub mod overlay;

@@ -55,7 +55,7 @@ impl View {
             applier.command(command)?;
         }
         let state = Arc::new(applier.state);
-        if batch.is_empty() {
+        if batch.is_empty() && state.streamed_bytes() == self.state.streamed_bytes() {
             return Ok(Some(self.clone()));
         }
         Ok(Some(Arc::new(View::new(

@@ -9,6 +9,7 @@ mod budgets;
 mod built_in;
 mod catalog;
 mod cells;
+mod change_stream;
 mod changed_roles;
 mod clients;
 mod commands;

@@ -25,14 +25,19 @@ pub struct Requested {
     user: String,
     /// In order, and in lower case.
     parameters: Vec<(String, String)>,
+    pub replicates: bool,
 }
 
 impl Requested {
     pub fn new(user: String, mut parameters: BTreeMap<String, String>) -> Result<Requested> {
-        let replication = parameters.remove("replication");
-        if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
-            return Err(Error::unsupported("replication"));
-        }
+        let replicates = match parameters.remove("replication").as_deref() {
+            None | Some("false" | "off" | "no" | "0") => false,
+            Some("database") => true,
+            Some(_) => {
+                return Err(Error::unsupported("physical replication")
+                    .with_hint("For logical replication, connect with replication=database."));
+            }
+        };
         // Our URLs have these, and drivers that do not know them pass them on.
         for name in ["connect_timeout", "keepalives_idle", "keepalives_interval"] {
             parameters.remove(name);
@@ -40,7 +45,7 @@ impl Requested {
         let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
         let all = options.into_iter().chain(parameters);
         let parameters = all.map(|(name, value)| (name.to_ascii_lowercase(), value)).collect();
-        Ok(Requested { user, parameters })
+        Ok(Requested { user, parameters, replicates })
     }
 
     /// Over those that are stored for its `login`.

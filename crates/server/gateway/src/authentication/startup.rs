@@ -44,6 +44,8 @@ pub struct Admission {
     /// That of the password which it knew.
     pub verifier: String,
     pub pool: Option<Membership>,
+    /// It is a replication connection.
+    pub replicates: bool,
 }
 
 /// `None` if the connection is over, because it was refused or was only a cancel request.
@@ -192,6 +194,7 @@ impl Unauthenticated<'_> {
         let settings =
             requested.settings(&tenant, login.as_ref().and_then(Option::as_ref), in_force)?;
         let may_have_some = in_force >= rookery_runtime::format::Format::TWELVE;
+        let replicates = requested.replicates;
         let unsettled = (login.is_none() && may_have_some).then(|| Box::new(requested));
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
@@ -199,16 +202,22 @@ impl Unauthenticated<'_> {
         let seat = gateway.registry.seat(tenant.account.tenant, secret, budget, address, now);
         let seat = seat.inspect_err(note)?;
         client.charge_to(share.budget().clone());
+        let pool = if replicates { None } else { self.join_pool(&tenant, &seat)? };
+        Ok(Admission { tenant, settings, unsettled, seat, share, verifier, pool, replicates })
+    }
+
+    fn join_pool(&self, tenant: &Tenant, seat: &Registration) -> Result<Option<Membership>> {
+        let (gateway, host) = (self.gateway, self.server_name.as_deref());
         let pools = gateway.pools.as_ref().filter(|_| !self.origin.is_balanced);
         let pool = pools.and_then(|pools| {
-            pools.join(&tenant, address, self.server_name.as_deref(), seat.pid, seat.signal.clone())
+            pools.join(tenant, self.origin.address, host, seat.pid, seat.signal.clone())
         });
-        if pool.is_some() && gateway.tenants.is_cut_off_from(&tenant, tenant.home) {
+        if pool.is_some() && gateway.tenants.is_cut_off_from(tenant, tenant.home) {
             let message = "this node is cut off from the database's replicas";
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect again. Its name leads elsewhere within seconds."));
         }
-        Ok(Admission { tenant, settings, unsettled, seat, share, verifier, pool })
+        Ok(pool)
     }
 
     async fn pass_on_or_take(&self, database: &str) -> Result<Reception> {

@@ -153,6 +153,8 @@ pub const TABLE: &[Definition] = &[
     setting("xmloption", "content", OneOf(&["content", "document"])),
     // Facts.
     setting("block_size", "8192", Fixed),
+    // pg_recvlogical makes its files with it.
+    setting("data_directory_mode", "0700", Fixed),
     setting("in_hot_standby", "off", Fixed),
     setting("integer_datetimes", "on", Fixed),
     setting("is_superuser", "off", Fixed),
@@ -162,9 +164,12 @@ pub const TABLE: &[Definition] = &[
     setting("max_identifier_length", "63", Fixed),
     setting("max_index_keys", "32", Fixed),
     setting("max_prepared_transactions", "0", Fixed),
+    setting("max_replication_slots", "32", Fixed),
     setting("server_encoding", "UTF8", Fixed),
     setting("server_version", "15.8 (Rookery)", Fixed),
     setting("server_version_num", "150008", Fixed),
+    setting("wal_level", "logical", Fixed),
+    setting("wal_segment_size", "16MB", Fixed),
 ];
 
 pub fn find(name: &str) -> Option<&'static Definition> {

@@ -561,6 +561,10 @@ impl Transaction for Traced {
         self.inner.has_writes()
     }
 
+    fn record_change(&mut self, message: Vec<u8>) -> BoxFuture<'_, Result<()>> {
+        self.inner.kv().record_change(message)
+    }
+
     fn export_snapshot(&mut self) -> BoxFuture<'_, Result<Option<u128>>> {
         Box::pin(async move { self.inner.kv().export_snapshot().await })
     }

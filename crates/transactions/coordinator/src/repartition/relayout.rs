@@ -36,6 +36,7 @@
 //! - *Children under their parents:* PLACE-2. Any other floating row is right wherever it is.
 //! - *DDL.* The catalog is an index like the rest, and one that is dropped has its shadows emptied.
 //! - *Large rows.* Pieces go with their row (OVERFLOW-5).
+//! - *A change stream's backlog* stays where it was logged. The home takes over that of a partition which leaves.
 //! - *Sizes* are those of the shadows, which the comparison has counted.
 
 use std::collections::BTreeMap;
@@ -602,6 +603,8 @@ impl Mover {
         builder: (Shadowing, NodeId),
     ) -> kv::Result<Then> {
         let env = self.coordinator.env.clone();
+        // Or it would all be copied under the fence.
+        self.coordinator.inherit_backlogs(&self.site.leader, transition).await?;
         let began = env.now();
         let recorded: u32 = branches.here()?.move_fences(self.order).await?;
         self.failed_handovers = self.failed_handovers.max(recorded);
@@ -707,6 +710,11 @@ impl Branches {
         let retiring = all.iter().filter(|it| !transition.to.partitions.contains(it));
         let reports = retiring.map(|&it| coordinator.ask::<PartitionReport>(it, &Request::Report));
         try_join_all(reports).await?.into_iter().for_each(|report| self.tally += report.tally);
+        let streamed_bytes =
+            coordinator.inherit_backlogs(&self.terms.site.leader, transition).await?;
+        if streamed_bytes > 0 {
+            self.here()?.inherit_streamed_bytes(streamed_bytes);
+        }
         let asks = handovers.into_iter().map(|(partition, it)| (partition, Ask::HandOver(it)));
         for reply in self.ask_each(asks.collect()).await? {
             if let Reply::Differs(index) = reply {

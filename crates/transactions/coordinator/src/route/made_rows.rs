@@ -166,6 +166,10 @@ impl MadeRows {
             }
         }
         for MadeRow { index, key, row, origins } in &self.rows {
+            if *index == IndexId::STREAM {
+                kv.record_change(row.to_vec()).await?;
+                continue;
+            }
             if !origins.is_empty() && kv.claim_new(*index, key, Access::EXCLUSIVE).await?.is_some()
             {
                 return Ok(false);

@@ -936,6 +936,19 @@ impl Transaction for SplitTransaction {
         })
     }
 
+    /// All go to the anchor, which takes part in every commit. So they keep their order.
+    fn record_change(&mut self, message: Vec<u8>) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter_to_write().await?;
+            if router.mooring.is_open() {
+                router.made.note(IndexId::STREAM, (&[], &message), Vec::new());
+            }
+            branches.intend_to_write().await?;
+            branches.members.entry(router.anchor).and_modify(|anchor| anchor.wrote = true);
+            branches.here()?.record_change(message).await
+        })
+    }
+
     fn discard(&mut self, index: IndexId) {
         self.wrote = true;
         self.router.made.writes += 1;

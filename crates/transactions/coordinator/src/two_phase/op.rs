@@ -121,6 +121,8 @@ pub(crate) enum Op {
     Offer(offers::Wanted, Scan, Option<ByteBuf>),
     /// MADE-5.
     Supersede(GlobalTxnId),
+    /// From format 13: how far the change stream has come in the view that it keeps.
+    StreamedBytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -382,6 +384,7 @@ impl Op {
                 at.leader().supersede(maker);
                 Ok(Answer::Done)
             }
+            Op::StreamedBytes => Ok(Answer::Growth(at.viewed_state()?.streamed_bytes() as i64)),
             Op::RenewWatch => {
                 at.renew_watch();
                 Ok(Answer::Done)

@@ -28,7 +28,7 @@ use crate::route::key_map::{KeyPlace, MapAsk};
 use crate::route::router::lookup;
 use crate::sequence::Draw;
 use crate::two_phase::op::{Answer, Op};
-use crate::two_phase::site::CoordinatorState;
+use crate::two_phase::site::{CoordinatorState, charged_sizes};
 use crate::{Coordinator, contention};
 
 /// The retired variants of [`Request`] by which a build before format 12 moves rows. Such a move is called off.
@@ -113,6 +113,8 @@ pub(crate) enum Request {
     /// From format 12, like the next. To the home.
     Rebuild(Scheme, u64, MovePriority),
     Build(BuilderAsk),
+    /// From format 13.
+    Backlog(crate::backlog::BacklogAsk),
 }
 
 impl Request {
@@ -273,7 +275,7 @@ impl Services {
                 reply(Ok(leader.clock()))
             }
             Request::Sizes => {
-                reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))
+                reply(leader.await_rows().await.map(|()| charged_sizes(&leader.state())))
             }
             Request::Report => reply(crate::report::own(&coordinator.cluster, &site).await),
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
@@ -310,6 +312,7 @@ impl Services {
             Request::Rebuild(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
+            Request::Backlog(ask) => Box::pin(ask.answer(&leader)).await,
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
             Request::Contention(ask) => ask.answer(&leader).await,

@@ -35,6 +35,12 @@ const IDS_LEFT_MIN: u64 = 1 << 16;
 
 type Sizes = BTreeMap<IndexId, IndexSize>;
 
+/// What a census hears of a partition.
+pub(crate) fn charged_sizes(state: &rookery_transaction::State) -> Sizes {
+    let backlog = state.sizes.get(&IndexId::STREAM).map(|&size| (IndexId::STREAM, size));
+    state.index_sizes().into_iter().chain(backlog).collect()
+}
+
 pub(crate) struct CoordinatorState {
     pub leader: Arc<Leader>,
     /// The parts of transactions that are anchored elsewhere.
@@ -296,7 +302,7 @@ impl Coordinator {
         others.retain(|partition| *partition != here || site.leader.has_moved());
         let count = async |partition| {
             let mut sizes = self.ask::<Sizes>(partition, &Request::Sizes).await?;
-            let known = (partition == here).then(|| site.leader.state().index_sizes());
+            let known = (partition == here).then(|| charged_sizes(&site.leader.state()));
             for (index, known) in known.into_iter().flatten() {
                 let size = sizes.entry(index).or_default();
                 (size.rows, size.bytes) = (size.rows - known.rows, size.bytes - known.bytes);

@@ -291,6 +291,20 @@ impl Branches {
         self.ask_everywhere(Op::Reconfirm).await.map(|_| Some((at, during)))
     }
 
+    /// For one that has read nothing. From now on it reads the commits up to the timestamp that this returns, and
+    /// every other commit has a greater one. Closed gates would show neither.
+    pub async fn give_way_at_a_timestamp(&mut self) -> kv::Result<Option<Timestamp>> {
+        if self.mode != Mode::Reading {
+            return Ok(None);
+        }
+        self.ask_everywhere(Op::Flush).await?;
+        let Some((at, _)) = self.capture(Round::Complete).await? else { return Ok(None) };
+        // TIME-3.
+        self.ask_everywhere(Op::AdvanceClock(at)).await?;
+        self.ask_everywhere(Op::Reconfirm).await?;
+        self.keep_noted_views().await.map(|()| Some(at))
+    }
+
     /// If every partition has agreed to all rounds up to the `last`: their timestamp, and when the first was run.
     async fn capture(&mut self, last: Round) -> kv::Result<Option<(Timestamp, Range<Moment>)>> {
         let mut at = Timestamp::ZERO;

@@ -111,7 +111,12 @@ impl LogRecord {
 
     /// For writes that were staged in entries which are no longer at hand.
     pub fn staging(run: RunId, writes: &[Write<'_>]) -> LogRecord {
-        LogRecord { index: 0, effect: LogEffect::Stage(run), writes: format::encode(writes).into() }
+        LogRecord::new(0, LogEffect::Stage(run), writes)
+    }
+
+    /// For a log that is kept in another form than its entries.
+    pub fn new(index: u64, effect: LogEffect, writes: &[Write<'_>]) -> LogRecord {
+        LogRecord { index, effect, writes: format::encode(writes).into() }
     }
 
     /// The [`LogEffect::Outcome`] of an entry, if it has one.

@@ -11,7 +11,7 @@ use crate::{Accumulator, Call};
 
 /// PostgreSQL 15 lacks those of bytea. They are here for `min(ctid)`.
 const ORDERED: &str = "int2 int4 int8 float4 float8 numeric oid xid8 text bpchar date time \
-                       timetz timestamp timestamptz interval inet bytea anyarray anyenum citext";
+                       timetz timestamp timestamptz interval inet bytea anyarray anyenum citext pg_lsn";
 
 pub fn register(r: &mut Registry) {
     r.aggregate("count() -> int8", |_| Box::new(Count(0)));

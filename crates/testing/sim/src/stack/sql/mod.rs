@@ -67,6 +67,8 @@ mod spreading;
 mod stalls;
 mod steps;
 #[cfg(test)]
+mod stream;
+#[cfg(test)]
 mod tenancy;
 #[cfg(test)]
 mod trips;

@@ -80,6 +80,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Fair shares: rations and turns](fair-shares.md)
 - [One budget for a node's log, and one for its processor](one-budget-for-a-node.md)
 - [One planner, and machines that stop](one-planner.md)
+- [Flying Larkspur's day](the-day.md)
 - [Budgets: charging a tenant by construction](budgets.md)
 - [Stopping a statement that computes](long-computations.md)
 - [What the store's cache admits](what-the-cache-admits.md)

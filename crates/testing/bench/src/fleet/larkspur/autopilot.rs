@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -16,8 +16,9 @@ use super::site::{Cluster, Site, Trial};
 use super::summary::Finding;
 use super::{COPIES, Options, Run, Side};
 use crate::fleet::roll::{Class, Roll, Tenant};
-use crate::fleet::traffic::{Clock, Sample};
+use crate::fleet::traffic::{Clock, PATIENCE, Sample};
 use crate::fleet::verdict::LIMIT_MICROS;
+use crate::laps::Stage;
 
 const WINDOW_SECONDS: u16 = 30;
 const SURGE_WINDOW_SECONDS: u16 = 5;
@@ -45,8 +46,8 @@ const GROWN_NODES: f64 = 1.6;
 #[derive(Serialize)]
 pub struct Flight {
     tps: u32,
-    /// How many machines were on, from each second of the traffic at which that changed.
-    changes: Vec<(u64, usize)>,
+    /// How many machines were on, from each second at which that changed. Those of the warm-up are negative.
+    changes: Vec<(i64, usize)>,
     /// From the end of the warm-up.
     node_seconds: usize,
     oracle_node_seconds: Option<usize>,
@@ -117,7 +118,7 @@ struct Host {
     /// Until when each machine boots. It is paid for meanwhile.
     booting: BTreeMap<usize, Instant>,
     loss: Option<Instant>,
-    changes: Vec<(u64, usize)>,
+    changes: Vec<(i64, usize)>,
     node_seconds: usize,
 }
 
@@ -129,23 +130,27 @@ impl Host {
         clock: Clock,
     ) -> Result<()> {
         let mut now = clock.begun;
+        let start = SystemTime::now() + (clock.start - Instant::now());
+        eprintln!("  second 0 is at {:.1?} of Unix time", start.duration_since(UNIX_EPOCH)?);
         while now < clock.end {
             sleep_until(now).await;
             cluster.check_running()?;
             for (node, _) in self.booting.extract_if(.., |_, until| *until <= now) {
                 cluster.switch_on(rig, node)?;
             }
+            let second =
+                (now - clock.start).as_secs() as i64 - (clock.start - now).as_secs() as i64;
             let on = cluster.running().len() + self.booting.len();
             self.node_seconds += if now >= clock.start { on } else { 0 };
             if self.changes.last().is_none_or(|it| it.1 != on) {
-                self.changes.push(((now - clock.begun).as_secs(), on));
+                self.changes.push((second, on));
             }
             // An overloaded cluster may not answer.
             if let Some(Ok(fleet)) =
                 (now.elapsed() < Duration::from_secs(1)).then(|| cluster.fleet())
             {
-                if (now - clock.begun).as_secs().is_multiple_of(10) {
-                    eprintln!("  {:>4} s: {fleet}", (now - clock.begun).as_secs());
+                if second % 5 == 0 {
+                    eprintln!("  {second:>4} s: {fleet}");
                 }
                 self.obey(cluster, &fleet, now)?;
             }
@@ -180,16 +185,38 @@ impl Host {
     }
 }
 
-/// How many windows of single tenants there are, and how many of them are over the limit.
-fn tenant_windows(samples: &[Vec<Sample>]) -> (usize, usize) {
-    let mut windows = BTreeMap::<_, (usize, usize)>::new();
+/// How many windows of single tenants there are, and for each that is over the limit the transaction that took it there.
+fn tenant_windows(samples: &[Vec<Sample>]) -> (usize, Vec<Sample>) {
+    let mut windows = BTreeMap::<_, (usize, Vec<Sample>)>::new();
     for (tenant, samples) in samples.iter().enumerate() {
         for it in samples {
             let (due, late) = windows.entry((tenant, it.second / WINDOW_SECONDS)).or_default();
-            (*due, *late) = (*due + 1, *late + usize::from(it.micros > LIMIT_MICROS));
+            *due += 1;
+            late.extend((it.micros > LIMIT_MICROS).then_some(*it));
         }
     }
-    (windows.len(), windows.values().filter(|(due, late)| late * 100 > *due).count())
+    let last_straws = windows.values_mut().filter_map(|(due, late)| {
+        late.sort_by_key(|it| it.second);
+        late.get(*due / 100).copied()
+    });
+    let last_straws = Vec::from_iter(last_straws);
+    (windows.len(), last_straws)
+}
+
+/// How many there were in each second, by the stage that took longest.
+fn blame<'a>(late: impl Iterator<Item = &'a Sample>) -> String {
+    let mut seconds = BTreeMap::<u16, BTreeMap<String, usize>>::new();
+    for it in late {
+        let longest = Stage::ALL.into_iter().max_by_key(|&stage| it.laps.micros(stage));
+        let cause = longest.filter(|_| it.micros < PATIENCE.as_micros() as u32);
+        let cause = cause.map_or("failed".into(), |it| format!("{it:?}").to_lowercase());
+        *seconds.entry(it.second).or_default().entry(cause).or_default() += 1;
+    }
+    let each = seconds.into_iter().map(|(second, causes)| {
+        let causes = causes.into_iter().map(|(cause, count)| format!(" {count} {cause}"));
+        format!("{second} s:{}", String::from_iter(causes))
+    });
+    Vec::from_iter(each).join("; ")
 }
 
 impl Run<'_> {
@@ -232,6 +259,7 @@ impl Run<'_> {
         let mut host = Host { keeps_spares: self.options.keep_spares, loss, ..Host::default() };
         host.attend(cluster, self.rig, clock).await?;
         let (tenants, samples) = running.samples().await?;
+        let (tenant_windows, last_straws) = tenant_windows(&samples);
         let length = trial.surge_second.map_or(WINDOW_SECONDS, |_| SURGE_WINDOW_SECONDS);
         let (windows, mut windows_over) = (trial.seconds / length, Vec::new());
         for window in (0..windows).map(|it| it * length..(it + 1) * length) {
@@ -241,11 +269,14 @@ impl Run<'_> {
                 eprintln!("      late in each second: {:?}", verdict.late_by_second);
                 windows_over.push(window.start);
             }
+            let spoilt = blame(last_straws.iter().filter(|it| window.contains(&it.second)));
+            if !spoilt.is_empty() {
+                eprintln!("      single tenants went over at {spoilt}");
+            }
             self.summary.void.extend(verdict.void(&[], 0.0));
         }
         cluster.decisions().iter().for_each(|decisions| eprintln!("{decisions}"));
         self.summary.wrong.extend(site.audit().await?);
-        let (tenant_windows, tenant_windows_over) = tenant_windows(&samples);
         Ok(Flight {
             tps: trial.tps,
             changes: host.changes,
@@ -254,7 +285,7 @@ impl Run<'_> {
             windows: windows.into(),
             windows_over,
             tenant_windows,
-            tenant_windows_over,
+            tenant_windows_over: last_straws.len(),
         })
     }
 }
@@ -285,6 +316,10 @@ mod tests {
         let sample = |second, micros| Sample { second, micros, ..Sample::default() };
         let busy = [vec![sample(0, 1); 99], vec![sample(29, LIMIT_MICROS + 1)]].concat();
         let quiet = vec![sample(0, 1), sample(30, 1), sample(31, LIMIT_MICROS + 1)];
-        assert_eq!(tenant_windows(&[busy, quiet, Vec::new()]), (3, 1));
+        let (windows, last_straws) = tenant_windows(&[busy, quiet, Vec::new()]);
+        assert_eq!(
+            (windows, Vec::from_iter(last_straws.iter().map(|it| it.second))),
+            (3, vec![31])
+        );
     }
 }

@@ -164,6 +164,9 @@ pub async fn run(mut options: Options, format: Format) -> Result<()> {
         options.shape.node_mib = options.steady.steady_node_mib;
         options.shape.disk_dir = Some(options.steady.data_dir.clone());
     }
+    if parts.contains(&Part::Day) {
+        options.shape.node_disk_mib.get_or_insert(2048 + 2 * products_mib);
+    }
     let nodes = match parts {
         [Part::Failures | Part::Time] => nodes_min.into(),
         [Part::Rate | Part::Steady] => COPIES,

@@ -31,6 +31,9 @@ pub struct Shape {
     /// The memory that each node is configured for.
     #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(512..))]
     pub node_mib: u32,
+    /// The size of each of Rookery's disks [default: for the day, 2 GiB and twice --products-mib; otherwise no limit]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(256..))]
+    pub node_disk_mib: Option<u32>,
     /// The time that any packet takes there and back.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(200..=100_000))]
     pub round_trip_micros: u32,

@@ -42,6 +42,24 @@ struct Node {
     disk: Disk,
     log: PathBuf,
     is_killed: bool,
+    _volume: Option<Volume>,
+}
+
+/// A file system of a set size, until it is dropped.
+struct Volume(PathBuf);
+
+impl Volume {
+    fn mount(dir: &Path, mib: u32) -> Result<Volume> {
+        let size = format!("size={mib}m");
+        printed(Command::new("mount").args(["-t", "tmpfs", "-o", &size, "node"]).arg(dir))?;
+        Ok(Volume(dir.to_owned()))
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        _ = printed(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
 }
 
 impl Node {
@@ -87,11 +105,18 @@ impl Status {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} wanted; replicas/sessions", self.nodes_wanted)?;
-        self.nodes.iter().try_for_each(|it| match it.power {
-            Power::Needed => write!(f, " {}/{}", it.replicas, it.sessions),
-            Power::Emptying => write!(f, " ({}/{})", it.replicas, it.sessions),
-            power => write!(f, " {power:?}"),
+        write!(f, "{} wanted; replicas/sessions/demand/busy", self.nodes_wanted)?;
+        let mut nodes = Vec::from_iter(&self.nodes);
+        nodes.sort_by_key(|it| it.index());
+        nodes.into_iter().try_for_each(|it| {
+            let Load { demand, utilization } = it.load.unwrap_or_default();
+            let [demand, busy] = [demand, utilization].map(|it| 100.0 * it);
+            let figures = format!("{}/{}/{demand:.0}/{busy:.0}", it.replicas, it.sessions);
+            match it.power {
+                Power::Needed => write!(f, " {figures}"),
+                Power::Emptying => write!(f, " ({figures})"),
+                power => write!(f, " {power:?}"),
+            }
         })
     }
 }
@@ -104,6 +129,13 @@ struct NodeStatus {
     sessions: u64,
     #[serde(default)]
     power: Power,
+    load: Option<Load>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+struct Load {
+    demand: f32,
+    utilization: f32,
 }
 
 impl NodeStatus {
@@ -159,12 +191,13 @@ impl Cluster {
         let (index, shape) = (self.nodes.len(), &rig.shape);
         let home = self.dir.join(index.to_string());
         fs::create_dir(&home)?;
+        let _volume = shape.node_disk_mib.map(|mib| Volume::mount(&home, mib)).transpose()?;
         let disk = Disk::create(&home, shape.disk)?;
         let logs = shape.logs.as_ref().unwrap_or(&self.dir);
         fs::create_dir_all(logs)?;
         let log = logs.join(format!("node{index}.log"));
         let process = self.spawn(rig, index, &disk, &log)?;
-        self.nodes.push(Node { process, disk, log, is_killed: false });
+        self.nodes.push(Node { process, disk, log, is_killed: false, _volume });
         Ok(())
     }
 

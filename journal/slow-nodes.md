@@ -29,3 +29,16 @@ The warm-up was raised from 15 to 30 s in the same change (509c56b), which helps
 
 **Left out.** A node that is slow only towards clients is not noticed. One that stays slow keeps its followers, and nothing is packed tighter meanwhile: an operator drains it.
 Verdicts do not outlive the directory's leader, and are made again in six seconds.
+
+## A starved node, in three seconds
+Two rounds of 2 s, of which the first may hold too little of the spell, made a verdict after up to 6 s.
+
+| option | |
+| --- | --- |
+| rounds of a second | doubles what the census costs an idle cell, and verdicts count rounds |
+| a second look 0.4 s after a bad round | 3.1 s at worst, before any handover. And each prober has only two probes by then, of which half miss a node that is stopped half of the time |
+| the node judges itself, by its timers | it cannot tell its own trouble from its whole host's |
+| a prober that meets a late answer probes five times as often, and after five in half a second asks the autopilot to look | **built.** The verdict is the same as before, so an alarm can only cost a round |
+
+Three rounds in 15 s at most are brought forward, since an overloaded node raises alarms too. In the simulator, a node that is stopped for 40 ms in 80 has no leader after 3 s, at three phases of the round.
+Its clients are not served well by then: pools follow from 2.5 s later, and those that refuse never do.

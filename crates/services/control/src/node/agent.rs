@@ -103,6 +103,8 @@ pub enum Request {
     Busyness,
     /// `(Readings, Supplement)`. From format 12 on.
     Census(Bulletin),
+    /// `()`. The asker finds a peer slow, so the autopilot should not wait for its next round. From format 13 on.
+    Alarm,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,7 +175,7 @@ pub struct Agent {
 }
 
 impl Service for Agent {
-    fn answer(&self, _: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
+    fn answer(&self, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
             match format::decode(&request) {
                 Err(error) => reply::<()>(Err(error.into())),
@@ -207,8 +209,12 @@ impl Service for Agent {
                 Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
                 Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
                 Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
-                Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
-                Ok(Request::Census(bulletin)) => reply(Ok(self.census(bulletin).await)),
+                Ok(Request::Readings(briefing)) => {
+                    reply(Ok(self.readings(caller.node, briefing).await))
+                }
+                Ok(Request::Census(bulletin)) => {
+                    reply(Ok(self.census(caller.node, bulletin).await))
+                }
                 Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
                 Ok(Request::SetAside) => {
                     reply(self.cluster.set_aside_files().await.map_err(Error::Refused))
@@ -217,6 +223,10 @@ impl Service for Agent {
                     reply(self.cluster.remove_set_aside(file).await.map_err(Error::Refused))
                 }
                 Ok(Request::Probe) => reply(Ok(())),
+                Ok(Request::Alarm) => {
+                    self.probes.alarms.notify_one();
+                    reply(Ok(()))
+                }
                 Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
                 Ok(Request::Prospect { name, disk, age }) => {
                     reply(Ok(self.prospect(&name, disk, age).await))

@@ -218,7 +218,7 @@ impl Agent {
             && !self.cluster.network().linked_ids().contains(&node)
     }
 
-    pub async fn census(&self, bulletin: Bulletin) -> (Readings, Supplement) {
+    pub async fn census(&self, asker: NodeId, bulletin: Bulletin) -> (Readings, Supplement) {
         let (Bulletin { briefing, dismissed, evictions }, me) =
             (bulletin, self.cluster.network().me());
         let own =
@@ -228,7 +228,7 @@ impl Agent {
             self.cluster.env().now() + BRIEFING_LASTS,
         );
         *self.dismissed.lock() = dismissed;
-        let (readings, machine) = (self.readings(briefing).await, self.machine.clone());
+        let (readings, machine) = (self.readings(asker, briefing).await, self.machine.clone());
         let used_bytes = self.cluster.env().offload(move || machine.used_bytes()).await;
         let spare_bytes = self.cluster.room().map_or(i64::MAX, |it| it.spare_bytes);
         let (disk, pools) =
@@ -236,13 +236,13 @@ impl Agent {
         (readings, Supplement { disk, is_short: self.machine.is_short(), pools })
     }
 
-    pub async fn readings(&self, briefing: Briefing) -> Readings {
-        *self.slow_nodes.lock() = (briefing.slow_nodes, self.cluster.env().now());
+    pub async fn readings(&self, asker: NodeId, briefing: Briefing) -> Readings {
+        *self.slow_nodes.lock() = (briefing.slow_nodes.clone(), self.cluster.env().now());
         if self.is_slow(self.cluster.network().me()) {
             self.cluster.env().spawn(self.cluster.clone().hand_over_idle());
         }
         if briefing.is_active {
-            self.probes.continue_among(&self.cluster, self.mates());
+            self.probes.continue_among(&self.cluster, self.mates(), asker, briefing.slow_nodes);
         }
         let machine = self.machine.clone();
         let measure = move || (machine.capacity(), machine.cpu_use());

@@ -39,6 +39,9 @@ pub use vitals::Monitor;
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
 /// After a plan that had nothing to do, while the load is steady.
 const SETTLED_PAUSE: Duration = Duration::from_secs(3);
+/// Alarms bring at most so many rounds forward in this time. Verdicts count rounds, and an overloaded node raises alarms too.
+const EARLY_ROUNDS_MAX: (usize, Duration) = (3, Duration::from_secs(15));
+const ROUND_PAUSE_MIN: Duration = Duration::from_millis(600);
 
 impl Autopilot {
     /// Runs until the term ends.
@@ -48,9 +51,19 @@ impl Autopilot {
     }
 
     async fn keep_packing(&self) {
-        let mut plan_at = Moment::default();
+        let (env, mut plan_at, mut early) = (self.cluster().env(), Moment::default(), Vec::new());
         loop {
-            self.cluster().env().sleep(ROUND_PAUSE).await;
+            env.sleep(ROUND_PAUSE_MIN).await;
+            early.retain(|&at| env.now() - at < EARLY_ROUNDS_MAX.1);
+            let alarm = async {
+                self.agent().probes.alarms.notified().await;
+                if early.len() == EARLY_ROUNDS_MAX.0 {
+                    std::future::pending::<()>().await;
+                }
+            };
+            if env.timeout(ROUND_PAUSE - ROUND_PAUSE_MIN, alarm).await.is_ok() {
+                early.push(env.now());
+            }
             if let Err(error) = self.autopilot_round(&mut plan_at).await {
                 tracing::debug!(%error, "the autopilot lost a round");
             }

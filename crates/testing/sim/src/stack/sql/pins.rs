@@ -158,6 +158,33 @@ fn a_slow_node_loses_even_those_connections_and_no_other_node_loses_any() {
 }
 
 #[test]
+fn a_starved_node_has_lost_its_leaders_after_three_seconds_whenever_that_begins() {
+    for phase in [0, 700, 1400] {
+        play(async move |it| {
+            it.begin().await;
+            let before = it.status_after(15).await;
+            let victim = before.nodes.iter().position(|node| node.sessions > 0).unwrap();
+            let (outside, node) = (&it.fleet.outside, it.fleet.node(victim).unwrap());
+            let led = || {
+                let homes = (0..TENANTS).map(|tenant| it.fleet.stack.partitions(tenant)[0]);
+                homes
+                    .filter(|&home| it.fleet.leader_of(home).is_some_and(|it| it.0 == victim))
+                    .count()
+            };
+            outside.sleep(Duration::from_millis(phase)).await;
+            assert!(led() > 0);
+            for _ in 0..3000 / 80 {
+                for is_paused in [true, false] {
+                    node.process.set_paused(is_paused);
+                    outside.sleep(Duration::from_millis(40)).await;
+                }
+            }
+            assert_eq!(led(), 0, "{phase}");
+        });
+    }
+}
+
+#[test]
 fn no_leader_is_sent_back_to_the_connections_of_a_node_that_is_stopping() {
     play(async |it| {
         it.begin().await;

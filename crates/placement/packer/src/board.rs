@@ -83,8 +83,8 @@ pub struct Board<'a> {
     pins: Vec<Option<usize>>,
     /// How many partitions have each set of nodes.
     copysets: BTreeMap<Seats, usize>,
-    /// The cores that each heir would inherit from each leader.
-    legacies: BTreeMap<(usize, usize), f32>,
+    /// The work that each heir would inherit from each leader, by heir.
+    legacies: BTreeMap<(usize, usize), Activity>,
 }
 
 impl<'a> Board<'a> {
@@ -131,6 +131,11 @@ impl<'a> Board<'a> {
         self.pins[partition]
     }
 
+    /// The node at which a partition's leader would be with its connections.
+    pub fn anchor(&self, partition: usize) -> Option<usize> {
+        self.pins[partition].filter(|_| !self.fleet.partitions[partition].is_part)
+    }
+
     /// The connections at `node` are going to be ended, and will then be wherever their leaders are.
     pub fn unpin(&mut self, node: usize) {
         for partition in 0..self.pins.len() {
@@ -164,15 +169,28 @@ impl<'a> Board<'a> {
         !seats.contains(&taker) && crowding(taker) <= crowding(leaver)
     }
 
-    /// `nodes` with `leader` first, and then the follower that would inherit least from it.
+    /// How full `heir` would be at the moment when `leader` has failed, and of what.
+    pub fn after_failure(&self, leader: usize, heir: usize) -> (Resource, f32) {
+        let (bin, mut sums) = (&self.bins[heir], self.bins[heir].sums);
+        self.legacies.get(&(heir, leader)).inspect(|it| sums.activity.add(it, [0.0, 1.0, 1.0]));
+        let fullness = bin.weigh(&sums, Slots::All);
+        Amounts(Resource::ALL.map(|it| fullness.of(it) * f32::from(it.is_leaders()))).greatest()
+    }
+
+    /// The nodes that `heir` would inherit from.
+    pub fn testators(&self, heir: usize) -> impl Iterator<Item = usize> {
+        self.legacies.range((heir, 0)..(heir + 1, 0)).map(|(&(_, leader), _)| leader)
+    }
+
+    /// `nodes` with `leader` first, and then the follower that its failure would leave less full.
     pub fn led_by(
         &self,
         leader: usize,
         mut nodes: Seats,
         may_lead: impl Fn(usize) -> bool,
     ) -> Seats {
-        let legacy = |heir| self.legacies.get(&(leader, heir)).map_or(0, |it| (it * 1e6) as i64);
-        nodes.sort_by_key(|&node| (node != leader, !may_lead(node), legacy(node)));
+        let fullness = |heir| (self.after_failure(leader, heir).1 * 1e6) as i64;
+        nodes.sort_by_cached_key(|&node| (node != leader, !may_lead(node), fullness(node)));
         nodes
     }
 
@@ -240,8 +258,11 @@ impl<'a> Board<'a> {
             };
         }
         let Ok(seats) = Seats::try_from(voters) else { return };
-        let cores = self.fleet.partitions[partition].demand.leading().of(Resource::Processor);
-        *self.legacies.entry((seats[0], seats[1])).or_default() += sign * cores;
+        if let Some(activity) = &self.fleet.partitions[partition].demand.activity {
+            let more_work = 1.0 - self.part(partition, voters, seats[1])[1];
+            let legacy = self.legacies.entry((seats[1], seats[0])).or_default();
+            legacy.add(activity, [0.0, sign * more_work, sign]);
+        }
         let count = self.copysets.entry(copyset(seats)).or_default();
         *count = count.wrapping_add_signed(sign as isize);
         if *count == 0 {

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::profile::{HOURS, Load, Profile, RECENT_SLOTS, Second, WINDOW_SECONDS};
-use crate::{DiskModel, disk};
+use crate::{DiskModel, FORWARDING, disk};
 
 /// A demand has an amount for the present, for each of the two spans before, and for five parts of the coming hours.
 pub const SLOTS: usize = 8;
@@ -295,6 +295,14 @@ impl Demand {
         Demand { stored_bytes, activity, is_guess: false }
     }
 
+    /// Has its leader's node do the gateway's work too, for the share of its transactions that is `forwarded`.
+    pub fn add_forwarding(&mut self, forwarded: f32) {
+        if let Some(Activity { leader_cores, .. }) = self.activity.as_deref_mut() {
+            let own = *leader_cores;
+            leader_cores.add(&own, forwarded * (FORWARDING.0 + FORWARDING.1 - 1.0));
+        }
+    }
+
     /// Now or a moment ago.
     pub(crate) fn is_in_use(&self) -> bool {
         let has_work = |it: &Activity| it.leader_cores.0[..FIRST_COMING].iter().any(|&it| it > 0.0);
@@ -303,18 +311,9 @@ impl Demand {
 
     /// The most that one of its replicas needs in any slot.
     pub fn peak(&self, leads: bool) -> Amounts {
-        self.part([1.0, leads.into(), leads.into()])
-    }
-
-    /// What its leader needs beyond that of a follower.
-    pub(crate) fn leading(&self) -> Amounts {
-        self.part([0.0, 1.0, 1.0])
-    }
-
-    fn part(&self, part: [f32; 3]) -> Amounts {
         let mut activity = Activity::default();
-        self.activity.iter().for_each(|it| activity.add(it, part));
-        activity.amounts(self.stored_bytes as f32 * part[0], part[0], |it| it.max(Slots::All))
+        self.activity.iter().for_each(|it| activity.add(it, [1.0, leads.into(), leads.into()]));
+        activity.amounts(self.stored_bytes as f32, 1.0, |it| it.max(Slots::All))
     }
 }
 

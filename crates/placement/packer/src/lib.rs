@@ -64,7 +64,7 @@ pub struct Node {
 pub enum Condition {
     #[default]
     Sound,
-    /// A tenant of its is near the limit, so no node is emptied.
+    /// A tenant of its is near the limit, so it is not counted on for what other nodes hold.
     Tense,
     /// It takes no leaders.
     Suspect,
@@ -80,6 +80,8 @@ pub struct Partition {
     pub mobility: Mobility,
     /// Where its clients' connections are, if they would not follow its leader.
     pub pinned_at: Option<NodeId>,
+    /// Its tenant is split. Its leader is then better off away from the pin, which has all the tenant's forwarding to do.
+    pub is_part: bool,
     /// The node that is meant to lead it, if something has driven it from there.
     pub displaced_from: Option<NodeId>,
 }
@@ -141,6 +143,10 @@ pub enum Reason {
     },
     /// That node has its clients, or is meant to lead it.
     Return(NodeId),
+    /// That node has just come into service, or back.
+    Fill(NodeId),
+    /// Its heir would be past a ceiling if its leader failed.
+    Secure,
     Empty(NodeId),
 }
 

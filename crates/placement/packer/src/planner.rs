@@ -17,7 +17,8 @@ use crate::sizing::Sizing;
 use crate::{Amounts, Condition, FILL, Fleet, Mobility, Outlook, Plan, Resource, Stay};
 
 const CALM: Duration = Duration::from_secs(45);
-/// After any trouble. In a large fleet there is often some, so it only delays the next step.
+/// No node is emptied while one is away, or more than one in so many are in trouble, nor for a moment after.
+const TROUBLED_DIVISOR: usize = 3;
 const TROUBLE_PAUSE: Duration = Duration::from_secs(8);
 /// After a node that serves has come back. It may be the first of a rolling restart.
 const RESTART_PAUSE: Duration = Duration::from_secs(90);
@@ -26,9 +27,16 @@ const REGRET_WITHIN: Duration = Duration::from_secs(900);
 const REGRETS_FREE: u32 = 2;
 const CALM_MAX: Duration = Duration::from_secs(3600);
 const NEXT_STEP_WITHIN: Duration = Duration::from_secs(60);
+/// Another step may follow if this share of the load would allow one. Work is priced lower as nodes get fuller.
+const NEXT_STEP_LOAD: f32 = 0.75;
+/// Until then, a database's name may still lead to the node that its leader has left.
+const NAMES_SETTLING: Duration = Duration::from_secs(6);
 /// Overloaded nodes tell little of what is asked of them, so no more than this many times as many are wanted at once.
 const GROWTH_MAX: usize = 2;
 const STEP_DIVISOR: usize = 4;
+/// A step may be of up to so many nodes, if the rest would be filled no further than this with one of them lost.
+const LIGHT_STEP_MAX: usize = 5;
+const LIGHT_FILL: f32 = 0.7;
 /// Long enough for tenants to show what a step has cost them.
 const STEP_PAUSE: Duration = Duration::from_secs(12);
 /// Three copies, and a spare.
@@ -44,6 +52,10 @@ const ROOMY_FULLNESS: f32 = 0.5;
 const MOVE_BYTES: u64 = 1 << 20;
 const PIN_BYTES: u64 = 16 << 20;
 const RETURN_PAUSE: Duration = Duration::from_secs(6);
+/// Heirs are reviewed this often, and a third as often while other moves keep changing what they would inherit.
+const SECURING_PAUSE: Duration = Duration::from_secs(20);
+/// For so long a node that has come into service, and is needed, is given load that others could well keep. It is cold at first.
+const NEWCOMER_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
@@ -53,14 +65,19 @@ pub struct Planner {
     spare_replicas: BTreeMap<NodeId, usize>,
     /// Those that went away while they served.
     absent: BTreeSet<NodeId>,
+    /// Those that have lately come into service or back, and when.
+    newcomers: BTreeMap<NodeId, Moment>,
     calm_at: Moment,
     /// The most nodes that were lately wanted, and until when they are.
     wanted: (usize, Moment),
     emptied_at: Option<Moment>,
+    /// When a spare node last held anything, or a little less than the load could have done without one that served.
+    unsettled_at: Moment,
     /// How many there have been, and when the last was.
     regrets: (u32, Moment),
     totals: VecDeque<(Moment, Amounts)>,
     return_at: Moment,
+    secure_at: Moment,
 }
 
 /// A plan in the making.
@@ -73,6 +90,10 @@ struct Round<'a> {
     stays: Vec<Option<Stay>>,
     wanted: usize,
     expected: Amounts,
+    /// The nodes that serve could do without any one of them, by sums, also in a minute.
+    has_reserve: bool,
+    /// So many could go at once, and leave the rest lightly loaded.
+    light_step: usize,
 }
 
 impl Planner {
@@ -90,7 +111,8 @@ impl Planner {
 
     /// Whether another step may soon follow the last. Connections that were ended now could go to a node that it empties.
     pub fn is_descending(&self, now: Moment) -> bool {
-        self.emptied_at.is_some_and(|at| now - at < NEXT_STEP_WITHIN)
+        now - self.unsettled_at < NAMES_SETTLING
+            && self.emptied_at.is_some_and(|at| now - at < NEXT_STEP_WITHIN)
     }
 
     /// How long until a node may be emptied, if nothing changes.
@@ -134,17 +156,26 @@ impl Planner {
             serving,
             stays,
             expected: Amounts::default(),
+            has_reserve: false,
+            light_step: 0,
         };
         let surplus = Sizing::new(fleet).map(|it| self.size(&mut round, &it)).unwrap_or_default();
         let takes = |it| round.serving.contains(&it) && !surplus.contains(&it);
         round.search.takers = Vec::from_iter((0..nodes.len()).map(takes));
         round.search.evacuate();
+        self.welcome(&mut round);
         round.search.relieve();
         self.shrink(&mut round, surplus);
-        let Round { start, mut search, serving, stays, mut wanted, expected, .. } = round;
+        let Round { start, mut search, serving, stays, mut wanted, expected, has_reserve, .. } =
+            round;
         if now >= self.return_at {
             search.return_some();
             self.return_at = now + RETURN_PAUSE;
+        }
+        let patience = if search.has_moved() { 2 * SECURING_PAUSE } else { Duration::ZERO };
+        if has_reserve && (is_preview || now >= self.secure_at + patience) {
+            search.secure();
+            self.secure_at = now + SECURING_PAUSE;
         }
         let outlooks = Vec::from_iter(
             (0..nodes.len()).map(|it| outlook(&start, &search.board, it, stays[it])),
@@ -186,6 +217,23 @@ impl Planner {
         self.absent.retain(|it| !serving.contains(it));
     }
 
+    fn welcome(&mut self, Round { now, start, search, serving, stays, .. }: &mut Round) {
+        let id = |node: usize| start.fleet.nodes[node].id;
+        let is_new = |it: &NodeId| self.serving.as_ref().is_some_and(|before| !before.contains(it));
+        self.newcomers.extend(serving.iter().map(|&it| id(it)).filter(is_new).map(|it| (it, *now)));
+        self.newcomers.retain(|_, at| *now - *at < NEWCOMER_TIME);
+        let mut newcomers = Vec::new();
+        for &node in serving.iter() {
+            let Some(since) = self.newcomers.get_mut(&id(node)) else { continue };
+            let is_needed = !matches!(stays[node], Some(Stay::Later | Stay::Trouble(_)));
+            if !is_needed && start.held(node) == 0 {
+                *since = *now;
+            }
+            newcomers.push((node, is_needed));
+        }
+        search.fill(&newcomers);
+    }
+
     /// Calls on more nodes, or returns those that may now be emptied.
     fn size(&mut self, round: &mut Round, sizing: &Sizing) -> Vec<usize> {
         let Round { now, is_preview, ref start, ref mut serving, ref mut stays, .. } = *round;
@@ -194,28 +242,50 @@ impl Planner {
         let mut settled = start.clone();
         let is_leaving = |it: &usize| nodes[*it].is_spare && !nodes[*it].keeps_sessions;
         (0..nodes.len()).filter(is_leaving).for_each(|it| settled.unpin(it));
-        let expected = self.expect(now, settled.total().peak(Slots::Coming));
+        let present = settled.total().peak(Slots::Coming);
+        let [expected, at_worst] = self.expect(now, present);
         (round.wanted, round.expected) =
-            (self.grow(now, start, sizing, expected, serving), expected);
-        let trouble = (0..nodes.len()).find(|&it| match nodes[it].ceilings {
-            None => start.held(it) > 0,
-            Some(_) if is_preview || !serving.contains(&it) => false,
-            Some(_) => {
-                nodes[it].condition != Condition::Sound
-                    || start.bins[it].fullness.greatest().1 > 1.0
-            }
-        });
+            (self.grow(now, start, sizing, [present, expected], serving), expected);
+        round.has_reserve = sizing.shortfall(serving, expected, 1.0).is_none();
+        let is_troubled = |it: &usize| {
+            let is_past_a_ceiling = start.bins[*it].fullness.greatest().1 > 1.0;
+            !is_preview && (nodes[*it].condition != Condition::Sound || is_past_a_ceiling)
+        };
+        // Those are neither counted on nor emptied. If there are many, the load is not what it seems.
+        let (troubled, sound): (BTreeSet<_>, BTreeSet<_>) =
+            serving.iter().copied().partition(is_troubled);
+        troubled.iter().for_each(|&it| stays[it] = Some(Stay::Trouble(nodes[it].id)));
+        let away = (0..nodes.len()).find(|&it| nodes[it].ceilings.is_none() && start.held(it) > 0);
+        let are_many = troubled.len() * TROUBLED_DIVISOR > serving.len();
+        let trouble = away.or(troubled.first().copied().filter(|_| are_many));
         if nodes.iter().any(|it| it.condition == Condition::Slow && !it.is_spare) {
             self.disturb(now);
         } else if trouble.is_some() {
             self.calm_at = self.calm_at.max(now + TROUBLE_PAUSE);
         }
         let total = settled.total().peak(Slots::All).zip(expected, f32::max);
-        let surplus = surplus_of(start, sizing, total, serving, stays);
+        let surplus = surplus_of(start, sizing, total, &sound, stays);
+        let less = Amounts(expected.0.map(|it| it * NEXT_STEP_LOAD));
+        let later = surplus_of(start, sizing, less, serving, &mut stays.clone());
+        let is_emptying = |it: usize| nodes[it].is_spare && start.held(it) > 0;
+        if !later.is_empty() && serving.len() > NODES_WANTED_MIN
+            || (0..nodes.len()).any(is_emptying)
+        {
+            self.unsettled_at = now;
+        }
+        let mut rest = sound.clone();
+        let is_light = |node: &&usize| {
+            rest.remove(node);
+            sizing.shortfall(&rest, total, LIGHT_FILL).is_none()
+        };
+        round.light_step = surplus.iter().take(LIGHT_STEP_MAX).take_while(is_light).count();
         for &node in &surplus {
             stays[node] = Some(trouble.map_or(Stay::Later, |it| Stay::Trouble(nodes[it].id)));
         }
-        if trouble.is_some() || !is_preview && now < self.calm_at { Vec::new() } else { surplus }
+        // A rise that has only begun has no trend yet, and is no reason for more nodes. But it is one to wait.
+        let rest = &sound - &BTreeSet::from_iter(surplus.iter().copied());
+        let is_early = now < self.calm_at || sizing.shortfall(&rest, at_worst, 1.0).is_some();
+        if trouble.is_some() || !is_preview && is_early { Vec::new() } else { surplus }
     }
 
     /// Goes on emptying the spare nodes, and when that is done begins with some of the `surplus`.
@@ -244,7 +314,8 @@ impl Planner {
                 must_wait |= search.board.held(node) < start.held(node);
             }
         }
-        let mut step = if must_wait { 0 } else { serving.len().div_ceil(STEP_DIVISOR) };
+        let step = serving.len().div_ceil(STEP_DIVISOR).max(round.light_step);
+        let mut step = if must_wait { 0 } else { step };
         for node in surplus {
             if step == 0 && !is_preview {
                 break;
@@ -261,17 +332,17 @@ impl Planner {
         }
     }
 
-    /// What `total` will be by the time that another machine could help.
-    fn expect(&mut self, now: Moment, total: Amounts) -> Amounts {
+    /// What `total` will be by the time that another machine could help: by its trend, and by its latest slope alone.
+    fn expect(&mut self, now: Moment, total: Amounts) -> [Amounts; 2] {
         self.totals.push_back((now, total));
         while self.totals.get(1).is_some_and(|it| now - it.0 >= TREND_SPAN * TREND_SPANS) {
             self.totals.pop_front();
         }
         let before = |spans| self.totals.iter().rev().find(|it| now - it.0 >= TREND_SPAN * spans);
         let Some(points) = Option::<Vec<_>>::from_iter((0..=TREND_SPANS).map(before)) else {
-            return total;
+            return [total; 2];
         };
-        let mut expected = total;
+        let [mut expected, mut at_worst] = [total; 2];
         for resource in [Resource::Processor, Resource::DiskWrites] {
             let slope = |it: &[&(Moment, Amounts)]| {
                 (it[0].1.of(resource) - it[1].1.of(resource))
@@ -281,8 +352,9 @@ impl Planner {
             let latest = slopes[0];
             slopes.sort_by(f32::total_cmp);
             expected[resource] += slopes[1].min(latest).max(0.0) * LEAD_TIME.as_secs_f32();
+            at_worst[resource] += latest.max(0.0) * LEAD_TIME.as_secs_f32();
         }
-        expected
+        [expected, at_worst]
     }
 
     /// Takes spare nodes into service as far as they are needed and run. Returns how many are wanted.
@@ -291,7 +363,7 @@ impl Planner {
         now: Moment,
         board: &Board,
         sizing: &Sizing,
-        expected: Amounts,
+        [present, expected]: [Amounts; 2],
         serving: &mut BTreeSet<usize>,
     ) -> usize {
         let nodes = &board.fleet.nodes;
@@ -302,7 +374,9 @@ impl Planner {
         while chosen.len() < least
             || is_short
                 && chosen.len() < GROWTH_MAX * running
-                && sizing.shortfall(&chosen, expected, FILL).is_some()
+                && (sizing.shortfall(&chosen, present, FILL))
+                    .or(sizing.shortfall(&chosen, expected, 1.0))
+                    .is_some()
         {
             let in_zone = |zone| {
                 chosen.iter().filter(|&&it| nodes.get(it).is_some_and(|it| it.zone == zone)).count()

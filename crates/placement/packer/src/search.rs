@@ -31,6 +31,16 @@ const RELIEFS_MAX: usize = 256;
 const RETURN_FULLNESS_MAX: f32 = 0.7;
 /// One in so many goes back in one plan.
 const RETURN_DIVISOR: usize = 4;
+/// A newcomer is left empty while the mean node is less full than this, and is filled to within so much of the mean.
+const FILLING_MEAN_MIN: f32 = 0.25;
+const FILLING_SLACK: f32 = 0.03;
+/// It is sent no replica that takes longer than this, unless others need the relief.
+const FILLING_COPY_SECONDS_MAX: f32 = 10.0;
+/// A partition that has less of a node than this is moved neither for a newcomer nor for an heir.
+const NOTABLE_SHARE: f32 = 0.004;
+/// A new heir would be at most this full, or so much less than the former, so that wavering loads do not pass an inheritance round.
+const HEIR_FULLNESS_MAX: f32 = 0.99;
+const HEIR_GAIN_MIN: f32 = 0.02;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Means {
@@ -62,6 +72,10 @@ impl<'a> Search<'a> {
             Some(Move { partition, voters, copies: copies(from, to), reason })
         });
         moves.collect()
+    }
+
+    pub fn has_moved(&self) -> bool {
+        !self.moved.is_empty()
     }
 
     /// Takes the leaders that are in use off slow nodes. Those hand idle ones over by themselves (R8).
@@ -123,14 +137,14 @@ impl<'a> Search<'a> {
         let (it, seats) = (&self.board.fleet.partitions[partition], self.board.seats[partition]?);
         let (resource, _) = self.pressure(giver);
         let is_urgent = self.board.bins[giver].fullness.of(resource) > 1.0;
-        let is_whole = seats.iter().all(|&node| self.board.bins[node].ceilings.is_some());
+        let is_whole = self.is_whole(seats);
         let may_move = match it.mobility {
             _ if self.moved.contains_key(&partition) => it.demand.stored_bytes <= SMALL_BYTES_MAX,
             Mobility::Free => is_whole || is_urgent,
             Mobility::Resting => is_urgent,
             _ => false,
         };
-        let is_pinned = self.board.pin(partition) == Some(seats[0]);
+        let is_pinned = self.board.anchor(partition) == Some(seats[0]);
         if !may_move || !seats.contains(&giver) || means == Means::Forwarding && !is_pinned {
             return None;
         }
@@ -159,7 +173,7 @@ impl<'a> Search<'a> {
         let astray = fleet.partitions.iter().enumerate().filter_map(|(partition, it)| {
             let meant = it.displaced_from.and_then(|node| self.board.indexes.get(&node)).copied();
             let (home, seats) =
-                (self.board.pin(partition).or(meant)?, self.board.seats[partition]?);
+                (self.board.anchor(partition).or(meant)?, self.board.seats[partition]?);
             let may_go = match it.mobility {
                 Mobility::Yielding | Mobility::Resting => meant.is_some(),
                 mobility => mobility == Mobility::Free,
@@ -171,20 +185,12 @@ impl<'a> Search<'a> {
         let most = self.moved.len() + astray.len().div_ceil(RETURN_DIVISOR);
         for (partition, seats, home) in astray {
             let demand = &fleet.partitions[partition].demand;
-            let with_home = |leaver| seats.map(|it| if it == leaver { home } else { it });
             let is_small = demand.stored_bytes <= SMALL_BYTES_MAX;
-            let leaver =
-                seats.into_iter().find(|&it| is_small && self.board.may_replace(seats, it, home));
-            let Some(nodes) = leaver.map(with_home).or(seats.contains(&home).then_some(seats))
-            else {
-                continue;
-            };
-            let to = self.board.led_by(home, nodes, |it| self.may_lead(it));
+            let Some(to) = self.led_from(seats, home, is_small) else { continue };
             let processor =
                 |board: &Board, node: usize| board.bins[node].fullness.of(Resource::Processor);
-            let is_whole = seats.iter().all(|&node| self.board.bins[node].ceilings.is_some());
             if self.moved.len() == most
-                || !is_whole
+                || !self.is_whole(seats)
                 || self.board.effect(partition, to, Slots::Coming).overfills
             {
                 continue;
@@ -199,7 +205,108 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Moves all that can be moved off `node`, the busiest first. It says why, if anything is left.
+    /// Brings `newcomers` up to the mean load, with leaders whose connections follow them. Relief would wait until
+    /// others are nearly full, when moves hurt most, and in a rolling restart the next node stops before that.
+    /// With each is whether it may be sent replicas.
+    pub fn fill(&mut self, newcomers: &[(usize, bool)]) {
+        let load = |board: &Board, node: usize| board.bins[node].fullness.of(Resource::Processor);
+        let leaders = Vec::from_iter((0..self.takers.len()).filter(|&it| self.may_lead(it)));
+        let mean =
+            leaders.iter().map(|&it| load(&self.board, it)).sum::<f32>() / leaders.len() as f32;
+        let newcomers = Vec::from_iter(newcomers.iter().copied().filter(|it| self.may_lead(it.0)));
+        if newcomers.is_empty() || mean < FILLING_MEAN_MIN {
+            return;
+        }
+        let led = leaders.iter().flat_map(|&it| self.notable_leaders(it, Resource::Processor));
+        let mut led = Vec::from_iter(led.filter(|it| self.board.anchor(it.0) != Some(it.1[0])));
+        led.sort_by(|one, other| other.2.total_cmp(&one.2));
+        for may_copy in [false, true] {
+            for &(partition, seats, share) in &led {
+                let it = &self.board.fleet.partitions[partition];
+                let is_quick = it.demand.stored_bytes as f32
+                    <= FILLING_COPY_SECONDS_MAX * COPY_BYTES_PER_SECOND;
+                if self.moved.contains_key(&partition)
+                    || !matches!(it.mobility, Mobility::Resting | Mobility::Free)
+                    || load(&self.board, seats[0]) - share < mean - FILLING_SLACK
+                {
+                    continue;
+                }
+                let options = newcomers.iter().filter_map(|&(node, takes_replicas)| {
+                    let may_copy = may_copy && takes_replicas && is_quick && self.is_whole(seats);
+                    let to = self.led_from(seats, node, may_copy)?;
+                    let load = load(&self.board, node);
+                    (load < mean - FILLING_SLACK && load + share <= mean + FILLING_SLACK)
+                        .then_some(to)
+                });
+                if let Some((to, _)) =
+                    self.best(partition, options.collect(), Slots::Coming, |_| 0.0)
+                {
+                    self.make(partition, to, Reason::Fill(self.board.fleet.nodes[to[0]].id));
+                }
+            }
+        }
+    }
+
+    /// Gives leaders other heirs wherever one failure would take a node past a ceiling. To put the other follower
+    /// first costs nothing. If that will not do, a follower is replaced.
+    pub fn secure(&mut self) {
+        let nodes = 0..self.takers.len();
+        let pairs = nodes.flat_map(|heir| self.board.testators(heir).map(move |it| (it, heir)));
+        let pairs = Vec::from_iter(pairs.filter(|it| self.board.after_failure(it.0, it.1).1 > 1.0));
+        for may_copy in [false, true] {
+            for &(leader, heir) in &pairs {
+                let (resource, _) = self.board.after_failure(leader, heir);
+                for (partition, seats, _) in self.notable_leaders(leader, resource) {
+                    if seats[1] != heir || self.board.after_failure(leader, heir).1 <= 1.0 {
+                        continue;
+                    }
+                    if let Some(to) = self.with_other_heir(partition, seats, resource, may_copy) {
+                        self.make(partition, to, Reason::Secure);
+                    }
+                }
+            }
+        }
+    }
+
+    fn with_other_heir(
+        &mut self,
+        partition: usize,
+        seats @ [leader, heir, other]: Seats,
+        resource: Resource,
+        may_copy: bool,
+    ) -> Option<Seats> {
+        let mobility = self.board.fleet.partitions[partition].mobility;
+        if !matches!(mobility, Mobility::Resting | Mobility::Free) || !self.is_whole(seats) {
+            return None;
+        }
+        let mut options = vec![[leader, other, heir]];
+        if may_copy && mobility == Mobility::Free && !self.moved.contains_key(&partition) {
+            for (leaver, stayer) in [(heir, other), (other, heir)] {
+                let takers = self.takers_for(seats, leaver, resource);
+                options.extend(takers.into_iter().map(|taker| [leader, taker, stayer]));
+            }
+        }
+        options.retain(|&to| {
+            self.may_lead(to[1]) && !self.board.effect(partition, to, Slots::All).overfills
+        });
+        let better = self.board.after_failure(leader, heir).1 - HEIR_GAIN_MIN;
+        let most = if may_copy { better.max(HEIR_FULLNESS_MAX) } else { HEIR_FULLNESS_MAX };
+        let judged = options.into_iter().filter_map(|to| {
+            let cost = (copies(seats, to), self.board.is_new_copyset(to));
+            // A new replica weighs on its node whoever fails.
+            let is_safe = |board: &Board, it| board.after_failure(it, to[1]).1 <= 1.0;
+            let others = self.board.testators(to[1]).filter(|&it| it != leader);
+            let safe = Vec::from_iter(others.filter(|&it| is_safe(&self.board, it)));
+            self.board.reseat(partition, to);
+            let fullness = self.board.after_failure(leader, to[1]).1;
+            let fits = fullness <= most && safe.into_iter().all(|it| is_safe(&self.board, it));
+            self.board.reseat(partition, seats);
+            fits.then_some(((fullness > 1.0, cost, (fullness * 1e6) as u32), to))
+        });
+        judged.min().map(|it| it.1)
+    }
+
+    /// Moves all that can be moved off `node`, the busiest first, and to sound nodes if it can. It says why, if anything is left.
     pub fn empty(&mut self, node: usize) -> Option<Stay> {
         let fleet = self.board.fleet;
         self.board.unpin(node);
@@ -214,18 +321,21 @@ impl<'a> Search<'a> {
         let suspect = (0..self.takers.len()).find(|&it| self.takers[it] && !self.may_lead(it));
         let (suspect, mut stays) = (suspect.map(|it| fleet.nodes[it].id), None);
         for (partition, (resource, _)) in partitions {
-            let is_whole =
-                |seats: &Seats| seats.iter().all(|&it| self.board.bins[it].ceilings.is_some());
             let may_go =
                 matches!(fleet.partitions[partition].mobility, Mobility::Resting | Mobility::Free);
-            let Some(seats) = self.board.seats[partition].filter(|it| may_go && is_whole(it))
+            let Some(seats) = self.board.seats[partition].filter(|&it| may_go && self.is_whole(it))
             else {
                 stays = stays.or(Some(Stay::Immovable(partition)));
                 continue;
             };
-            match self
-                .best(partition, self.replacements(seats, node, resource), Slots::All, |_| 0.0)
-            {
+            let gains = |to: &Seats, node: usize| {
+                !seats.contains(&node) || to[0] == node && seats[0] != node
+            };
+            let is_sound = |node: usize| fleet.nodes[node].condition == Condition::Sound;
+            let (sound, others) = (self.replacements(seats, node, resource).into_iter())
+                .partition(|to| to.iter().all(|&it| is_sound(it) || !gains(to, it)));
+            let best = |options| self.best(partition, options, Slots::All, |_| 0.0);
+            match best(sound).or_else(|| best(others)) {
                 Some((to, _)) => self.make(partition, to, Reason::Empty(fleet.nodes[node].id)),
                 None => stays = Some(suspect.map_or(Stay::NoRoom(partition), Stay::Trouble)),
             }
@@ -238,8 +348,17 @@ impl<'a> Search<'a> {
         heirs.map(|&heir| self.board.led_by(heir, seats, |it| self.may_lead(it))).collect()
     }
 
-    /// Ways to do without `leaver`, with the nodes that have the most room in `resource`.
-    fn replacements(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<Seats> {
+    /// `seats` with `leader` first. If it is not among them it takes the place of one, if that `may_copy`.
+    fn led_from(&self, seats: Seats, leader: usize, may_copy: bool) -> Option<Seats> {
+        let with_leader = |leaver| seats.map(|it| if it == leaver { leader } else { it });
+        let leaver =
+            seats.into_iter().find(|&it| may_copy && self.board.may_replace(seats, it, leader));
+        let nodes = leaver.map(with_leader).or(seats.contains(&leader).then_some(seats))?;
+        Some(self.board.led_by(leader, nodes, |it| self.may_lead(it)))
+    }
+
+    /// The nodes that could replace `leaver`, and have the most room in `resource`.
+    fn takers_for(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<usize> {
         let with = |taker| seats.map(|node| if node == leaver { taker } else { node });
         let takers = (0..self.takers.len())
             .filter(|&it| self.takers[it] && self.board.may_replace(seats, leaver, it));
@@ -253,10 +372,14 @@ impl<'a> Search<'a> {
         };
         let mut takers = Vec::from_iter(takers.map(rank));
         takers.sort_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
-        let takers = takers
-            .chunk_by(|one, other| one.0 == other.0)
-            .flat_map(|it| it.iter().take(TAKERS_MAX));
-        let options = takers.flat_map(|&(.., taker)| {
+        let takers = takers.chunk_by(|one, other| one.0 == other.0);
+        takers.flat_map(|it| it.iter().take(TAKERS_MAX)).map(|it| it.2).collect()
+    }
+
+    /// Ways to do without `leaver`.
+    fn replacements(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<Seats> {
+        let with = |taker| seats.map(|node| if node == leaver { taker } else { node });
+        let options = self.takers_for(seats, leaver, resource).into_iter().flat_map(|taker| {
             let may_lead = move |&it: &usize| {
                 if seats[0] == leaver { self.may_lead(it) } else { it == seats[0] }
             };
@@ -293,6 +416,23 @@ impl<'a> Search<'a> {
     fn may_lead(&self, node: usize) -> bool {
         let condition = self.board.fleet.nodes[node].condition;
         self.takers[node] && matches!(condition, Condition::Sound | Condition::Tense)
+    }
+
+    /// Whether all of them take part.
+    fn is_whole(&self, seats: Seats) -> bool {
+        seats.iter().all(|&node| self.board.bins[node].ceilings.is_some())
+    }
+
+    /// The partitions that `node` leads, with their shares of its ceiling for `resource`, the greatest first.
+    fn notable_leaders(&self, node: usize, resource: Resource) -> Vec<(usize, Seats, f32)> {
+        let Some(ceilings) = self.board.bins[node].ceilings else { return Vec::new() };
+        let led = self.heaviest_on(node, resource).into_iter().filter(|it| it.1[0] == node);
+        let shares = led.map(|(partition, seats)| {
+            let demand = &self.board.fleet.partitions[partition].demand;
+            let [leading, following] = [true, false].map(|it| demand.peak(it).of(resource));
+            (partition, seats, (leading - following) / ceilings.of(resource))
+        });
+        shares.filter(|it| it.2 >= NOTABLE_SHARE).collect()
     }
 
     fn pressure(&self, node: usize) -> (Resource, f32) {

@@ -123,16 +123,24 @@ impl Fleet {
     }
 
     /// The same fleet, in which the next partition gets a node that has room, and `leads` fewest of its tenant's.
+    /// Of those it is one in the zone of `home`, if there is one, since round trips are shorter there.
     pub fn starting_with_fewest(
         &self,
+        home: NodeId,
         leads: impl Fn(NodeId) -> usize,
         is_relieved: impl Fn(NodeId) -> bool,
     ) -> Fleet {
         let has_room =
             |node: &&Node| !node.is_full && node.strain < STRAIN_MAX || is_relieved(node.id());
         let fit = self.nodes().filter(|it| it.is_open() && it.is_alive()).filter(has_room);
-        let start = fit.min_by_key(|it| (leads(it.id()), it.strain, it.load)).map(Node::id);
+        let rank = |it: &&Node| (leads(it.id()), self.are_apart(it.id(), home), it.strain, it.load);
+        let start = fit.min_by_key(rank).map(Node::id);
         Fleet { start, ..self.clone() }
+    }
+
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        let zone = |id| self.nodes.get(&id).map(|it| &it.member.info.zone);
+        zone(one) != zone(other)
     }
 
     pub fn named(&self, name: &str) -> Result<&Node> {
@@ -434,6 +442,16 @@ mod tests {
         fleet.nodes_mut().zip([800, 700, 50, 100, 100]).for_each(|(it, strain)| it.strain = strain);
         let in_use = [[1, 2, 3].map(NodeId)];
         assert_eq!(sorted(fleet.place(PartitionId(1), &in_use).unwrap()), [3, 4, 5]);
+    }
+
+    #[test]
+    fn a_split_tenant_is_led_from_its_homes_zone_while_that_has_nodes_which_lead_none_of_it() {
+        let (fleet, mut leaders) = (fleet(&["a x 9", "b y 0", "c z 0", "d x 9"]), vec![NodeId(1)]);
+        for _ in 0..2 {
+            let leads = |node| leaders.iter().filter(|&&it| it == node).count();
+            leaders.extend(fleet.starting_with_fewest(NodeId(1), leads, |_| false).start);
+        }
+        assert_eq!(leaders, [1, 4, 2].map(NodeId));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Fleets that are measured, planned for and changed every two seconds, on machines whose costs the planner is not told.
 //!
-//! With `--nocapture` it prints the figures in journal/one-planner.md.
+//! With `--nocapture` it prints the figures in journal/one-planner.md, and with `TRACE=1` every round.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const TRUE_SHARES: [f32; 4] = [0.73, 0.09, 0.55, 0.62];
 #[derive(Clone, Copy)]
 struct Machines {
     count: usize,
+    /// The tenants begin on so many at most.
+    first: usize,
     zones: usize,
     /// The transactions a second at which one has tenants over the limit, and its utilization then.
     tps: f32,
@@ -38,6 +40,7 @@ struct Machines {
 
 const USUAL: Machines = Machines {
     count: 12,
+    first: 12,
     zones: 0,
     tps: 2400.0,
     utilization: 0.85,
@@ -85,9 +88,9 @@ impl World {
             let weights =
                 Vec::from_iter((0..count).map(|_| dice.random_range(-spread..spread).exp()));
             for (number, weight) in weights.iter().enumerate() {
-                let voters = Vec::from_iter(
-                    (0..3).map(|seat| NodeId(((number + seat) % machines.count) as u64)),
-                );
+                let voters = Vec::from_iter((0..3).map(|seat| {
+                    NodeId(((number + seat) % machines.count.min(machines.first)) as u64)
+                }));
                 let (share, mut profile) =
                     (share * weight / weights.iter().sum::<f32>(), Profile::default());
                 profile.stored_bytes = (share * 1e9) as u64;
@@ -213,6 +216,13 @@ impl World {
         }
         self.spare = plan.spare;
         self.switch(plan.nodes_wanted);
+        if std::env::var_os("TRACE").is_some() {
+            let percents = Vec::from_iter(fullness.iter().map(|it| (100.0 * it) as u32));
+            let (wanted, running, moves) = (plan.nodes_wanted, self.running(), plan.moves.len());
+            println!(
+                "{second} s: {load:.1}; {wanted} wanted, {running} on; {percents:?} {moves} moves"
+            );
+        }
     }
 
     fn measure(&mut self, tps: f32, fullness: &[f32]) -> Fleet {
@@ -304,7 +314,7 @@ impl World {
                     _ => Mobility::Free,
                 },
                 pinned_at: tenant.pin,
-                displaced_from: None,
+                ..Partition::default()
             }
         });
         partitions.collect()
@@ -399,6 +409,39 @@ fn a_day_takes_little_more_than_an_oracles_nodes_and_keeps_the_limit() {
             world.running()
         );
     }
+}
+
+/// The shops of `make day`, which peak at so many full machines, with its loss. Returns the score and the share of late windows.
+fn larkspurs_day(peak: f32, seed: u64) -> (f32, f32) {
+    let mut world = World::new(Machines { first: 4, ..USUAL }, seed);
+    let between = |from: f32, to: f32, seconds: f32| {
+        move |second| peak * (from + (to - from) * second as f32 / seconds)
+    };
+    world.run(60 + 90, |_| peak / 8.0);
+    world.run(60, |_| peak / 2.0);
+    world.run(30, |_| peak / 8.0);
+    world.run(120, between(0.125, 1.0, 120.0));
+    world.run(44, |_| peak);
+    world.lose_busiest();
+    world.run(46, |_| peak);
+    world.run(30, between(1.0, 0.25, 30.0));
+    world.run(180, |_| peak / 4.0);
+    (world.score(60), world.late_share())
+}
+
+#[test]
+fn larkspurs_day_takes_at_most_a_quarter_more_than_an_oracles_nodes_and_keeps_the_limit() {
+    let days = [4.0, 5.0, 6.0].map(|peak| [0, 1, 2].map(|seed| larkspurs_day(peak, seed)));
+    println!("{days:.3?}");
+    assert!(days.as_flattened().iter().all(|&(score, late)| score <= 1.25 && late <= 0.01));
+}
+
+#[test]
+fn no_node_is_emptied_in_the_first_seconds_of_a_ramp() {
+    let mut world = World::new(Machines { count: 7, ..USUAL }, 0);
+    world.run(36, |_| 0.75);
+    world.run(30, |second| 0.75 + second as f32 / 10.0);
+    assert_eq!(world.in_use(), 7);
 }
 
 #[test]

@@ -81,8 +81,8 @@ fn pack(name: &str, shape: Capacity) {
         plan.copysets.len(),
         copied / GB,
         stored / GB,
+        stage.fullest_while_all_run(),
         stage.fullest(),
-        stage.fullest_after_a_failure(),
     );
     stage.assert_spread();
     assert!(stage.fullest() <= 1.0001);

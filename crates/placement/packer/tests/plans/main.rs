@@ -98,6 +98,18 @@ fn a_pinned_leader_is_the_last_to_leave_a_node_that_is_short_of_processor_and_co
 }
 
 #[test]
+fn a_split_tenant_is_not_led_from_a_busy_node_that_has_all_its_connections() {
+    let mut stage = nodes(8, 0);
+    for part in 0..8 {
+        let part = stage.add([0, 1, 2].map(|seat| (part + seat) % 8), |_| cpu(0.5));
+        (part.pinned_at, part.is_part) = (Some(NodeId(0)), true);
+    }
+    stage.fleet.nodes.iter_mut().for_each(|it| it.keeps_sessions = true);
+    stage.settle();
+    assert_eq!(led_by(&stage, 0), 0);
+}
+
+#[test]
 fn tenants_share_nodes_only_if_their_peaks_do_not_coincide() {
     let together = |_, slot: usize| log(if slot == 6 { 0.9 } else { 0.1 });
     let by_turns = |tenant, slot: usize| together(tenant, slot + tenant as usize % 3);
@@ -116,7 +128,43 @@ fn room_is_kept_for_the_leaders_of_a_node_that_fails() {
     let mut stage = spread_over_nine(|_, _| cpu(0.2));
     stage.settle();
     assert_eq!(stage.in_use().len(), 4);
-    assert!(stage.fullest_after_a_failure() <= 1.0);
+    assert!(stage.fullest() <= 1.0);
+}
+
+/// Six nodes in two sets, each at 0.7 of its ceiling. Every fourth pool stays where it is.
+fn two_sets() -> Stage {
+    let mut stage = nodes(6, 3);
+    for tenant in 0..96 {
+        let voters = [0, 1, 2].map(|seat| tenant % 2 * 3 + (tenant / 2 + seat) % 3);
+        stage.add(voters, |_| cpu(0.14)).pinned_at = (tenant >= 72).then_some(NodeId(voters[0]));
+    }
+    stage
+}
+
+#[test]
+fn no_heir_would_be_past_its_ceiling_and_no_leader_moves_for_that() {
+    let mut stage = two_sets();
+    assert!(stage.fullest() > 1.39);
+    let plan = stage.act();
+    assert!(stage.fullest() <= 1.0, "{}", stage.fullest());
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|it| led_by(&stage, it)), [16; 6]);
+    assert!(plan.moves.iter().map(|it| it.copies).sum::<usize>() <= 6 * 4);
+    assert!(stage.act().moves.is_empty());
+}
+
+#[test]
+fn a_node_that_has_restarted_is_given_its_share_at_once_but_no_pool_is_left_behind() {
+    let mut stage = nodes(3, 0);
+    for tenant in 0..30 {
+        let voters = [[1, 2, 0], [2, 1, 0]][tenant % 2];
+        stage.add(voters, |_| cpu(0.1)).pinned_at = (tenant < 10).then_some(NodeId(voters[0]));
+    }
+    let ceilings = stage.fleet.nodes[0].ceilings.take();
+    assert!(stage.act().moves.is_empty());
+    stage.fleet.nodes[0].ceilings = ceilings;
+    let plan = stage.act();
+    assert!(plan.moves.iter().all(|it| it.partition >= 10 && it.copies == 0));
+    assert_eq!([0, 1, 2].map(|it| led_by(&stage, it)), [10; 3]);
 }
 
 #[test]
@@ -125,7 +173,7 @@ fn a_node_short_of_processor_gives_up_leaders_and_copies_nothing() {
     (0..20).for_each(|_| _ = stage.add([0, 1, 2], |_| cpu(0.2)));
     let plan = stage.act();
     assert!(!plan.moves.is_empty() && plan.moves.iter().all(|it| it.copies == 0));
-    assert!(stage.fullest() <= 0.75);
+    assert!(stage.fullest_while_all_run() <= 0.75);
 }
 
 #[test]
@@ -259,14 +307,25 @@ fn an_absurd_profile_is_no_profile_and_an_absurd_node_has_no_ceilings() {
 }
 
 #[test]
-fn nothing_is_packed_tighter_while_a_node_is_away_or_a_tenant_is_near_the_limit() {
+fn nothing_is_packed_tighter_while_a_node_is_away_or_many_have_tenants_near_the_limit() {
     for is_away in [true, false] {
         let mut stage = spread_over_nine(|_, _| log(0.1));
-        let node = &mut stage.fleet.nodes[4];
-        (node.ceilings, node.condition) = (node.ceilings.filter(|_| !is_away), Condition::Tense);
+        for node in &mut stage.fleet.nodes[if is_away { 4..5 } else { 4..8 }] {
+            (node.ceilings, node.condition) =
+                (node.ceilings.filter(|_| !is_away), Condition::Tense);
+        }
         assert!(stage.settle().nodes.iter().any(|it| it.stays == Some(Stay::Trouble(NodeId(4)))));
         assert_eq!(stage.in_use().len(), 9);
     }
+}
+
+#[test]
+fn one_node_with_a_tenant_near_the_limit_is_given_nothing_and_keeps_no_other_on() {
+    let mut stage = spread_over_nine(|_, _| log(0.1));
+    stage.fleet.nodes[4].condition = Condition::Tense;
+    let (led, held) = (led_by(&stage, 4), stage.preview().nodes[4].replicas);
+    let plan = stage.settle();
+    assert_eq!((led_by(&stage, 4), plan.nodes[4].replicas, stage.in_use().len()), (led, held, 4));
 }
 
 #[test]

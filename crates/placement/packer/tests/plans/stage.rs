@@ -124,14 +124,14 @@ impl Stage {
         voters.map(|node| node.0).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The greatest share of any ceiling, in any slot, with no node down.
+    /// The greatest share of any ceiling, in any slot, also at the moment when any one node has failed and its heirs have taken over.
     pub fn fullest(&self) -> f32 {
-        self.fullest_without([None])
+        self.fullest_without(self.in_use().into_iter().map(|id| Some(NodeId(id))).chain([None]))
     }
 
-    /// The same at the moment when any one has failed, and its heirs have taken over.
-    pub fn fullest_after_a_failure(&self) -> f32 {
-        self.fullest_without(self.in_use().into_iter().map(|id| Some(NodeId(id))))
+    /// The same with no node down.
+    pub fn fullest_while_all_run(&self) -> f32 {
+        self.fullest_without([None])
     }
 
     fn fullest_without(&self, failures: impl IntoIterator<Item = Option<NodeId>>) -> f32 {

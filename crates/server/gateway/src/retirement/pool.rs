@@ -236,9 +236,8 @@ impl Pools {
             let forgotten_at = named_at.map_or(now, |at| at + ANSWERS_KEPT_MAX);
             // Or the first sessions of all pools would log in at once.
             let phase = pool.turn_interval() * (self.env.random_u64() % 100) as u32 / 100;
-            let is_spread = self.names.is_withdrawn();
             state.misplaced_at = now;
-            state.next_turn = forgotten_at.max(now + STALE_ANSWERS_MAX) + phase * is_spread.into();
+            state.next_turn = forgotten_at.max(now + STALE_ANSWERS_MAX) + phase;
         }
         let is_overdue = now - state.misplaced_at >= STALE_ANSWERS_MAX + TURNOVER;
         pool.is_urgent.store(is_overdue && self.names.is_slow(), Relaxed);

@@ -151,10 +151,13 @@ impl DirectoryLeader {
             siblings.iter().any(|it| it.replicas.contains(&node))
                 && self.autopilot().has_room_but_for_processor(node)
         };
+        let home = leaders.first().copied().unwrap_or(self.cluster().network().me());
         let mut birth =
-            self.conceive(rows, &fleet.starting_with_fewest(leads, is_relieved)).await?;
+            self.conceive(rows, &fleet.starting_with_fewest(home, leads, is_relieved)).await?;
         let strain = |node| fleet.nodes().find(|it| it.id() == node).map(|it| it.strain);
-        birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node), strain(node)));
+        birth.0.replicas.sort_by_key(|&node| {
+            (!linked.contains(&node), leads(node), fleet.are_apart(node, home), strain(node))
+        });
         Ok(birth)
     }
 

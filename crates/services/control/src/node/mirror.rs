@@ -349,6 +349,11 @@ impl Mirror {
         self.read().tenants.values().filter(|it| !it.is_dropped()).cloned().collect()
     }
 
+    /// Of the partitions of split tenants.
+    pub fn homes(&self) -> BTreeMap<PartitionId, PartitionId> {
+        self.read().split.iter().map(|(&id, record)| (id, record.home().id)).collect()
+    }
+
     pub fn dropped(&self) -> Vec<Arc<TenantRecord>> {
         self.read().dropped.values().cloned().collect()
     }

@@ -67,6 +67,8 @@ pub struct Census {
     /// Of the tenants whose rows are being moved.
     pub(super) divisions: BTreeMap<TenantId, Division>,
     pub(super) pins: Pins,
+    /// Of the partitions of split tenants. Connections are counted by those.
+    homes: BTreeMap<PartitionId, PartitionId>,
     is_loaded: bool,
     unsaved: BTreeSet<PartitionId>,
     saved_at: Moment,
@@ -408,9 +410,8 @@ impl Census {
                 (work.timed + share * load.leader_cores, work.counted + share * leading);
         };
         lead(leader, 1.0);
-        for (gateway, share) in
-            self.pins.latest_shares(reading.partition).filter(|it| it.0 != leader)
-        {
+        let home = self.homes.get(&reading.partition).unwrap_or(&reading.partition);
+        for (gateway, share) in self.pins.latest_shares(*home).filter(|it| it.0 != leader) {
             lead(gateway, share * FORWARDING.0);
             lead(leader, share * (FORWARDING.1 - 1.0));
         }
@@ -486,6 +487,8 @@ impl Autopilot {
             census.lock().disturb(now, copied.flat_map(PartitionRecord::holders));
         }
         self.monitoring().watch(&answers);
+        let homes = self.agent().mirror.homes();
+        census.lock().homes = homes;
         census.lock().pins.observe(&answers);
         let asked = census.lock().count(now, &answers);
         self.take_vitals(&answers, &asked);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_packer::{Bounds, Capacity, Outlook, Plan, Planner, Reason, Resource};
+use rookery_packer::{Bounds, Capacity, Node, Outlook, Plan, Planner, Reason, Resource};
 use rookery_runtime::{Moment, NodeId};
 
 use super::picture::{Picture, seats};
@@ -60,6 +60,7 @@ pub struct Packing {
     /// `None` while the autopilot is off, and before the term's first plan.
     pub(super) nodes_wanted: Option<usize>,
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
+    pub(super) nodes_off: usize,
     pub bounds: Option<Bounds>,
     pub(super) planner: Planner,
     pub(super) moved: BTreeMap<PartitionId, Moved>,
@@ -185,12 +186,17 @@ impl Autopilot {
     fn note_plan(&self, picture: &Picture, now: Moment) {
         let (led_tps, Picture { fleet, plan, capacities, bounds, .. }) = (self.led_tps(), picture);
         let mut packing = self.packing();
+        for (node, Outlook { fullness, stays, .. }) in fleet.nodes.iter().zip(&plan.nodes) {
+            let Node { id, condition, ceilings, .. } = node;
+            tracing::debug!(node = %id, ?condition, ?ceilings, ?fullness, ?stays, "the autopilot plans");
+        }
         let nodes = fleet.nodes.iter().zip(&plan.nodes).filter(|it| it.0.ceilings.is_some());
         let outlooks = nodes.filter_map(|(node, it)| {
             Some((node.id, (capacities.get(&node.id)?.clone(), it.clone())))
         });
         (packing.outlooks, packing.copysets) = (outlooks.collect(), plan.copysets.clone());
         (packing.led_tps, packing.bounds) = (led_tps, Some(*bounds));
+        packing.nodes_off = fleet.nodes.iter().filter(|it| it.is_off).count();
         for (record, id) in &picture.owners {
             if record.partition(*id).is_some_and(|it| it.moving.is_some()) {
                 packing.moved.entry(*id).and_modify(|it| it.at = now);
@@ -242,7 +248,7 @@ impl Autopilot {
         for planned in &plan.moves {
             let Some((record, id)) = owners.get(planned.partition).cloned() else { continue };
             let (most, orders) = match planned.reason {
-                Reason::Empty(_) => (emptying_max, &mut emptying),
+                Reason::Empty(_) | Reason::Secure => (emptying_max, &mut emptying),
                 // It has the emptying ones to reckon with, which were begun before it was needed.
                 _ => (2 * MOVES_RUNNING_MAX, &mut urgent),
             };
@@ -250,6 +256,7 @@ impl Autopilot {
             if planned.copies > 0 && running >= most {
                 continue;
             }
+            tracing::debug!(partition = %id, ?planned, "the autopilot orders a move");
             running += planned.copies.min(1) as u64 * weight(planned.partition);
             let (leader, moved) = (planned.voters[0], &mut self.packing().moved);
             let displaced_from = match planned.reason {
@@ -258,7 +265,10 @@ impl Autopilot {
                 }
                 _ => None,
             };
-            moved.insert(id, Moved { at: now, leader, displaced_from });
+            // To name another heir disturbs nothing.
+            if planned.copies > 0 || leader != fleet.partitions[planned.partition].voters[0] {
+                moved.insert(id, Moved { at: now, leader, displaced_from });
+            }
             orders.push((record, id, planned.voters.clone()));
         }
         let interval = EMPTYING_ORDERS_SPAN / emptying.len().max(1) as u32;
@@ -319,7 +329,6 @@ impl Autopilot {
         }
         let partition = record.partition_mut(id).expect("it is as it was seen");
         fleet.check_move(&partition.replicas, &voters)?;
-        tracing::debug!(partition = %id, ?voters, "the autopilot moves a partition");
         partition.steer(Move { lead: Some(voters[0]), voters });
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

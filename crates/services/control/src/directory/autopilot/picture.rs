@@ -102,7 +102,7 @@ impl Autopilot {
             let intended =
                 partition.replicas.first().copied().filter(|&it| is_bunched && it != voters[0]);
             let displaced_from = moved.and_then(|it| it.displaced_from).or(intended);
-            let demand = demand(&census, record, id, Planner::horizon_hours(stored));
+            let mut demand = demand(&census, record, id, Planner::horizon_hours(stored));
             let is_busy = record.migration.is_some()
                 || record.splitting
                 || partition.retired_at.is_some()
@@ -124,9 +124,16 @@ impl Autopilot {
                 () if moved.is_some_and(|it| now - it.at < REST) => Mobility::Resting,
                 () => Mobility::Free,
             };
-            let pinned_at = census.pins.node_of(id);
+            let (is_part, home) = (record.is_split(), record.home().id);
+            let pinned_at =
+                if is_part { census.pins.main_gateway(home) } else { census.pins.node_of(id) };
+            if is_part && pinned_at.is_none() {
+                // It is spread over the tenant's leaders, as the connections are.
+                let forwarded = census.pins.latest_shares(home).filter(|it| it.0 != voters[0]);
+                demand.add_forwarding(forwarded.map(|it| it.1).sum());
+            }
             (
-                packer::Partition { voters, demand, mobility, pinned_at, displaced_from },
+                packer::Partition { voters, demand, mobility, pinned_at, is_part, displaced_from },
                 (record.clone(), id),
             )
         });

@@ -17,6 +17,7 @@ const MEMORY: f32 = 0.9;
 const REMEMBERED_TRANSACTIONS_MAX: f32 = 3.0 * TRANSACTIONS_MIN;
 /// About one a second. Fewer are not worth keeping a node for.
 const TRANSACTIONS_MIN: f32 = 20.0;
+const MAIN_GATEWAY_SHARE_MIN: f32 = 0.7;
 const FORGOTTEN_BELOW: f32 = 0.5;
 
 #[derive(Default)]
@@ -77,6 +78,11 @@ impl Pins {
         let latest = self.tenants.get(&home).map_or(&[][..], |it| &it.latest);
         let all: f32 = latest.iter().map(|it| it.1 as f32).sum();
         latest.iter().map(move |&(node, count)| (node, count as f32 / all))
+    }
+
+    /// The node at which most of a split tenant's transactions enter. Few pools leave one that leads any part of it.
+    pub fn main_gateway(&self, home: PartitionId) -> Option<NodeId> {
+        self.latest_shares(home).find(|it| it.1 >= MAIN_GATEWAY_SHARE_MIN).map(|it| it.0)
     }
 
     pub fn has_sessions(&self, node: NodeId) -> bool {

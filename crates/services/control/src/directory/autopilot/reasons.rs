@@ -129,6 +129,13 @@ impl Autopilot {
                 format!("hand leaders back to node {}", name(node)),
                 "it has recovered, or has their clients".into(),
             ),
+            Reason::Fill(node) => {
+                (format!("give node {} its share", name(node)), "it has come into service".into())
+            }
+            Reason::Secure => (
+                "give leaders other heirs".into(),
+                "one failure would take a node past its ceiling".into(),
+            ),
             Reason::Empty(node) => {
                 let serving = fleet
                     .nodes

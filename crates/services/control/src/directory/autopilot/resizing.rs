@@ -159,7 +159,8 @@ impl Autopilot {
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
-        let rooms = self.rooms();
+        // Its partitions are spread over them once the planner has had them started.
+        let (rooms, off) = (self.rooms(), self.packing().nodes_off);
         let (tenants, census) = (self.agent().mirror.served(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
@@ -167,7 +168,7 @@ impl Autopilot {
         };
         let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
         let remarkable = |record: Arc<TenantRecord>| {
-            let (nodes, is_held) = (capacities.len(), record.is_held(now));
+            let (nodes, is_held) = (capacities.len() + off, record.is_held(now));
             let measures = measure(&census, &record, ceilings, is_crowded)?;
             if !measures.is_remarkable() {
                 return None;
@@ -176,7 +177,7 @@ impl Autopilot {
             let room = rooms().map(|it| it.1).fold(0.0, f32::max);
             let roomy = rooms().filter(|it| it.1 >= STRAIN_AFTER_SPLIT).map(|it| it.0);
             let own = record.serving().flat_map(|it| it.replicas.iter().copied());
-            let nodes_with_room = BTreeSet::from_iter(roomy.chain(own)).len();
+            let nodes_with_room = BTreeSet::from_iter(roomy.chain(own)).len() + off;
             let leaders = Vec::from_iter(
                 record.serving().filter_map(|it| Some((census.leader(it.id)?, it.id))),
             );
@@ -337,12 +338,16 @@ fn measure(
 }
 
 fn growth(profiles: &[&Profile], now: Second) -> f32 {
-    let total = |spans: usize| {
-        let seconds = f64::from(TREND_SPAN_SECONDS) * spans as f64;
-        profiles.iter().map(|it| it.mean(now, seconds).transactions * spans as f32).sum::<f32>()
+    let stored_bytes = profiles.iter().map(|it| it.stored_bytes).sum();
+    let in_spans = |span_seconds: f32| {
+        let total = |spans: usize| {
+            let seconds = f64::from(span_seconds) * spans as f64;
+            profiles.iter().map(|it| it.mean(now, seconds).transactions * spans as f32).sum::<f32>()
+        };
+        let rates = std::array::from_fn(|span| total(span + 1) - total(span));
+        sizing::growth(rates, span_seconds, stored_bytes)
     };
-    let rates = std::array::from_fn(|span| total(span + 1) - total(span));
-    sizing::growth(rates, profiles.iter().map(|it| it.stored_bytes).sum())
+    TREND_SPAN_SECONDS.into_iter().map(in_spans).fold(1.0, f32::max)
 }
 
 /// `planned` is the share of what it does now that is within its tenant's rate.

@@ -26,9 +26,12 @@ const GROWTH_MAX: f32 = 2.0;
 /// A split takes about this long, and longer for each byte.
 const SPLIT_SECONDS_MIN: f32 = 60.0;
 const SPLIT_BYTES_PER_SECOND: f32 = 10e6;
-/// A trend is taken from the rates in so many spans of this length.
+/// A trend is taken from the rates in so many spans of either length. The shorter shows only a steep one.
 pub const TREND_SPANS: usize = 6;
-pub const TREND_SPAN_SECONDS: f32 = 15.0;
+pub const TREND_SPAN_SECONDS: [f32; 2] = [15.0, 5.0];
+/// Most statements of a split tenant are forwarded, and its leaders' nodes follow each other. So three partitions
+/// carry little more than one, and a tenant that is short of processor time gets this many if there are the nodes.
+const PROCESSOR_PARTITIONS_MIN: usize = 8;
 /// On no more nodes than this, each holds every replica, and only the leaders' work can be shared.
 const REPLICAS: usize = 3;
 
@@ -49,11 +52,11 @@ const MERGE_AFTER: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug)]
 pub struct Measures {
     pub partitions: usize,
-    /// The nodes that could take a replica.
+    /// The nodes that could take a replica, also once they were switched on.
     pub nodes: usize,
     /// The strain that the emptiest node could still take, of the resource that is tightest.
     pub room: f32,
-    /// The nodes that could lead a part: those with that much room, and those that a split would relieve.
+    /// The nodes that could lead a part: those with that much room, those that are off, and those that a split would relieve.
     pub nodes_with_room: usize,
     /// An operator has lately chosen the number of partitions.
     pub is_held: bool,
@@ -95,18 +98,24 @@ pub struct Watch {
 
 /// From a tenant's latest rates, the newest first. The slope is the second least of the steps between them, so a
 /// load that has jumped, or that swings, has none.
-pub fn growth(rates: [f32; TREND_SPANS], stored_bytes: u64) -> f32 {
+pub fn growth(rates: [f32; TREND_SPANS], span_seconds: f32, stored_bytes: u64) -> f32 {
     let mut steps = Vec::from_iter(rates.windows(2).map(|it| it[0] - it[1]));
     steps.sort_by(f32::total_cmp);
-    let slope = steps[steps.len() / 2 - 1] / TREND_SPAN_SECONDS;
+    // Arrivals are random, and short spans often rise four times in five by chance.
+    let is_short = span_seconds < TREND_SPAN_SECONDS[0];
+    let chance = if is_short { (2.0 * rates[0] / span_seconds).sqrt() } else { 0.0 };
+    let slope = (steps[steps.len() / 2 - 1] - chance) / span_seconds;
     let seconds = SPLIT_SECONDS_MIN + stored_bytes as f32 / SPLIT_BYTES_PER_SECOND;
     (1.0 + slope * seconds / rates[0].max(TRANSACTIONS_MIN)).clamp(1.0, GROWTH_MAX)
 }
 
 impl Measures {
-    /// Whether there is anything to keep a [`Watch`] for.
+    /// Whether there is anything to keep a [`Watch`] for. One that grows is watched early, so that its first pause is over in time.
     pub fn is_remarkable(&self) -> bool {
-        self.partitions > 1 || self.tightest.1 >= STRAIN_MAX || self.is_about_to_fill()
+        let (resource, strain) = self.tightest;
+        self.partitions > 1
+            || strain >= STRAIN_MAX
+            || is_work(resource) && self.growth > 1.0 && strain >= RISING_STRAIN_MIN / 2.0
     }
 
     pub fn is_about_to_fill(&self) -> bool {
@@ -132,6 +141,7 @@ impl Measures {
         let most = if is_shared || self.nodes > REPLICAS { self.nodes } else { 0 };
         let growth = if is_work(self.tightest.0) { self.growth } else { 1.0 };
         let wanted = (self.strain * growth / STRAIN_AFTER_SPLIT).ceil() as usize;
+        let wanted = wanted.max(self.partitions_min());
         let most = most.min(self.nodes_with_room).min(Scheme::PARTITIONS_MAX);
         // A second split, for only the last few nodes, would move most rows again.
         let wanted = if wanted * 3 >= most * 2 { most } else { wanted };
@@ -144,7 +154,12 @@ impl Measures {
 
     fn narrower(&self) -> Option<usize> {
         let wanted = ((self.peak_strain / STRAIN_AFTER_MERGE).ceil() as usize).max(1);
+        let wanted = if wanted > 1 { wanted.max(self.partitions_min()) } else { wanted };
         (wanted <= self.partitions / 2).then_some(wanted)
+    }
+
+    fn partitions_min(&self) -> usize {
+        if self.tightest.0 == Resource::Processor { PROCESSOR_PARTITIONS_MIN } else { 2 }
     }
 
     fn could_be_better_cut(&self) -> bool {
@@ -246,7 +261,9 @@ pub(super) mod tests {
     #[test]
     fn a_tenant_is_split_when_it_fills_a_node_and_over_no_more_nodes_than_there_are() {
         assert_eq!(first(tenant(1, 0.8, 0.0)), None);
-        assert_eq!(first(tenant(1, 1.25, 0.0)), Some((15, Advice::Split(4))));
+        assert_eq!(first(tenant(1, 1.25, 0.0)), Some((15, Advice::Split(12))));
+        let many = Measures { nodes: 40, nodes_with_room: 40, ..tenant(1, 1.25, 0.0) };
+        assert_eq!(first(many), Some((15, Advice::Split(8))));
         assert_eq!(first(tenant(4, 1.25, 0.0)), Some((15, Advice::Split(12))));
         assert_eq!(first(tenant(1, 3.0, 0.0)), Some((15, Advice::Split(12))));
         assert_eq!(first(tenant(5, 0.5, 0.0)), None);
@@ -267,12 +284,14 @@ pub(super) mod tests {
 
     #[test]
     fn a_rising_load_is_split_for_in_time_and_one_that_has_only_jumped_is_not() {
-        let advised =
-            |rates, bytes| first(Measures { growth: growth(rates, bytes), ..tenant(1, 0.7, 0.0) });
-        assert_eq!(
-            advised([700.0, 640.0, 580.0, 520.0, 460.0, 400.0], 0),
-            Some((15, Advice::Split(3)))
-        );
+        let in_spans = |seconds, rates, bytes| {
+            first(Measures { growth: growth(rates, seconds, bytes), ..tenant(1, 0.7, 0.0) })
+        };
+        let advised = |rates, bytes| in_spans(15.0, rates, bytes);
+        let steadily = [700.0, 640.0, 580.0, 520.0, 460.0, 400.0];
+        assert_eq!(advised(steadily, 0), Some((15, Advice::Split(12))));
+        assert!(in_spans(5.0, steadily, 0).is_some());
+        assert_eq!(in_spans(5.0, [21.0, 19.0, 17.0, 15.0, 20.0, 18.0], 0), None, "that is chance");
         let slowly = [700.0, 690.0, 680.0, 670.0, 660.0, 650.0];
         assert_eq!(advised(slowly, 0), None);
         assert!(advised(slowly, 10 << 30).is_some());
@@ -284,6 +303,8 @@ pub(super) mod tests {
     fn it_is_merged_once_the_whole_day_would_fit_in_half_as_many() {
         assert_eq!(first(tenant(4, 0.3, 0.0)), None);
         assert_eq!(first(tenant(4, 0.0, 0.0)), Some((120, Advice::Merge(1))));
+        assert_eq!(first(tenant(8, 0.1, 0.0)), None, "two would carry no more than one");
+        assert_eq!(first(tenant(24, 0.05, 0.0)), Some((120, Advice::Merge(8))));
         assert_eq!(first(Measures { peak_strain: 3.0, ..tenant(4, 0.0, 0.0) }), None);
     }
 

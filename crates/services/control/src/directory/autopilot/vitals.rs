@@ -18,7 +18,7 @@ use crate::node::machine::Readings;
 const LOG_WRITES_MIN: u64 = 5;
 /// What each round keeps of a node's usual round trip.
 const ROUND_TRIP_MEMORY: f32 = 0.7;
-/// No node is emptied while a tenant is nearer to the limit than this.
+/// A node is tense while a tenant is nearer to the limit than this.
 const QUICK_SECONDS: f32 = 0.8 * LIMIT_SECONDS;
 const PRESSED_SHARE: f32 = 0.7;
 

@@ -1,6 +1,6 @@
 //! Compiles the few lines that RocksDB's C interface lacks, against the headers that it is built from.
 
-const SOURCE: &str = "src/durable/store/file_bounds.cc";
+const SOURCE: &str = "src/durable/store/bindings.cc";
 
 fn main() {
     let bindings = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
@@ -12,6 +12,6 @@ fn main() {
         .warnings(false)
         .include(headers)
         .file(SOURCE)
-        .compile("file_bounds");
+        .compile("bindings");
     println!("cargo::rerun-if-changed={SOURCE}");
 }

@@ -8,36 +8,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
 
-use super::store::trees::{Tree, Trees};
-use crate::{Error, Owner, Result};
+use super::store::trees::{LastLevel, Tree, Trees};
+use crate::Owner;
 
 /// A compaction keeps what a snapshot can see, and those from before the deletion need time to end.
 pub const DELAY: Duration = Duration::from_secs(2);
 /// A smaller range is not worth a compaction of its own.
 const RANGE_BYTES_MIN: u64 = 8 << 20;
 const RANGES_MAX: usize = 4096;
-
-/// Runs beside the automatic compactions, and blocks. It fails if any of them does meanwhile.
-pub fn compact(
-    db: &DB,
-    tree: &Tree,
-    keys: Option<&Range<Vec<u8>>>,
-    last_level: BottommostLevelCompaction,
-) -> Result<()> {
-    let mut options = CompactOptions::default();
-    options.set_exclusive_manual_compaction(false);
-    options.set_bottommost_level_compaction(last_level);
-    // The bindings drop the outcome.
-    let failures = || db.property_int_value(c"rocksdb.background-errors");
-    let failures_before = failures()?;
-    db.compact_range_cf_opt(tree, keys.map(|it| &it.start), keys.map(|it| &it.end), &options);
-    if failures()? > failures_before {
-        return Err(Error::Io("a compaction of the store failed".into()));
-    }
-    Ok(())
-}
 
 /// Its first range is the one being worked on.
 #[derive(Default)]
@@ -66,7 +45,7 @@ impl Reclaimer {
         drop(routes);
         if let Some(tree) = tree
             && let Err(error) =
-                compact(&trees.db, &tree, Some(&keys), BottommostLevelCompaction::Skip)
+                tree.compact(Some(&keys), LastLevel::Stays)
         {
             tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }

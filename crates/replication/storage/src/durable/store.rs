@@ -32,18 +32,18 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rocksdb::{
-    BottommostLevelCompaction, Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch,
+    Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch,
     WriteOptions,
 };
 
 use self::separation::Separation;
 use self::snapshot::{Admission, DurableSnapshot};
-use self::trees::{Tree, Trees};
+use self::trees::{LastLevel, Tree, Trees};
 use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, Tuning, cache_bytes, divide_cache};
 use self::writing::add_write;
 use super::gaps::Gaps;
 use super::pacing::{self, Intake, Pacer};
-use super::reclaim::{self, Reclaimer};
+use super::reclaim::Reclaimer;
 use super::reserve::Footprint;
 use super::rows::RowCache;
 use super::shred::Backlog;
@@ -297,7 +297,7 @@ impl DurableStore {
         }
         // RocksDB logs a failure, and more garbage brings another try.
         for tree in self.shared.trees.routes().all() {
-            _ = reclaim::compact(self.db(), tree, None, BottommostLevelCompaction::Skip);
+            _ = tree.compact(None, LastLevel::Stays);
         }
     }
 
@@ -313,7 +313,7 @@ impl DurableStore {
     /// Rewrites every shared file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
         let default = self.shared.trees.routes().default.clone();
-        reclaim::compact(self.db(), &default, Some(keys), BottommostLevelCompaction::ForceOptimized)
+        default.compact(Some(keys), LastLevel::IsRewritten)
     }
 
     fn count(&self, property: &CStr) -> u64 {

@@ -346,3 +346,32 @@ fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
     assert_eq!(store.separate_large(), Ok(false));
     assert_eq!(Vec::from_iter(store.shared.trees.routes().own.keys().map(|it| it.0)), [1, 3]);
 }
+
+/// TREE-6. Many trees make it likely that a flush is looking through them when one goes.
+#[test]
+fn flushes_and_compactions_succeed_while_trees_are_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, has_ended) = (own_store(directory.path()), AtomicBool::new(false));
+    let trees = Vec::from_iter((0..40).map(|it| store.shared.trees.add(Owner(it), None).unwrap()));
+    let compact = || {
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Put { key: &key(1, 0), value: b"row" });
+        store.write(batch).and_then(|()| store.rewrite(&(key(1, 0)..key(1, 1))))
+    };
+    let repeat = |work: &dyn Fn() -> Result<()>| {
+        while !has_ended.load(Ordering::Relaxed) {
+            assert_eq!(work(), Ok(()));
+        }
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| repeat(&compact));
+        (0..3).for_each(|_| _ = threads.spawn(|| repeat(&|| store.flush())));
+        let outcome = trees.into_iter().try_for_each(|tree| {
+            drop(tree);
+            std::thread::sleep(Duration::from_millis(10));
+            store.flush()
+        });
+        has_ended.store(true, Ordering::Relaxed);
+        assert_eq!(outcome, Ok(()));
+    });
+}

@@ -12,8 +12,10 @@
 //!         meanwhile. So no snapshot looks in a tree that is not yet whole, or no longer.
 //! TREE-5. A file is imported with the bounds that it had. It holds its deleted ranges whole, and only those cut
 //!         them. Bounds that were worked out from its contents would overlap its neighbours', or hide later rows.
+//! TREE-6. RocksDB gives a flush up if any tree is dropped as it begins, and so a compaction, which begins with one.
+//!         Neither has been done then, and neither has failed. Both are asked for again.
 //!
-//! The bindings cannot import files, so this uses the C interface, and `file_bounds.cc`.
+//! The bindings cannot import files, so this uses the C interface, and `bindings.cc`.
 
 #![allow(unsafe_code)]
 
@@ -22,15 +24,15 @@ use std::ffi::{CStr, CString, c_char, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::ptr::null_mut;
+use std::ptr::{null, null_mut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use librocksdb_sys as ffi;
 use parking_lot::{Mutex, RwLock};
 use rocksdb::{
     AsColumnFamilyRef, AsRawPtr, BoundColumnFamily, ColumnFamilyDescriptor, DB,
-    DEFAULT_COLUMN_FAMILY_NAME, FlushOptions, Options, WriteBatch,
+    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, Options, WriteBatch,
 };
 
 use super::STAMP_KEY;
@@ -38,9 +40,20 @@ use super::tuning::Tuning;
 use crate::durable::damaged;
 use crate::{Error, FileId, Owner, Result, StoreFile};
 
+/// How RocksDB's error begins (TREE-6).
+const DROPPED: &str = "Column family dropped";
+
+/// What a compaction does with the files that are at the last level already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LastLevel {
+    Stays,
+    IsRewritten,
+}
+
 pub struct Tree {
     handle: Handle,
     name: String,
+    is_dropped: AtomicBool,
     /// It comes last, to outlive the handle.
     db: Arc<DB>,
 }
@@ -101,6 +114,14 @@ unsafe extern "C" {
         visit: unsafe extern "C" fn(*mut c_void, *const FilePlace),
     );
     fn rookery_place_file(file: *mut ffi::rocksdb_livefile_t, place: *const FilePlace);
+    fn rookery_compact(
+        db: *mut ffi::rocksdb_t,
+        tree: *mut ffi::rocksdb_column_family_handle_t,
+        start: *const Text,
+        end: *const Text,
+        rewrites_last_level: bool,
+        failure: *mut *mut c_char,
+    );
 }
 
 type NamedFiles = Vec<(String, StoreFile)>;
@@ -146,12 +167,16 @@ pub fn file_name(file: FileId) -> String {
 }
 
 impl Tree {
+    fn new(db: &Arc<DB>, name: String, handle: Handle) -> Tree {
+        Tree { handle, name, is_dropped: AtomicBool::new(false), db: db.clone() }
+    }
+
     fn opened(db: &Arc<DB>, name: &str) -> Option<Arc<Tree>> {
         type Bound<'a> = Arc<BoundColumnFamily<'a>>;
         // SAFETY: the tree keeps the database that the handle borrows.
         let handle =
             unsafe { std::mem::transmute::<Bound<'_>, Bound<'static>>(db.cf_handle(name)?) };
-        Some(Arc::new(Tree { handle: Handle::Opened(handle), name: name.into(), db: db.clone() }))
+        Some(Arc::new(Tree::new(db, name.into(), Handle::Opened(handle))))
     }
 
     fn create(db: &Arc<DB>, name: String, options: &Options) -> Result<Tree> {
@@ -161,7 +186,7 @@ impl Tree {
             let (db, options) = (db.as_raw_ptr(), options.as_raw_ptr());
             ffi::rocksdb_create_column_family(db, options, c_name.as_ptr(), failure)
         })?;
-        Ok(Tree { handle: Handle::Made(handle), name, db: db.clone() })
+        Ok(Tree::new(db, name, Handle::Made(handle)))
     }
 
     /// Moves the files out of `folder`, each to its level.
@@ -211,7 +236,7 @@ impl Tree {
             ffi::rocksdb_export_import_files_metadata_destroy(description);
             handle
         })?;
-        Ok(Tree { handle: Handle::Made(handle), name, db: db.clone() })
+        Ok(Tree::new(db, name, Handle::Made(handle)))
     }
 
     /// Reads every block of every tree of its database.
@@ -233,8 +258,24 @@ impl Tree {
         files
     }
 
+    /// Runs beside the automatic compactions, and blocks.
+    pub fn compact(&self, keys: Option<&Range<Vec<u8>>>, last_level: LastLevel) -> Result<()> {
+        let bounds = keys.map(|it| [Text::of(&it.start), Text::of(&it.end)]);
+        let [start, end] = [0, 1].map(|at| bounds.as_ref().map_or(null(), |it| &raw const it[at]));
+        let rewrites = last_level == LastLevel::IsRewritten;
+        while !self.is_dropped.load(Relaxed) {
+            // SAFETY: all arguments outlive the call.
+            match checked(|it| unsafe { rookery_compact(self.db.as_raw_ptr(), self.inner(), start, end, rewrites, it) }) {
+                Err(Error::Io(text)) if text.starts_with(DROPPED) => {} // TREE-6
+                outcome => return outcome,
+            }
+        }
+        Ok(())
+    }
+
     /// It can still be read. Its files go with the last handle.
     fn drop_from_database(&self) -> Result<()> {
+        self.is_dropped.store(true, Relaxed);
         match self.handle {
             Handle::Opened(_) => Ok(self.db.drop_cf(&self.name)?),
             // SAFETY: both are open.
@@ -481,7 +522,11 @@ impl Trees {
     pub fn flush(&self) -> Result<()> {
         let retired = std::mem::take(&mut *self.retired.lock());
         // No list means all, even one that is added meanwhile.
-        self.db.flush_cfs_opt(&[] as &[&Tree], &FlushOptions::default())?;
+        while let Err(error) = self.db.flush_cfs_opt(&[] as &[&Tree], &FlushOptions::default()) {
+            if error.kind() != ErrorKind::ColumnFamilyDropped {
+                return Err(error.into()); // TREE-6
+            }
+        }
         for tree in retired {
             self.stall(|| tree.drop_from_database())?;
             self.tuning.allow_for(self.count.fetch_sub(1, Relaxed) - 1);

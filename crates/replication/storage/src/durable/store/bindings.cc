@@ -1,8 +1,18 @@
-// A file's bounds and epoch, which RocksDB's C interface can neither read nor set (TREE-5 in trees.rs).
+// What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), and a compaction's outcome (TREE-6).
 
+#include <cstring>
+
+#include "rocksdb/db.h"
 #include "rocksdb/metadata.h"
 
 // As in RocksDB's db/c.cc.
+struct rocksdb_t {
+  rocksdb::DB* rep;
+};
+struct rocksdb_column_family_handle_t {
+  rocksdb::ColumnFamilyHandle* rep;
+  bool immortal;
+};
 struct rocksdb_column_family_metadata_t {
   rocksdb::ColumnFamilyMetaData rep;
 };
@@ -45,4 +55,18 @@ extern "C" void rookery_place_file(rocksdb_livefile_t* file, const FilePlace* pl
   it.smallest_seqno = place->first_sequence;
   it.largest_seqno = place->last_sequence;
   it.level = place->level;
+}
+
+// Both bounds may be null.
+extern "C" void rookery_compact(rocksdb_t* db, rocksdb_column_family_handle_t* tree, const Text* start,
+                                const Text* end, bool rewrites_last_level, char** failure) {
+  using LastLevel = rocksdb::BottommostLevelCompaction;
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rewrites_last_level ? LastLevel::kForceOptimized : LastLevel::kSkip;
+  rocksdb::Slice first, last;
+  if (start) first = {start->start, start->length};
+  if (end) last = {end->start, end->length};
+  auto status = db->rep->CompactRange(options, tree->rep, start ? &first : nullptr, end ? &last : nullptr);
+  if (!status.ok()) *failure = strdup(status.ToString().c_str());
 }

@@ -16,6 +16,22 @@ Locking at the anchor before registering was dropped too: it would turn a wait b
 The price: a `gen_random_uuid()` key now needs one survey for each leader, as a serial one does, so the first such insert needs all partitions.
 A billion rows reserve 7.5 GB over all leaders. The largest table tried had a million keys, in a unit test.
 
+## Maps beyond memory
+**Problem.** Two billion keys would reserve 15 GB. Maps had a sixteenth of a node, so such a table got none, and asked all partitions for good. One map could also take the whole sixteenth from its neighbours.
+
+| option | |
+| --- | --- |
+| a durable hashed index | As above: every insert commits at two partitions |
+| keep only the keys that are in use | Right for hints. A proof needs all of them |
+| rows in the store, outside the log | Thirty bytes a key, compacted again and again, and something must erase them after a crash |
+| one hash table on disk | A build is two billion random writes |
+| **sorted runs in temporary files** (`key_map/spill.rs`) | Six bytes a key, written in order. A run is eight times the next, and a lookup reads 8 KiB of each |
+
+What still grows in memory is each block's first key and checksum, a byte for eleven keys, and that is reserved with the rest. A map takes at most half of what is left.
+
+We first meant to keep claims in memory, so that an anchor need not read. But every insert is a claim while a map is being built, which takes longest for just these tables. So the anchor reads once it has the lock (KEYS-6).
+Two of three simulated nodes keep 96 keys in memory. **No map of more than 50,000 keys was spilled,** and the cost of the reads was not measured.
+
 ## Sequences
 An anchor has one request out, and those who come meanwhile share the next. Drawing when a transaction begins would hide the wait, and break the order.
 

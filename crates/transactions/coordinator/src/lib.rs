@@ -32,7 +32,7 @@ mod tenant;
 mod two_phase;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -77,7 +77,7 @@ pub struct Coordinator {
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
     requests: counts::RequestCounts,
-    key_map_bytes: Arc<AtomicU64>,
+    key_map_memory: route::key_map::KeyMapMemory,
     batch_rows_max: AtomicUsize,
     moves_in_any_format: AtomicBool,
     builds: repartition::builder::Builds,
@@ -96,7 +96,7 @@ impl Coordinator {
             evaluator,
             shares,
             requests: Default::default(),
-            key_map_bytes: Arc::default(),
+            key_map_memory: route::key_map::KeyMapMemory::new(),
             batch_rows_max: usize::MAX.into(),
             moves_in_any_format: false.into(),
             builds: Default::default(),

@@ -333,6 +333,8 @@ impl Stack for SqlStack {
         };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
         node.coordinator.move_in_any_format();
+        // Both kinds of key map are tried: those that spill, and those that fit.
+        node.coordinator.limit_key_maps(if machine % 3 == 2 { u64::MAX } else { 96 });
         if self.moves_in_small_batches {
             node.coordinator.limit_move_batches(super::move_batch_rows(machine));
         }

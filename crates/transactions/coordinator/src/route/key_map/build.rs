@@ -5,7 +5,6 @@
 //! much more than twice what it had to, however often its leaders change.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -14,7 +13,8 @@ use rookery_layout::{PartitionId, Slot};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::table::{BYTES_PER_KEY, EMPTY_BYTES, Fingerprint, Table};
+use super::entries::Entries;
+use super::table::Fingerprint;
 use super::{KeyMap, MapAsk, MapGeneration, State};
 use crate::Coordinator;
 use crate::two_phase::branches::Branches;
@@ -35,6 +35,7 @@ const MEMORY_PARTS: u64 = 16;
 const LATE_REQUEST_MAX: Duration = Duration::from_millis(500);
 const WRITERS_WAIT_MAX: Duration = Duration::from_secs(3);
 const WRITERS_POLL: Duration = Duration::from_millis(10);
+const SPILL_POLL: Duration = Duration::from_millis(10);
 const KEYS_PER_BATCH: usize = 4096;
 /// A scan rests this many times as long as it has worked.
 const REST_FACTOR: u32 = 3;
@@ -43,15 +44,6 @@ const REST_FACTOR: u32 = 3;
 pub(super) struct Rent {
     requests: i64,
     wants_proof: bool,
-}
-
-/// A map's part of its node's memory.
-pub(super) struct Reservation(Arc<AtomicU64>, u64);
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,9 +91,23 @@ impl Branches {
 }
 
 impl State {
-    fn building(&mut self, generation: MapGeneration) -> kv::Result<&mut KeyMap> {
+    pub(super) fn of(&mut self, generation: MapGeneration) -> kv::Result<&mut KeyMap> {
         let map = self.maps.get_mut(&generation.index).filter(|it| it.generation == generation);
         map.ok_or(kv::Error::LeaderLost)
+    }
+
+    /// Returns false if the rest must wait for entries to be spilled.
+    fn fill(
+        &mut self,
+        generation: MapGeneration,
+        slot: Slot,
+        keys: &mut impl Iterator<Item = Fingerprint>,
+    ) -> kv::Result<bool> {
+        while !self.of(generation)?.entries.is_due_to_spill() {
+            let Some(key) = keys.next() else { return Ok(true) };
+            self.set(generation.index, key, slot.0);
+        }
+        Ok(false)
     }
 }
 
@@ -116,23 +122,14 @@ impl BuildStep {
             BuildStep::Request { index, proves } => coordinator.begin_key_map(site, index, proves),
             BuildStep::Open { generation, proves, keys_max } => {
                 // KEYS-1.
-                if state().building(generation).is_ok() {
+                if state().of(generation).is_ok() {
                     return Err(kv::Error::LeaderLost);
                 }
-                let _memory = coordinator.reserve(EMPTY_BYTES + BYTES_PER_KEY * keys_max)?;
-                let (partitions, table) =
-                    (site.leader.layout().scheme.partitions.clone(), Table::new());
+                state().maps.remove(&generation.index);
+                let (entries, partitions) =
+                    (coordinator.allot(keys_max)?, site.leader.layout().scheme.partitions.clone());
                 let (is_complete, fresh_run) = Default::default();
-                let map = KeyMap {
-                    generation,
-                    partitions,
-                    table,
-                    keys_max,
-                    proves,
-                    is_complete,
-                    fresh_run,
-                    _memory,
-                };
+                let map = KeyMap { generation, partitions, entries, proves, is_complete, fresh_run };
                 state().maps.insert(generation.index, map);
                 // KEYS-2. In this order, a survey either loses its ceiling or ends the generation.
                 if proves {
@@ -142,20 +139,22 @@ impl BuildStep {
             BuildStep::AwaitWriters(generation) => {
                 coordinator.await_writers(site, generation).await?;
                 // If a survey has come by, it may have passed other partitions before they were opened.
-                state().building(generation)?.proves.then_some(()).ok_or(kv::Error::StaleLayout)?;
+                state().of(generation)?.proves.then_some(()).ok_or(kv::Error::StaleLayout)?;
             }
             BuildStep::Scan(generation, index, start) => {
-                state().building(generation)?;
+                state().of(generation)?;
                 return coordinator.scan_keys(site, generation, index, start.into_vec()).await;
             }
             BuildStep::Fill(generation, slot, keys) => {
-                let mut state = state();
-                state.building(generation)?;
-                keys.into_iter().for_each(|key| state.set(generation.index, key, slot.0));
+                let mut keys = keys.into_iter();
+                while !state().fill(generation, slot, &mut keys)? {
+                    coordinator.spill_key_maps(site);
+                    coordinator.env.sleep(SPILL_POLL).await;
+                }
             }
             BuildStep::Complete(generation) => {
                 let mut state = state();
-                state.building(generation)?.is_complete = true;
+                state.of(generation)?.is_complete = true;
                 state.rents.remove(&generation.index);
             }
         }
@@ -240,12 +239,10 @@ impl Coordinator {
         Ok(())
     }
 
-    fn reserve(&self, bytes: u64) -> kv::Result<Reservation> {
+    fn allot(&self, keys_max: u64) -> kv::Result<Entries> {
         let memory = self.shares.get().map_or(u64::MAX, |it| it.resources().memory_bytes);
-        let used = self.key_map_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let reservation = Reservation(self.key_map_bytes.clone(), bytes);
         let refusal = || kv::Error::Overloaded("there is no memory for another key map".into());
-        (used <= memory / MEMORY_PARTS).then_some(reservation).ok_or_else(refusal)
+        self.key_map_memory.allot(keys_max, memory / MEMORY_PARTS).ok_or_else(refusal)
     }
 
     /// Returns once those who are writing the index here now have ended, and their rows can be read.

@@ -1,7 +1,7 @@
 //! Asking one partition, and not all, where a floating key is or whether it is new.
 //!
 //! A *key map* is a distributed hash table over one floating index. Each key has a *registrar*, the
-//! partition that its fingerprint hashes to, whose leader keeps in memory where the key was last seen.
+//! partition that its fingerprint hashes to, whose leader keeps where the key was last seen (`entries`).
 //! Nothing is logged, so an insert still commits at one partition. A map is lost with its leader, and is
 //! built once going without has cost as much as building would (`build`). See `journal/key-maps.md`.
 //!
@@ -16,11 +16,15 @@
 //! KEYS-4. A key is new to the first who registers it with a complete registrar, if it then locks it at an
 //!         anchor that still has that generation, and finds it not claimed there.
 //! KEYS-5. Other keys are inserted unannounced, so only [`kv::Transaction::claim_new`] asks for a proof.
+//! KEYS-6. An entry is in memory until it can be read from disk. A registrar looks in both as of one instant, and
+//!         an anchor does once the key is locked there, after which any new claim is in memory.
 //!
 //! A registrar need not confirm that it leads. One that was deposed is still the only one of its
 //! generation, and whatever has passed it by has also come by the anchor.
 
 mod build;
+mod entries;
+mod spill;
 mod table;
 
 use std::collections::BTreeMap;
@@ -30,22 +34,21 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Slot};
-use rookery_runtime::Moment;
+use rookery_runtime::{Moment, SharedEnv};
 use rookery_runtime::panic::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::build::{Rent, Reservation};
-use self::table::{Fingerprint, Table};
+use self::build::Rent;
+use self::entries::Entries;
+pub(crate) use self::entries::KeyMapMemory;
+use self::table::{CLAIMED, Fingerprint, REGISTERED, over};
 use crate::Coordinator;
 use crate::two_phase::branches::Branches;
 use crate::two_phase::op::Lookup;
 use crate::two_phase::participant::{Notice, Request, reply};
 use crate::two_phase::site::CoordinatorState;
 
-/// In a table, in place of a slot.
-const REGISTERED: u8 = 254;
-const CLAIMED: u8 = 255;
 /// A generation is ended in favour of a ceiling once an anchor has had so many fresh keys in a row.
 const FRESH_RUN_MAX: u32 = 32;
 const UNSENT_PLACES_MAX: usize = 1 << 16;
@@ -78,14 +81,11 @@ struct State {
 struct KeyMap {
     generation: MapGeneration,
     partitions: Vec<PartitionId>,
-    table: Table,
-    /// It is dropped beyond this, which also rids it of the keys that have been deleted.
-    keys_max: u64,
+    entries: Entries,
     /// KEYS-2 holds.
     proves: bool,
     is_complete: bool,
     fresh_run: u32,
-    _memory: Reservation,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -114,10 +114,13 @@ impl State {
         (map.generation == generation && map.proves && map.is_complete).then_some(map)
     }
 
+    fn complete(&self, index: IndexId) -> Option<&KeyMap> {
+        self.maps.get(&index).filter(|it| it.is_complete)
+    }
+
     fn set(&mut self, index: IndexId, key: Fingerprint, value: u8) {
         let Some(map) = self.maps.get_mut(&index) else { return };
-        map.table.set(key, value);
-        if map.table.keys() > map.keys_max {
+        if !map.entries.set(key, value) {
             self.maps.remove(&index);
         }
     }
@@ -132,7 +135,7 @@ impl KeyMaps {
         let mut state = self.0.lock();
         let Some(map) = state.maps.get(index).filter(|it| it.proves) else { return };
         let key = Fingerprint::of(key);
-        if map.table.get(key).is_none_or(|it| it == REGISTERED) {
+        if map.entries.get_resident(key).is_none_or(|it| it == REGISTERED) {
             state.set(*index, key, CLAIMED);
         }
     }
@@ -157,11 +160,11 @@ impl KeyMaps {
         }
     }
 
-    /// KEYS-4, at the anchor.
+    /// KEYS-4, at the anchor, which has looked on disk already (KEYS-6).
     pub fn admits(&self, generation: MapGeneration, key: &[u8]) -> bool {
         let mut state = self.0.lock();
         let Some(map) = state.proving(generation) else { return false };
-        map.table.get(Fingerprint::of(key)).is_none_or(|it| it == REGISTERED)
+        map.entries.get_resident(Fingerprint::of(key)).is_none_or(|it| it == REGISTERED)
     }
 
     fn generation(&self, index: IndexId, version: LayoutVersion) -> Option<MapGeneration> {
@@ -170,27 +173,68 @@ impl KeyMaps {
         state.proving(generation).map(|_| generation).filter(|it| it.version == version)
     }
 
-    fn register(&self, generation: MapGeneration, keys: &[Fingerprint]) -> Option<Vec<bool>> {
-        let mut state = self.0.lock();
-        let register = |&key: &Fingerprint| {
-            let is_new = state.proving(generation)?.table.get(key).is_none();
-            if is_new {
-                state.set(generation.index, key, REGISTERED);
-            }
-            Some(is_new)
-        };
-        keys.iter().map(register).collect()
+    fn is_complete(&self, index: IndexId) -> bool {
+        self.0.lock().complete(index).is_some()
     }
 
-    fn locate(&self, index: IndexId, key: Fingerprint) -> Option<Option<Slot>> {
-        let state = self.0.lock();
-        let map = state.maps.get(&index).filter(|it| it.is_complete)?;
-        Some(map.table.get(key).filter(|&it| it < REGISTERED).map(Slot))
+    /// KEYS-6. Hands `act` the keys' values in a complete map, before anything else can change that.
+    async fn read<T>(
+        &self,
+        env: &SharedEnv,
+        index: IndexId,
+        keys: &[Fingerprint],
+        act: impl FnOnce(&mut State, Vec<Option<u8>>) -> Option<T>,
+    ) -> Option<T> {
+        loop {
+            let runs = self.0.lock().complete(index)?.entries.runs.clone();
+            let mut values = vec![None; keys.len()];
+            if runs.keys() > 0 && !keys.is_empty() {
+                let (runs, keys) = (runs.clone(), keys.to_vec());
+                let read = move || keys.iter().map(|&it| runs.get(it).ok()).collect::<Option<_>>();
+                values = env.offload(read).await?;
+            }
+            let mut state = self.0.lock();
+            let entries = &state.complete(index)?.entries;
+            if Arc::ptr_eq(&runs, &entries.runs) {
+                let resident = keys.iter().map(|&it| entries.get_resident(it));
+                values.iter_mut().zip(resident).for_each(|(it, newer)| *it = over(newer, *it));
+                return act(&mut state, values);
+            }
+        }
+    }
+
+    async fn register(
+        &self,
+        env: &SharedEnv,
+        generation: MapGeneration,
+        keys: &[Fingerprint],
+    ) -> Option<Vec<bool>> {
+        let register_all = |state: &mut State, values: Vec<Option<u8>>| {
+            let register = |(&key, value): (&Fingerprint, Option<u8>)| {
+                // It may be among the keys twice.
+                let is_new = value.or(state.proving(generation)?.entries.get_resident(key)).is_none();
+                if is_new {
+                    state.set(generation.index, key, REGISTERED);
+                }
+                Some(is_new)
+            };
+            keys.iter().zip(values).map(register).collect()
+        };
+        self.read(env, generation.index, keys, register_all).await
+    }
+
+    async fn locate(&self, env: &SharedEnv, index: IndexId, key: Fingerprint) -> Option<Option<Slot>> {
+        let value = self.read(env, index, &[key], |_, values| Some(values[0])).await?;
+        Some(value.filter(|&it| it < REGISTERED).map(Slot))
     }
 
     pub fn note_places(&self, places: &[KeyPlace]) {
         let mut state = self.0.lock();
-        places.iter().for_each(|it| state.set(it.0, it.1, it.2.0));
+        for &KeyPlace(index, key, slot) in places {
+            if state.maps.get(&index).is_some_and(|it| it.entries.has_room_for_hints()) {
+                state.set(index, key, slot.0);
+            }
+        }
     }
 
     /// Has a key's registrar hear, before long, where the key has been put or found.
@@ -214,8 +258,12 @@ impl MapAsk {
     ) -> bytes::Bytes {
         let maps = &site.ceilings.maps;
         match self {
-            MapAsk::Locate(index, key) => reply(Ok(maps.locate(index, key))),
-            MapAsk::Register(generation, keys) => reply(Ok(maps.register(generation, &keys))),
+            MapAsk::Locate(index, key) => reply(Ok(maps.locate(&coordinator.env, index, key).await)),
+            MapAsk::Register(generation, keys) => {
+ let are_new = maps.register(&coordinator.env, generation, &keys).await;
+ coordinator.spill_key_maps(site);
+ reply(Ok(are_new))
+}
             MapAsk::Note(places) => {
                 maps.note_places(&places);
                 reply(Ok(None::<serde_bytes::ByteBuf>))
@@ -227,7 +275,8 @@ impl MapAsk {
 
 impl Coordinator {
     /// Sends what has been reported, and drops the maps that were dealt out among other partitions.
-    pub(crate) fn tend_key_maps(self: &Arc<Self>, site: &CoordinatorState) {
+    pub(crate) fn tend_key_maps(self: &Arc<Self>, site: &Arc<CoordinatorState>) {
+        self.spill_key_maps(site);
         let (layout, mut shares) = (site.leader.layout(), BTreeMap::<_, Vec<_>>::new());
         let (partitions, mut state) = (&layout.scheme.partitions, site.ceilings.maps.0.lock());
         state.maps.retain(|&index, map| {
@@ -242,6 +291,32 @@ impl Coordinator {
                 Some(node) => self.notify(node, &Notice::KeyPlaces(registrar, places)),
                 None => self.tell_map(registrar, MapAsk::Note(places)),
             }
+        }
+    }
+
+    /// Has key maps keep at most so many keys in memory, so that a few rows try all that billions would.
+    pub fn limit_key_maps(&self, keys_max: u64) {
+        self.key_map_memory.resident_keys_max.store(keys_max, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Begins to write out the entries that are due. A map whose entries find no room is dropped.
+    fn spill_key_maps(&self, site: &Arc<CoordinatorState>) {
+        let begin = |map: &mut KeyMap| Some((map.generation, map.entries.begin_spill()?));
+        let spills = Vec::from_iter(site.ceilings.maps.0.lock().maps.values_mut().filter_map(begin));
+        for (generation, spill) in spills {
+            let (site, store) = (site.clone(), self.cluster.store());
+            let written = self.env.offload(move || spill(&*store));
+            self.env.spawn(async move {
+                let (runs, mut state) = (written.await, site.ceilings.maps.0.lock());
+                match (state.of(generation), runs) {
+                    (Ok(map), Ok(runs)) => map.entries.end_spill(runs), // KEYS-6
+                    (Ok(_), Err(error)) => {
+                        tracing::debug!(%error, "gave up a key map");
+                        state.maps.remove(&generation.index);
+                    }
+                    (Err(_), _) => {}
+                }
+            });
         }
     }
 
@@ -288,11 +363,9 @@ impl Branches {
         let scheme = &self.layout.scheme;
         let (maps, count) = (&self.terms.site.ceilings.maps, scheme.partitions.len());
         let (registrar, key) = registrar_to_ask(scheme, index, key)?;
-        let located = match maps.locate(index, key) {
-            Some(_) if registrar != self.anchor() => {
-                self.terms.coordinator.ask_map(registrar, MapAsk::Locate(index, key)).await?
-            }
-            here => here,
+        let located = match registrar != self.anchor() && maps.is_complete(index) {
+            true => self.terms.coordinator.ask_map(registrar, MapAsk::Locate(index, key)).await?,
+            false => maps.locate(&self.terms.coordinator.env, index, key).await,
         };
         if located.is_none() {
             self.pay_rent(index, count, false);
@@ -340,7 +413,11 @@ impl Branches {
                 }
             }
         }
-        Ok(proved)
+        let (env, keys) = (&self.terms.coordinator.env, proved.iter().map(|it| Fingerprint::of(it.0)));
+        // KEYS-6.
+        let values = site.ceilings.maps.read(env, index, &Vec::from_iter(keys), |_, it| Some(it)).await;
+        let unclaimed = values.unwrap_or_default().into_iter().map(|it| it.is_none_or(|it| it == REGISTERED));
+        Ok(proved.into_iter().zip(unclaimed).filter_map(|(it, is_unclaimed)| is_unclaimed.then_some(it)).collect())
     }
 
     /// For a key that a client chose, and that had to be locked at every partition.

@@ -8,6 +8,44 @@ const BUCKET_BITS: u32 = 14;
 const REMAINDER_BITS: u32 = 24;
 pub const BYTES_PER_KEY: u64 = 5;
 pub const EMPTY_BYTES: u64 = 56 << BUCKET_BITS;
+/// In place of a slot.
+pub const REGISTERED: u8 = 254;
+pub const CLAIMED: u8 = 255;
+
+/// What holds of a key that has two values: the later slot, or else the stronger mark.
+pub fn over(newer: Option<u8>, older: Option<u8>) -> Option<u8> {
+    [newer, older].into_iter().flatten().find(|&it| it < REGISTERED).or(newer.max(older))
+}
+
+/// A fingerprint's kept bits, and then its value.
+#[derive(Clone, Copy)]
+pub struct Entry(u64);
+
+impl Entry {
+    pub fn key(self) -> u64 {
+        self.0 >> 8
+    }
+
+    pub fn value(self) -> u8 {
+        self.0 as u8
+    }
+
+    pub fn over(self, older: Entry) -> Entry {
+        let value = over(Some(self.value()), Some(older.value()));
+        value.map_or(self, |it| Entry(self.key() << 8 | u64::from(it)))
+    }
+
+    pub fn encode(self) -> [u8; 6] {
+        let [bytes @ .., _, _] = self.0.to_le_bytes();
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; 6]) -> Entry {
+        let mut all = [0; 8];
+        all[..6].copy_from_slice(bytes);
+        Entry(u64::from_le_bytes(all))
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(u64);
@@ -20,6 +58,10 @@ impl Fingerprint {
     /// Which of so many partitions keeps it. That goes by the bits that no table holds.
     pub fn registrar(self, partitions: usize) -> usize {
         (self.0 >> (BUCKET_BITS + REMAINDER_BITS)) as usize % partitions
+    }
+
+    pub fn kept_bits(self) -> u64 {
+        self.0 % (1 << (BUCKET_BITS + REMAINDER_BITS))
     }
 
     fn bucket(self) -> usize {
@@ -43,6 +85,13 @@ impl Table {
 
     pub fn keys(&self) -> u64 {
         self.keys
+    }
+
+    /// In ascending order.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        (0_u64..).zip(&self.buckets).flat_map(|(number, bucket)| {
+            bucket.iter().map(move |&it| Entry(number << (REMAINDER_BITS + 8) | u64::from(it)))
+        })
     }
 
     pub fn get(&self, key: Fingerprint) -> Option<u8> {

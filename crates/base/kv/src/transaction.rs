@@ -183,6 +183,15 @@ pub trait Transaction: Send {
         Box::pin(async move { Ok(false) })
     }
 
+    /// The same for rows that are known to be absent, as [`Transaction::insert`]'s is. They are not looked for.
+    fn insert_absent_together<'a>(
+        &'a mut self,
+        _index: IndexId,
+        _rows: &'a PackedRows,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move { Ok(false) })
+    }
+
     /// Locks and replaces the cells in `patch`, in a row that exists and was read as `old`.
     fn update<'a>(
         &'a mut self,

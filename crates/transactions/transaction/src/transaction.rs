@@ -48,7 +48,7 @@ use crate::transfer::venue::{HANDED_OVER, Venue, unless_moved};
 use crate::usage::waits::WaitKind;
 use crate::writing::buffer::{Buffer, Pending};
 use crate::writing::overflow::{INLINE_ROW_BYTES_MAX, may_overflow};
-use crate::writing::staging::Staging;
+use crate::writing::staging::{Absence, Staging};
 use crate::{AnchorGuard, CommitRecord, Leader, ReadyCommit, SoftWait, YieldRequest, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
@@ -1430,7 +1430,15 @@ impl Transaction for LocalTransaction {
         index: IndexId,
         rows: &'a PackedRows,
     ) -> BoxFuture<'a, kv::Result<bool>> {
-        Box::pin(async move { self.insert_packed(index, rows).await })
+        Box::pin(async move { self.insert_packed(index, rows, Absence::Doubted).await })
+    }
+
+    fn insert_absent_together<'a>(
+        &'a mut self,
+        index: IndexId,
+        rows: &'a PackedRows,
+    ) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move { self.insert_packed(index, rows, Absence::Known).await })
     }
 
     fn update<'a>(

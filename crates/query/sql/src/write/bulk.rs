@@ -2,14 +2,16 @@
 //!
 //! If none of their keys is taken, they are locked, looked for and written together. Otherwise they
 //! go in one by one, and so meet the same errors in the same order as if they had never waited here.
+//! The same goes for their entries in each index.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::PackedRows;
+use rookery_kv::{ColumnId, IndexId, PackedRows, cells};
 use rookery_value::{Error, Result, Value};
 
-use super::{Buffers, TableWriter, batch};
+use super::entry::{IndexWriter, Uniqueness};
+use super::{Buffers, TableWriter, WRITE_STEPS, batch};
 use crate::Context;
 use crate::catalog::{Actions, Oid, row};
 use crate::error::KvResult;
@@ -89,8 +91,13 @@ impl Bulk {
             context.state.snapshots.note_insert(table.rows, row_key);
         }
         context.spill_images().await;
+        let mut filled = Vec::new();
+        for index in writer.secondary.iter().take_while(|_| together && !writer.has_triggers()) {
+            let entered = self.enter_together(context, writer, index).await;
+            filled.extend(entered.map_err(|error| (error, first_line))?);
+        }
         if !together
-            || !writer.secondary.is_empty()
+            || filled.len() < writer.secondary.len()
             || !writer.parents.is_empty()
             || writer.is_logged()
             || writer.publishing.captures(Actions::INSERT)
@@ -107,18 +114,65 @@ impl Bulk {
                             row::decode(table, stored, inputs, &mut values)?;
                             writer.list_checks(context, &values, &mut reads);
                         }
-                        reads.retain(|it| !together || it.expects_row || it.index != table.rows);
+                        let is_written =
+                            |index| together && index == table.rows || filled.contains(&index);
+                        reads.retain(|it| it.expects_row || !is_written(it.index));
                         context.prefetch_reads(reads).await?;
                     }
                     row::decode(table, stored, inputs, &mut values)?;
                     if !together {
                         writer.insert_row(context, row_key, stored.to_vec(), &values).await?;
                     }
-                    writer.enter_row(context, row_key, &values, &mut self.buffers.key).await
+                    writer
+                        .enter_row(context, row_key, &values, &mut self.buffers.key, &filled)
+                        .await
                 };
                 insert.await.map_err(|error| (error, line))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the index if all the rows now have their entries there. Otherwise none has, and any error is left for its row to meet.
+    async fn enter_together(
+        &self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        index: &IndexWriter,
+    ) -> Result<Option<IndexId>> {
+        // A split tenant posts such entries, without waiting for an answer.
+        let is_posted = !index.index.unique && context.kv.spread().is_some();
+        if index.index.has_terms || index.is_intricate || is_posted {
+            return Ok(None);
+        }
+        let mut values = vec![Value::Null; writer.table.columns.len()];
+        let (mut entries, mut key, mut cell, mut are_free) =
+            (PackedRows::default(), Vec::new(), Vec::new(), true);
+        for (row_key, stored) in self.rows.iter() {
+            context.take_turns(WRITE_STEPS).await;
+            let entry = row::decode(&writer.table, stored, index.inputs, &mut values)
+                .and_then(|()| index.require_executable(context, &values))
+                .and_then(|()| index.entry(context, &values, row_key, &mut key));
+            match entry.map(|it| it.map(|it| it.uniqueness)) {
+                Ok(None) => continue,
+                Ok(Some(Uniqueness::Free)) => {}
+                Ok(Some(Uniqueness::ByKey)) => are_free = false,
+                Ok(Some(Uniqueness::Eventual | Uniqueness::Exclusive)) | Err(_) => return Ok(None),
+            }
+            cell.clear();
+            cells::push(&mut cell, (ColumnId(0), Some(row_key)));
+            entries.push(&key, &cell);
+        }
+        let id = index.index.entries;
+        let inserted = match are_free {
+            true => context.kv.insert_absent_together(id, &entries),
+            false => context.kv.insert_together(id, &entries),
+        };
+        if !inserted.await.sql()? {
+            return Ok(None);
+        }
+        entries.iter().for_each(|(key, _)| context.state.snapshots.note_insert(id, key));
+        context.spill_images().await;
+        Ok(Some(id))
     }
 }

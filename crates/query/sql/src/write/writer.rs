@@ -333,7 +333,7 @@ impl TableWriter {
         let Buffers { encoder, row_key, key, .. } = buffers;
         self.place(context, values, row_key)?;
         self.insert_row(context, row_key, encoder.owned_row(&self.table, values), values).await?;
-        self.enter_row(context, row_key, values, key).await
+        self.enter_row(context, row_key, values, key, &[]).await
     }
 
     pub(super) async fn insert_row(
@@ -350,13 +350,14 @@ impl TableWriter {
         context.insert(self.table.rows, row_key, row).await
     }
 
-    /// Gives a row that was just inserted its index entries, and looks for its parents.
+    /// Gives a row that was just inserted its entries, except in the indexes that are `filled`, and looks for its parents.
     pub(super) async fn enter_row(
         &self,
         context: &mut Context<'_>,
         row_key: &[u8],
         values: &[Value],
         key: &mut Vec<u8>,
+        filled: &[rookery_kv::IndexId],
     ) -> Result<()> {
         context.take_turns(WRITE_STEPS).await;
         if self.is_logged() {
@@ -365,7 +366,7 @@ impl TableWriter {
         if self.publishing.captures(Actions::INSERT) {
             Box::pin(self.capture(context, None, Some(values))).await?;
         }
-        for index in &self.secondary {
+        for index in self.secondary.iter().filter(|it| !filled.contains(&it.index.entries)) {
             index.require_executable(context, values)?;
             if index.index.has_terms {
                 Box::pin(index.change_terms(context, None, Some((row_key, values)))).await?;

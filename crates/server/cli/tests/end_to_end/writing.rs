@@ -95,6 +95,53 @@ fn a_large_copy_is_checked_read_back_and_undone_as_a_small_one_is() {
     assert_eq!(sql(&url, "SELECT count(*) FROM t"), "99002");
 }
 
+/// The entries come in no order, and take the places of committed, staged and buffered ones that were deleted.
+#[test]
+fn a_large_copy_fills_each_kind_of_index_as_single_inserts_would() {
+    const ROWS: i64 = 40_000;
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let (client, statement) = (&mut connect(&url).unwrap(), "COPY t FROM STDIN CSV");
+    sql(
+        &url,
+        "CREATE TABLE t (id bigint PRIMARY KEY, kind bigint, code bigint UNIQUE, pad char(200) DEFAULT '');
+         CREATE INDEX ON t (kind, pad); CREATE INDEX ON t (code) WHERE kind = 3; CREATE INDEX ON t ((code + 1))",
+    );
+    let code =
+        |id: i64| if id % 10 == 0 { String::new() } else { (id * 7919 % 40_009).to_string() };
+    let line = |id: i64| format!("{id},{},{},x\n", id * 31 % 100, code(id));
+    let load = |client: &mut Client, lines: String| copy_in(client, statement, lines.as_bytes());
+    let lines = || (0..ROWS).map(line).collect::<String>();
+    let counts = |client: &mut Client| {
+        ["kind = 7", "kind = 3 AND code >= 0", "code = 7919", "code + 1 = 7920", "code IS NULL"]
+            .map(|test| {
+                let query = format!("SELECT count(*) FROM t WHERE {test}");
+                client.query_one(&query, &[]).unwrap().get::<_, i64>(0)
+            })
+    };
+    let expected = [ROWS / 100, ROWS / 100, 1, 1, ROWS / 10];
+
+    let error =
+        load(client, lines() + &format!("{ROWS},0,{},x\n", code(7)) + &line(5)).unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(
+        (error.constraint(), error.where_()),
+        (Some("t_code_key"), Some("COPY t, line 40001"))
+    );
+    load(client, lines()).unwrap();
+    assert_eq!(counts(client), expected);
+    client.batch_execute("BEGIN; DELETE FROM t; SAVEPOINT emptied").unwrap();
+    load(client, lines()).unwrap();
+    assert_eq!(counts(client), expected);
+    client.batch_execute("ROLLBACK TO emptied").unwrap();
+    assert_eq!(counts(client), [0; 5]);
+    load(client, lines()).unwrap();
+    client.batch_execute("DELETE FROM t WHERE id >= 39000").unwrap();
+    load(client, (39_000..ROWS).map(line).collect()).unwrap();
+    client.batch_execute("COMMIT").unwrap();
+    assert_eq!(counts(client), expected);
+}
+
 #[test]
 fn writers_wait_only_for_the_columns_that_they_share() {
     let cluster = Cluster::start();

@@ -58,6 +58,13 @@ impl Traced {
         self.accesses().into_iter().for_each(|it| it.note_key(index, key, access, is_absent));
     }
 
+    fn note_inserts(&mut self, index: IndexId, rows: &PackedRows, were_made: bool) {
+        for (key, row) in rows.iter().take_while(|_| were_made) {
+            self.note(Act::Insert, index, key, row);
+            self.note_key_lock(index, key, Access::EXCLUSIVE, true);
+        }
+    }
+
     fn note_scan(&mut self, scan: &Scan) {
         self.note_range(scan.index, &scan.range);
         self.accesses()
@@ -375,10 +382,19 @@ impl Transaction for Traced {
     ) -> BoxFuture<'a, Result<bool>> {
         Box::pin(async move {
             let inserted = self.inner.kv().insert_together(index, rows).await?;
-            for (key, row) in rows.iter().take_while(|_| inserted) {
-                self.note(Act::Insert, index, key, row);
-                self.note_key_lock(index, key, Access::EXCLUSIVE, true);
-            }
+            self.note_inserts(index, rows, inserted);
+            Ok(inserted)
+        })
+    }
+
+    fn insert_absent_together<'a>(
+        &'a mut self,
+        index: IndexId,
+        rows: &'a PackedRows,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let inserted = self.inner.kv().insert_absent_together(index, rows).await?;
+            self.note_inserts(index, rows, inserted);
             Ok(inserted)
         })
     }

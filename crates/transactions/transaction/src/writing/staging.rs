@@ -3,8 +3,8 @@
 //! STAGE-1. Staged entries are not waited for, so a statement makes its next rows while the last are
 //!          logged and applied. Its commit or its rollback comes after them in the same log.
 //! STAGE-2. A read of an index waits until the view has all that was staged for that index.
-//! STAGE-3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
-//!          without being buffered. No layer has a write for any of their keys, so they overtake none.
+//! STAGE-3. Once a statement has begun to stage, rows that lie beyond all that it staged, or are known to be absent, go to
+//!          the log without being buffered. No layer has a write in memory for any of their keys, so they overtake none.
 //! STAGE-4. While the store is behind with its compactions, staging waits, so that commits need not.
 //! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
 //!          has overwritten since. So a partition's open transactions may stage only so much between
@@ -47,6 +47,13 @@ const STAGED_BYTES_MAX_MIN: u64 = 64 << 20;
 const STORE_PAUSE: Duration = Duration::from_millis(5);
 /// For each entry, so that a store that is always behind starves no transaction.
 const STORE_PAUSES_MAX: usize = 20;
+
+/// Whether new rows must be looked for first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    Doubted,
+    Known,
+}
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -212,6 +219,7 @@ impl LocalTransaction {
         &mut self,
         index: IndexId,
         rows: &PackedRows,
+        absence: Absence,
     ) -> kv::Result<bool> {
         let fits = |&(key, row): &(&[u8], &[u8])| {
             key.len() <= kv::KEY_BYTES_MAX && row.len() <= INLINE_ROW_BYTES_MAX
@@ -224,12 +232,15 @@ impl LocalTransaction {
         let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
         let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
         let near = runs.filter(|run| run.bounds.get(&index).is_some_and(|it| it.overlaps(&range)));
-        let near: BTreeSet<_> = near.map(|run| run.id).collect();
+        let is_doubted = absence == Absence::Doubted;
+        let near: BTreeSet<_> = near.filter(|_| is_doubted).map(|run| run.id).collect();
         if self.staging.has_company(&self.leader) {
             // STAGE-6.
             while self.staging.await_oldest().await? {}
         }
-        if !self.claim_absent(index, &keys, &range, &near).await? {
+        if !self.claim_unbuffered(index, &keys, &range).await?
+            || is_doubted && !self.are_absent(index, &keys, &range, &near).await?
+        {
             return Ok(false);
         }
         self.let_searches_end(index, (first, last)).await?;
@@ -254,14 +265,12 @@ impl LocalTransaction {
         self.keep_within_memory().await.map(|()| true)
     }
 
-    /// Whether `keys` could be locked at once, and have neither a row nor a write of this transaction.
-    /// They ascend through `range`, which no runs reach but those that are `near`.
-    async fn claim_absent(
+    /// Whether `keys`, which ascend through `range`, could be locked at once, and have no write in memory.
+    async fn claim_unbuffered(
         &mut self,
         index: IndexId,
         keys: &[&[u8]],
         range: &KeyRange,
-        near: &BTreeSet<RunId>,
     ) -> kv::Result<bool> {
         self.intend_to_write().await?;
         self.repay_before(&LockRequest::range(index, range.clone(), Access::EXCLUSIVE)).await?;
@@ -274,6 +283,17 @@ impl LocalTransaction {
             let writes = Vec::from_iter(keys.iter().map(|key| LockRequest::insert(index, key)));
             self.lists_writes = self.list_writes(writes.into_iter()).await?;
         }
+        Ok(true)
+    }
+
+    /// Whether they have neither a row nor a staged write. No runs reach their range but those that are `near`.
+    async fn are_absent(
+        &mut self,
+        index: IndexId,
+        keys: &[&[u8]],
+        range: &KeyRange,
+        near: &BTreeSet<RunId>,
+    ) -> kv::Result<bool> {
         if !near.is_empty() {
             self.staging.await_index(index).await?;
         }

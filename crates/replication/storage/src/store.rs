@@ -208,6 +208,12 @@ pub trait Snapshot: Send + Sync + 'static {
         reach: Reach,
         visit: &mut Visit<'_>,
     ) -> Result<()>;
+
+    /// A guess at the key that lies a `share` of all of one owner's `keys` beyond `start`, which is among them.
+    /// It lies between `start` and their end. There is none if less is left, or the store cannot tell. It blocks.
+    fn key_beyond(&self, _keys: Range<&[u8]>, _start: &[u8], _share: f64) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// How far a read may go. Tasks try memory first, so that a cache miss stalls no neighbour.

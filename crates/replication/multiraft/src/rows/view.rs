@@ -104,6 +104,17 @@ impl View {
         })
     }
 
+    /// The start of `range` with about so many `bytes` of an index's rows, unless it has fewer or that cannot be told. It blocks.
+    pub fn first_part(&self, index: IndexId, range: &KeyRange, bytes: usize) -> Option<KeyRange> {
+        let all_bytes = self.state.sizes.get(&index).filter(|it| it.bytes > bytes as i64)?.bytes;
+        let prefix = self.prefix(Space::Committed(index));
+        let (all, start) = (prefix.bytes()..&prefix.end()[..], prefix.clone().then(&range.start));
+        let end =
+            self.snapshot().key_beyond(all, start.bytes(), bytes as f64 / all_bytes as f64)?;
+        let end = end.strip_prefix(prefix.bytes()).filter(|it| range.contains(it))?;
+        Some(KeyRange { start: range.start.clone(), end: Some(end.to_vec()) })
+    }
+
     /// The first rows of `range`, and whether they are all of them.
     pub fn scan(
         &self,

@@ -10,6 +10,7 @@
 //! S4. A store that is known to be damaged is never compacted, in this run or a later one. RocksDB takes
 //!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
+mod bisection;
 mod bundle;
 #[cfg(test)]
 mod file_tests;

@@ -358,4 +358,10 @@ impl Snapshot for MemorySnapshot {
         };
         Ok(())
     }
+
+    fn key_beyond(&self, keys: Range<&[u8]>, start: &[u8], share: f64) -> Option<Vec<u8>> {
+        let rows = self.rows(keys.start, Reach::Disk).ok()?;
+        let count = between(rows, keys.clone()).count() as f64 * share;
+        Some(between(rows, start..keys.end).nth(1 + count as usize)?.0.to_vec())
+    }
 }

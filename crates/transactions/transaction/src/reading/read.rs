@@ -18,6 +18,8 @@ pub(crate) const BATCH_ROWS_MAX: usize = 512;
 /// What a miss brings into the cache.
 const BLOCK_BYTES: usize = 4 << 10;
 const KEYS_PER_THREAD: usize = 512;
+/// Of a scan in bulk.
+const BYTES_PER_THREAD: usize = 512 << 10;
 
 pub(crate) struct Reader<'a> {
     pub leader: &'a Leader,
@@ -277,28 +279,54 @@ impl<'a> Reader<'a> {
         .map_err(|it| self.leader.read_error(it))
     }
 
-    /// The first committed rows as they are stored, up to about so many bytes. Another thread reads them,
-    /// and leaves nothing in the cache.
+    /// Takes the first committed rows off `range`, as they are stored, up to about so many bytes. Other threads
+    /// read them, and leave nothing in the cache.
     pub async fn scan_in_bulk(
         &self,
         index: IndexId,
-        range: &KeyRange,
+        range: &mut KeyRange,
         bytes_max: usize,
-    ) -> kv::Result<Batch> {
+    ) -> kv::Result<Vec<Pair>> {
         if let Venue::StandIn(_) = self.leader.venue_of(self.view)? {
-            return self.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await;
+            let batch = self.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await?;
+            batch.take_from(range, Direction::Forward);
+            return Ok(batch.rows);
         }
-        let (view, range, space) = (self.view.clone(), range.clone(), Space::Committed(index));
-        let scan = move || {
-            let (mut rows, mut bytes) = (Vec::new(), 0);
-            view.visit(space, &range, Direction::Forward, Reach::DiskInPassing, |key, row| {
-                rows.push((key.to_vec(), row.to_vec()));
-                bytes += key.len() + row.len();
-                if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            })?;
-            Ok(Batch::new(rows, bytes < bytes_max))
-        };
-        self.leader.env.offload(scan).await.map_err(|it| self.leader.read_error(it))
+        let (env, threads) = (&self.leader.env, (bytes_max / BYTES_PER_THREAD).max(1));
+        let (mut rest, mut scans) = (range.clone(), Vec::new());
+        while scans.len() < threads && !rest.is_empty() {
+            let (view, beyond) = (self.view.clone(), rest.clone());
+            let divide = move || view.first_part(index, &beyond, BYTES_PER_THREAD);
+            let part = if threads > 1 { env.offload(divide).await } else { None };
+            // A part that has more than was guessed wastes those after it, so it has some slack.
+            let bytes_max = match part {
+                Some(_) => 2 * BYTES_PER_THREAD,
+                None => bytes_max - scans.len() * BYTES_PER_THREAD,
+            };
+            let part = part.unwrap_or(rest);
+            rest = part
+                .end
+                .clone()
+                .map_or(KeyRange::EMPTY, |start| KeyRange { start, end: range.end.clone() });
+            let view = self.view.clone();
+            scans.push((
+                rest.clone(),
+                env.offload(move || read_in_bulk(&view, index, &part, bytes_max)),
+            ));
+        }
+        let mut rows = Vec::new();
+        for (rest, scan) in scans {
+            let mut batch = scan.await.map_err(|it| self.leader.read_error(it))?;
+            rows.append(&mut batch.rows);
+            match batch.through {
+                Some(last) => {
+                    range.take_through(&last, Direction::Forward);
+                    break;
+                }
+                None => *range = rest,
+            }
+        }
+        Ok(rows)
     }
 
     /// The store has a limit of its own on what long scans leave in the cache.
@@ -340,6 +368,21 @@ impl<'a> Reader<'a> {
         }
         Ok(true)
     }
+}
+
+fn read_in_bulk(
+    view: &View,
+    index: IndexId,
+    range: &KeyRange,
+    bytes_max: usize,
+) -> storage::Result<Batch> {
+    let (mut rows, mut bytes, space) = (Vec::new(), 0, Space::Committed(index));
+    view.visit(space, range, Direction::Forward, Reach::DiskInPassing, |key, row| {
+        rows.push((key.to_vec(), row.to_vec()));
+        bytes += key.len() + row.len();
+        if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    Ok(Batch::new(rows, bytes < bytes_max))
 }
 
 fn same_cells(one: &[u8], other: &[u8], claim: &LockRequest) -> bool {

@@ -168,6 +168,14 @@ impl Snapshot for DurableSnapshot {
         }
         outcome.map(drop)
     }
+
+    fn key_beyond(&self, keys: Range<&[u8]>, start: &[u8], share: f64) -> Option<Vec<u8>> {
+        let tree = self.borrow_dependent().routes.of(Some(Owner::of_range(keys.clone())?));
+        let bytes = tree.bytes_within(keys.clone()) as f64 * share;
+        super::bisection::key_beyond(start..keys.end, bytes as u64, |it| {
+            tree.bytes_within(start..it)
+        })
+    }
 }
 
 type Key = SmallVec<[u8; 64]>;

@@ -129,7 +129,8 @@ impl BuildStep {
                 let (entries, partitions) =
                     (coordinator.allot(keys_max)?, site.leader.layout().scheme.partitions.clone());
                 let (is_complete, fresh_run) = Default::default();
-                let map = KeyMap { generation, partitions, entries, proves, is_complete, fresh_run };
+                let map =
+                    KeyMap { generation, partitions, entries, proves, is_complete, fresh_run };
                 state().maps.insert(generation.index, map);
                 // KEYS-2. In this order, a survey either loses its ceiling or ends the generation.
                 if proves {

@@ -93,7 +93,7 @@ impl Entries {
     }
 
     pub fn is_due_to_spill(&self) -> bool {
-self.may_spill() && self.latest.keys() >= self.resident_keys_max / RESIDENT_PARTS
+        self.may_spill() && self.latest.keys() >= self.resident_keys_max / RESIDENT_PARTS
     }
 
     /// The job blocks, and its outcome is for [`Entries::end_spill`].

@@ -34,8 +34,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Slot};
-use rookery_runtime::{Moment, SharedEnv};
 use rookery_runtime::panic::Mutex;
+use rookery_runtime::{Moment, SharedEnv};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -212,7 +212,8 @@ impl KeyMaps {
         let register_all = |state: &mut State, values: Vec<Option<u8>>| {
             let register = |(&key, value): (&Fingerprint, Option<u8>)| {
                 // It may be among the keys twice.
-                let is_new = value.or(state.proving(generation)?.entries.get_resident(key)).is_none();
+                let is_new =
+                    value.or(state.proving(generation)?.entries.get_resident(key)).is_none();
                 if is_new {
                     state.set(generation.index, key, REGISTERED);
                 }
@@ -223,7 +224,12 @@ impl KeyMaps {
         self.read(env, generation.index, keys, register_all).await
     }
 
-    async fn locate(&self, env: &SharedEnv, index: IndexId, key: Fingerprint) -> Option<Option<Slot>> {
+    async fn locate(
+        &self,
+        env: &SharedEnv,
+        index: IndexId,
+        key: Fingerprint,
+    ) -> Option<Option<Slot>> {
         let value = self.read(env, index, &[key], |_, values| Some(values[0])).await?;
         Some(value.filter(|&it| it < REGISTERED).map(Slot))
     }
@@ -258,12 +264,14 @@ impl MapAsk {
     ) -> bytes::Bytes {
         let maps = &site.ceilings.maps;
         match self {
-            MapAsk::Locate(index, key) => reply(Ok(maps.locate(&coordinator.env, index, key).await)),
+            MapAsk::Locate(index, key) => {
+                reply(Ok(maps.locate(&coordinator.env, index, key).await))
+            }
             MapAsk::Register(generation, keys) => {
- let are_new = maps.register(&coordinator.env, generation, &keys).await;
- coordinator.spill_key_maps(site);
- reply(Ok(are_new))
-}
+                let are_new = maps.register(&coordinator.env, generation, &keys).await;
+                coordinator.spill_key_maps(site);
+                reply(Ok(are_new))
+            }
             MapAsk::Note(places) => {
                 maps.note_places(&places);
                 reply(Ok(None::<serde_bytes::ByteBuf>))
@@ -302,7 +310,8 @@ impl Coordinator {
     /// Begins to write out the entries that are due. A map whose entries find no room is dropped.
     fn spill_key_maps(&self, site: &Arc<CoordinatorState>) {
         let begin = |map: &mut KeyMap| Some((map.generation, map.entries.begin_spill()?));
-        let spills = Vec::from_iter(site.ceilings.maps.0.lock().maps.values_mut().filter_map(begin));
+        let spills =
+            Vec::from_iter(site.ceilings.maps.0.lock().maps.values_mut().filter_map(begin));
         for (generation, spill) in spills {
             let (site, store) = (site.clone(), self.cluster.store());
             let written = self.env.offload(move || spill(&*store));
@@ -413,11 +422,18 @@ impl Branches {
                 }
             }
         }
-        let (env, keys) = (&self.terms.coordinator.env, proved.iter().map(|it| Fingerprint::of(it.0)));
+        let (env, keys) =
+            (&self.terms.coordinator.env, proved.iter().map(|it| Fingerprint::of(it.0)));
         // KEYS-6.
-        let values = site.ceilings.maps.read(env, index, &Vec::from_iter(keys), |_, it| Some(it)).await;
-        let unclaimed = values.unwrap_or_default().into_iter().map(|it| it.is_none_or(|it| it == REGISTERED));
-        Ok(proved.into_iter().zip(unclaimed).filter_map(|(it, is_unclaimed)| is_unclaimed.then_some(it)).collect())
+        let values =
+            site.ceilings.maps.read(env, index, &Vec::from_iter(keys), |_, it| Some(it)).await;
+        let unclaimed =
+            values.unwrap_or_default().into_iter().map(|it| it.is_none_or(|it| it == REGISTERED));
+        Ok(proved
+            .into_iter()
+            .zip(unclaimed)
+            .filter_map(|(it, is_unclaimed)| is_unclaimed.then_some(it))
+            .collect())
     }
 
     /// For a key that a client chose, and that had to be locked at every partition.

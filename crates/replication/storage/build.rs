@@ -6,12 +6,6 @@ fn main() {
     let bindings = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
     let headers = format!("{bindings}/rocksdb/include");
     let mut build = cc::Build::new();
-    build
-        .cpp(true)
-        .std("c++20")
-        .warnings(false)
-        .include(headers)
-        .file(SOURCE)
-        .compile("bindings");
+    build.cpp(true).std("c++20").warnings(false).include(headers).file(SOURCE).compile("bindings");
     println!("cargo::rerun-if-changed={SOURCE}");
 }

@@ -44,8 +44,7 @@ impl Reclaimer {
         let tree = owner.map_or(Some(&routes.default), |it| routes.own.get(&it)).cloned();
         drop(routes);
         if let Some(tree) = tree
-            && let Err(error) =
-                tree.compact(Some(&keys), LastLevel::Stays)
+            && let Err(error) = tree.compact(Some(&keys), LastLevel::Stays)
         {
             tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }

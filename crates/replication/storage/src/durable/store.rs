@@ -12,6 +12,7 @@
 
 mod bisection;
 mod bundle;
+mod edges;
 #[cfg(test)]
 mod file_tests;
 pub(crate) mod ingestion;
@@ -32,10 +33,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rocksdb::{
-    Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch,
-    WriteOptions,
-};
+use rocksdb::{Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch, WriteOptions};
 
 use self::separation::Separation;
 use self::snapshot::{Admission, DurableSnapshot};

@@ -1,11 +1,16 @@
-// What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), and a compaction's outcome (TREE-6).
+// What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
+// and a say in where its files end (edges.rs).
 
 #include <cstring>
 
 #include "rocksdb/db.h"
 #include "rocksdb/metadata.h"
+#include "rocksdb/sst_partitioner.h"
 
 // As in RocksDB's db/c.cc.
+struct rocksdb_options_t {
+  rocksdb::Options rep;
+};
 struct rocksdb_t {
   rocksdb::DB* rep;
 };
@@ -69,4 +74,35 @@ extern "C" void rookery_compact(rocksdb_t* db, rocksdb_column_family_handle_t* t
   if (end) last = {end->start, end->length};
   auto status = db->rep->CompactRange(options, tree->rep, start ? &first : nullptr, end ? &last : nullptr);
   if (!status.ok()) *failure = strdup(status.ToString().c_str());
+}
+
+namespace {
+
+using EndsFile = bool (*)(Text last, Text next, uint64_t file_bytes);
+
+struct Edges : rocksdb::SstPartitioner {
+  EndsFile ends_file;
+  explicit Edges(EndsFile it) : ends_file(it) {}
+  const char* Name() const override { return "edges"; }
+  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& it) override {
+    Text last{it.prev_user_key->data(), it.prev_user_key->size()};
+    Text next{it.current_user_key->data(), it.current_user_key->size()};
+    return ends_file(last, next, it.current_output_file_size) ? rocksdb::kRequired : rocksdb::kNotRequired;
+  }
+  bool CanDoTrivialMove(const rocksdb::Slice&, const rocksdb::Slice&) override { return true; }
+};
+
+struct EdgesFactory : rocksdb::SstPartitionerFactory {
+  EndsFile ends_file;
+  explicit EdgesFactory(EndsFile it) : ends_file(it) {}
+  const char* Name() const override { return "edges"; }
+  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(const Edges::Context&) const override {
+    return std::make_unique<Edges>(ends_file);
+  }
+};
+
+}  // namespace
+
+extern "C" void rookery_end_files(rocksdb_options_t* options, EndsFile ends_file) {
+  options->rep.sst_partitioner_factory = std::make_shared<EdgesFactory>(ends_file);
 }

@@ -347,31 +347,68 @@ fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
     assert_eq!(Vec::from_iter(store.shared.trees.routes().own.keys().map(|it| it.0)), [1, 3]);
 }
 
-/// TREE-6. Many trees make it likely that a flush is looking through them when one goes.
+/// TREE-6. They wait for the default tree's memtables to be written, and a later tree goes meanwhile.
 #[test]
-fn flushes_and_compactions_succeed_while_trees_are_dropped() {
+#[allow(unsafe_code)]
+fn a_flush_and_a_compaction_succeed_though_a_tree_is_dropped_as_they_begin() {
+    use librocksdb_sys::{rocksdb_continue_background_work, rocksdb_pause_background_work};
+    use rocksdb::AsRawPtr;
+
     let directory = tempfile::tempdir().unwrap();
-    let (store, has_ended) = (own_store(directory.path()), AtomicBool::new(false));
-    let trees = Vec::from_iter((0..40).map(|it| store.shared.trees.add(Owner(it), None).unwrap()));
-    let compact = || {
-        let mut batch = StoreBatch::default();
-        batch.push(StoreWrite::Put { key: &key(1, 0), value: b"row" });
-        store.write(batch).and_then(|()| store.rewrite(&(key(1, 0)..key(1, 1))))
-    };
-    let repeat = |work: &dyn Fn() -> Result<()>| {
-        while !has_ended.load(Ordering::Relaxed) {
-            assert_eq!(work(), Ok(()));
-        }
-    };
+    let (store, mut unawaited) = (own_store(directory.path()), rocksdb::FlushOptions::default());
+    let doomed = store.shared.trees.add(Owner(2), None).unwrap().into_tree();
+    let write = || store.db().put_opt(key(1, 0), b"row", &store.unlogged).unwrap();
+    // SAFETY: the database is open, and neither call fails.
+    unsafe { rocksdb_pause_background_work(store.db().as_raw_ptr(), &mut std::ptr::null_mut()) };
+    unawaited.set_wait(false);
+    for _ in 2..MEMTABLES_MAX {
+        write();
+        store.db().flush_opt(&unawaited).unwrap();
+    }
+    write();
     std::thread::scope(|threads| {
-        threads.spawn(|| repeat(&compact));
-        (0..3).for_each(|_| _ = threads.spawn(|| repeat(&|| store.flush())));
-        let outcome = trees.into_iter().try_for_each(|tree| {
-            drop(tree);
-            std::thread::sleep(Duration::from_millis(10));
-            store.flush()
-        });
-        has_ended.store(true, Ordering::Relaxed);
-        assert_eq!(outcome, Ok(()));
+        let flush = threads.spawn(|| store.flush());
+        let compaction = threads.spawn(|| store.rewrite(&(key(1, 0)..key(1, 1))));
+        std::thread::sleep(Duration::from_millis(300));
+        let dropped = doomed.drop_from_database();
+        // SAFETY: likewise.
+        unsafe {
+            rocksdb_continue_background_work(store.db().as_raw_ptr(), &mut std::ptr::null_mut())
+        };
+        assert_eq!(
+            [dropped, flush.join().unwrap(), compaction.join().unwrap()],
+            [Ok(()), Ok(()), Ok(())]
+        );
     });
+    assert_eq!(store.count(c"rocksdb.num-files-at-level0"), 0);
+}
+
+#[test]
+fn a_compacted_file_ends_with_its_index_unless_it_is_small() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(10));
+    let (store, mut value) = (own_store(directory.path()), [0; 1000]);
+    assert_eq!(store.separate(Owner(1), false), Ok(true));
+    let name = |rest: &[u8]| [&Owner(1).keys().start[..], &[0], rest].concat();
+    let staged = |index: u8| name(&[&[0xff; 4][..], &[0; 11], &[index]].concat());
+    let indexes = [
+        (name(&[0, 0, 0, 1]), 1000),
+        (name(&[0, 0, 0, 2]), 10),
+        (staged(1), 1000),
+        (staged(2), 1000),
+    ];
+    for half in 0..2 {
+        let mut batch = StoreBatch::default();
+        for (index, rows) in &indexes {
+            for row in (half..*rows).step_by(2).map(u32::to_be_bytes) {
+                random.fill(&mut value[..]);
+                batch.push_under(index, StoreWrite::Put { key: &row, value: &value });
+            }
+        }
+        store.write(batch).and_then(|()| store.flush()).unwrap();
+    }
+    store.compact();
+    let files = store.db().live_files().unwrap().into_iter().flat_map(|it| it.start_key);
+    let starts =
+        std::collections::BTreeSet::from_iter(files.filter(|it| it.starts_with(&name(&[]))));
+    assert_eq!(starts, [0, 1, 3].map(|at| [&indexes[at].0[..], &[0; 4]].concat()).into());
 }

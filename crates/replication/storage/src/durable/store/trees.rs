@@ -87,11 +87,18 @@ impl AsColumnFamilyRef for Tree {
 }
 
 #[repr(C)]
-struct Text(*const u8, usize);
+pub(super) struct Text(*const u8, usize);
 
 impl Text {
     fn of(bytes: &[u8]) -> Text {
         Text(bytes.as_ptr(), bytes.len())
+    }
+
+    /// # Safety
+    /// What it points at must still be there.
+    pub(super) unsafe fn bytes(&self) -> &[u8] {
+        // SAFETY: the caller says so.
+        unsafe { std::slice::from_raw_parts(self.0, self.1) }
     }
 }
 
@@ -130,7 +137,7 @@ unsafe extern "C" fn add_file(files: *mut c_void, place: *const FilePlace) {
     // SAFETY: `files` is the list that was passed in, and `place` and its texts last for this call.
     let (files, it) = unsafe { (&mut *files.cast::<NamedFiles>(), &*place) };
     // SAFETY: likewise.
-    let copy = |text: &Text| unsafe { std::slice::from_raw_parts(text.0, text.1).to_vec() };
+    let copy = |text: &Text| unsafe { text.bytes().to_vec() };
     let file = StoreFile {
         id: FileId(0),
         bytes: it.bytes,
@@ -265,7 +272,9 @@ impl Tree {
         let rewrites = last_level == LastLevel::IsRewritten;
         while !self.is_dropped.load(Relaxed) {
             // SAFETY: all arguments outlive the call.
-            match checked(|it| unsafe { rookery_compact(self.db.as_raw_ptr(), self.inner(), start, end, rewrites, it) }) {
+            match checked(|it| unsafe {
+                rookery_compact(self.db.as_raw_ptr(), self.inner(), start, end, rewrites, it)
+            }) {
                 Err(Error::Io(text)) if text.starts_with(DROPPED) => {} // TREE-6
                 outcome => return outcome,
             }
@@ -274,7 +283,7 @@ impl Tree {
     }
 
     /// It can still be read. Its files go with the last handle.
-    fn drop_from_database(&self) -> Result<()> {
+    pub(super) fn drop_from_database(&self) -> Result<()> {
         self.is_dropped.store(true, Relaxed);
         match self.handle {
             Handle::Opened(_) => Ok(self.db.drop_cf(&self.name)?),

@@ -5,6 +5,7 @@ use rocksdb::{
     MergeOperands, Options, WriteBufferManager,
 };
 
+use super::edges::{NAME_BYTES, end_files_with_indexes};
 use crate::durable::{StorageOptions, pacing};
 use crate::{Merge, Result};
 
@@ -31,9 +32,6 @@ const RANGE_DELETIONS_MAX: usize = 512;
 const DELETIONS_MAX: usize = 256 << 10;
 /// Deletions leave the upper levels after this long at the latest, and so do the rows that they hide.
 const UPPER_FILE_SECONDS_MAX: u64 = 30 * 24 * 3600;
-/// The memtable remembers where it put the last key that began with the same so many bytes, which name an index.
-/// A rising key then needs no search.
-const HINTED_PREFIX_BYTES: usize = 13;
 
 pub fn cache_bytes(options: &StorageOptions) -> u64 {
     let spare_bytes = options.memory_bytes.saturating_sub(UPKEEP_BYTES);
@@ -89,6 +87,7 @@ impl Tuning {
 
         let mut own = default.clone();
         compress_last_level(&mut own);
+        end_files_with_indexes(&mut own);
         // All writers wait while the files of an import are opened.
         own.set_target_file_size_base(memtable_bytes);
         // It may have a small part of each flush.
@@ -114,10 +113,11 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
 
     // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
     // The third keeps a new file from taking, unseen, all the room that it might come to need.
+    // With the fourth, the memtable remembers where it put an index's last key, so a rising key needs no search.
     let mut tuning = Options::default().get_options_from_string(format!(
         "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
          allow_fallocate=false;\
-         memtable_insert_with_hint_prefix_extractor=capped:{HINTED_PREFIX_BYTES}"
+         memtable_insert_with_hint_prefix_extractor=capped:{NAME_BYTES}"
     ))?;
     tuning.set_allow_concurrent_memtable_write(false);
     tuning.set_block_based_table_factory(&table);

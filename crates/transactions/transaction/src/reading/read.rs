@@ -279,19 +279,31 @@ impl<'a> Reader<'a> {
         .map_err(|it| self.leader.read_error(it))
     }
 
-    /// Takes the first committed rows off `range`, as they are stored, up to about so many bytes. Other threads
-    /// read them, and leave nothing in the cache.
+    /// The first committed rows as they are stored, up to about so many bytes. Other threads read them,
+    /// and leave nothing in the cache.
     pub async fn scan_in_bulk(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        bytes_max: usize,
+    ) -> kv::Result<Batch> {
+        if let Venue::StandIn(_) = self.leader.venue_of(self.view)? {
+            return self.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await;
+        }
+        let (mut rest, mut rows) = (range.clone(), Vec::new());
+        while rows.is_empty() && !rest.is_empty() {
+            rows = self.take_parts(index, &mut rest, bytes_max).await?;
+        }
+        Ok(Batch::new(rows, rest.is_empty()))
+    }
+
+    /// Reads the first parts of `range` side by side, and takes them off it. They may have no rows.
+    async fn take_parts(
         &self,
         index: IndexId,
         range: &mut KeyRange,
         bytes_max: usize,
     ) -> kv::Result<Vec<Pair>> {
-        if let Venue::StandIn(_) = self.leader.venue_of(self.view)? {
-            let batch = self.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await?;
-            batch.take_from(range, Direction::Forward);
-            return Ok(batch.rows);
-        }
         let (env, threads) = (&self.leader.env, (bytes_max / BYTES_PER_THREAD).max(1));
         let (mut rest, mut scans) = (range.clone(), Vec::new());
         while scans.len() < threads && !rest.is_empty() {

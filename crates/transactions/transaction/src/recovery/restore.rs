@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rookery_kv::{self as kv, IndexId, IndexSize, KeyRange, Pair, cells};
+use rookery_kv::{self as kv, Direction, IndexId, IndexSize, KeyRange, Pair, cells};
 use rookery_multiraft::{Change, Command, Commit, State, Write, load_tag};
 use rookery_runtime::format;
 
@@ -59,7 +59,10 @@ impl LocalTransaction {
         bytes_max: usize,
     ) -> kv::Result<Vec<Pair>> {
         let view = self.peek()?;
-        Reader::committed(&self.leader, &view).scan_in_bulk(index, range, bytes_max).await
+        let batch =
+            Reader::committed(&self.leader, &view).scan_in_bulk(index, range, bytes_max).await?;
+        batch.take_from(range, Direction::Forward);
+        Ok(batch.rows)
     }
 
     /// Takes what [`LocalTransaction::export`] gave, or the whole rows that earlier builds did.

@@ -55,3 +55,29 @@ standbys only copy pages. A load takes 1.4 to 4.6 times its processor time.
 
 **`pgbench -i` is still slower,** by half. It adds the primary key after the COPY, and that rewrites every row here, where PostgreSQL sorts
 the keys alone. Batches, less compaction and reading the scan ahead (`transaction/src/reading/ahead.rs`, not measured apart) took it from 22.9 s to 10.3, against 6.9.
+
+## Loads with indexes
+**Problem.** With a second index, a load of narrow rows made 10 MB/s. Two things each filled a core. The leader's task gave every entry its own lock, place in a tree and allocations. And each node's one compaction thread wrote
+900 MB to store 356, since a file with the end of one index and the start of the next overlaps all that the later one has at the levels beneath.
+
+- **Entries go in batches too** (`sql/src/write/bulk.rs`). One that ends with a new row's key is known to be absent, so it is not looked for, and goes to the log unbuffered in any order (STAGE-3).
+- **A large partition's files end with their indexes** (`storage/src/durable/store/edges.rs`).
+
+Quick builds on 8 quiet cores, with the data on tmpfs, three runs of each in turn. We did not time the two changes apart, but for one run on a noisy machine in which the batches alone showed no gain.
+
+| | before | after | PostgreSQL |
+| --- | --- | --- | --- |
+| `copies`, 495 MB narrow: MB/s; CPU s a GB | 10 to 11; 457 to 505 | 20; 361 to 376 | |
+| `copies`, 1,500 MB wide | 40 to 41; 153 to 157 | 53 to 56; 115 to 125 | |
+| `load`, 4 million rows, `indexed`: s; CPU s | 26.0 to 26.8; 137 to 144 | 13.9 to 14.7; 107 to 113 | 19.1 to 22.3; 36 to 43 |
+| `keyed` | 12.5 to 12.6; 73 to 79 | 10.7 to 13.1; 67 to 74 | 8.5 to 10.4; 17 to 20 |
+
+So with an index it is 1.3 to 1.5 times PostgreSQL's rate, and without one still below it. We had expected the files' edges to halve what compactions write. All that the nodes wrote fell by only 7 to 9%.
+
+| not taken | |
+| --- | --- |
+| zstd at every level but the first, so that files move down as they are | One noisy run, before files had edges: 730 MB compacted in place of 900. Every later update would pay for it |
+| staged entries straight into sorted files | It would spare the memtable, the flush and the compactions, over half of the profile. But a flush may then keep a state whose rows are in an unfinished file, and views would lack them |
+| the leader's files, sent as a restore's are | One node's work in place of three. Files cannot yet be laid over a partition that is in use |
+
+Indexes on expressions, GIN, exclusion and deferrable ones, foreign keys, and a split tenant's indexes that are not unique still go row by row.

@@ -6,7 +6,10 @@ and with the kernel's cache emptied its p99 was 1,224 ms. In RocksDB alone a rea
 
 They are partitioned now, in blocks of 4 KiB, with the top level pinned. We kept the last level's filters. Dropping them saves nine tenths of that memory, but every insert proves its key absent.
 
-A unit test shows that a cold lookup among 200,000 rows leaves under 64 KiB in the cache. **The p99 of whole nodes was not measured again.** `MEMORY=256MiB make bench-copies BENCH="--steps serve --megabytes 5400"` would do it.
+A unit test shows that a cold lookup among 200,000 rows leaves under 64 KiB in the cache.
+
+`MEMORY=224MiB make bench-copies BENCH="--steps serve,serve --megabytes 4700"` has wide rows of 20 times the memory, and keeps emptying the kernel's cache. At 1,500 tps the medians were 17 and 16 ms, and the p99s 61 and 120,
+with no pause over 151 ms. That was a quick build on six cores, of which the host stole 7%. So the cliff is gone, but **50 ms is not shown.** The load alone took 262 s, and a second try on a quiet machine was cut off after 280.
 
 ## Periodic compaction
 The pacer is a compaction filter, and RocksDB gives any store with a filter a rewrite of every file each 30 days. It is off: the scrubber reads all files daily, and the filter drops nothing.

@@ -22,7 +22,8 @@ Chunks that hold anything but tables' and indexes' rows go as commits afterwards
 
 ## Backups
 They read 512 rows at a time, first in vain from memory and then on another thread, and packed one chunk at a time. A read now takes what the copy throttle allows, up to 2 MiB, and three chunks are packed at once. They are still written in turn.
-One thread still reads. Several would need keys to split at, and a bookmark for each.
+We thought that several readers would need a bookmark each. They do not, if each takes the next 512 KiB and the parts are joined in order. The keys to divide at are found by bisecting RocksDB's estimates of sizes
+(`storage/src/durable/store/bisection.rs`), and a wrong guess only wastes the later parts. There are as many readers as the throttle's burst has such parts, so a busy node still has one.
 
 An upload was cut off after 30 s however well it went. `object_store` gives no sign of an upload's progress, and its timeout for reads also runs during one. So large uploads have a client without timeouts, the kernel's limit of 30 s
 on bytes that are not acknowledged, and a deadline by their size.
@@ -42,7 +43,15 @@ That backup also wrote four chunks at once, which we gave up: two stories of fai
 | restore | 61; 32 | 92; 45 |
 | backup | 71; 23 | 40; 47 |
 
-**So 200 MB/s is not shown, and nor is any gain for backups.** We do not know how much of the fall was the machine. The new limits on uploads were not tried against a slow bucket.
+That fall was the machine. On 8 quiet cores, with quick builds and the data on tmpfs, three runs of each in turn gave:
+
+| MB/s | 1,500 MB, wide | 495 MB, narrow |
+| --- | --- | --- |
+| backup, one reader | 144 to 151 | 48 to 53 |
+| backup, four | 183 to 208 | 103 to 110 |
+| restore, beside the first; beside the second | 211 to 230; 208 to 220 | 112 to 118; 103 to 106 |
+
+**So narrow rows are at half of 200 MB/s.** Their restore keeps its four writers busy, and is a tenth slower from the new backups. We do not know why. The new limits on uploads were not tried against a slow bucket.
 
 ## What stands in the way
 - The files are lost with their leader, and the restore of that partition begins again.

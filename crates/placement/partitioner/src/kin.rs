@@ -10,8 +10,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::RowKey;
 use crate::columns::ColumnProfiles;
 use crate::domains::Domains;
-use crate::evidence::{Evidence, RowId, Transaction};
+use crate::evidence::{Evidence, RowId, Touch, Transaction};
 use crate::schema::{Link, Site};
+use crate::trace::Act;
 
 const TOUCHES_STUDIED: usize = 150_000;
 /// Fewer rows than this can agree by chance.
@@ -103,7 +104,38 @@ impl ColumnClasses {
                 kin.children[link.parent].push((child, link.clone(), bond));
             }
         }
+        kin.disown_latecomers(evidence, transactions);
         kin
+    }
+
+    /// A row cannot be put beside one that its transaction has yet to insert, whatever their keys say.
+    fn disown_latecomers(&mut self, evidence: &Evidence<'_>, transactions: &[Transaction<'_>]) {
+        let tables = &evidence.schema.tables;
+        let links = |table| Vec::from_iter(self.parents(table).map(|it| it.0.clone()));
+        let links = Vec::from_iter((0..tables.len()).map(links));
+        // How many more children came before their parent than did not.
+        let mut leads = BTreeMap::<(usize, &Link), isize>::new();
+        for transaction in Evidence::thinned(transactions, TOUCHES_STUDIED) {
+            let mut later = FxHashSet::default();
+            let inserts =
+                evidence.touches(transaction).iter().filter(|it| it.traced.act == Act::Insert);
+            for Touch { traced, row, .. } in inserts.rev() {
+                let table = evidence.row(*row).table;
+                if traced.index != tables[table].rows().id {
+                    continue;
+                }
+                for link in &links[table] {
+                    let key = evidence.key(*row, link.columns.iter().copied());
+                    let parent = key.and_then(|it| evidence.find(link.parent, &it));
+                    let is_late = parent.is_some_and(|it| later.contains(&it));
+                    *leads.entry((table, link)).or_default() += if is_late { 1 } else { -1 };
+                }
+                later.insert(*row);
+            }
+        }
+        for children in &mut self.children {
+            children.retain(|it| leads.get(&(it.0, &it.1)).is_none_or(|&lead| lead <= 0));
+        }
     }
 
     /// Whether families by this column could differ from those by its table's key, and be of use.

@@ -40,7 +40,8 @@ const SPEEDUP_MIN: f64 = 1.3;
 const COST_MAX: f64 = 2.5;
 /// In transactions within one partition: what one costs more if its gateway forwards it, and what it costs its
 /// two followers, whose nodes lead parts too once a tenant is split. Both are fitted to short transactions
-/// (`journal/what-binds-a-split.md`). A tenant of long ones loses less, so they decide nothing.
+/// (`journal/what-binds-a-split.md`). A tenant of long ones loses less, so they need only leave a small gain.
+const SHORT_SPEEDUP_MIN: f64 = 1.1;
 const FORWARDING_COST: f64 = 0.9;
 const FOLLOWING_COST: f64 = 0.4;
 /// A drift changes the share that crosses by this much, and by this many times what chance would.
@@ -484,10 +485,11 @@ impl<'a> Search<'a> {
         let fewer = self.present.scheme().partitions.len();
         let to_beat =
             if fewer < partitions { (staying.cost() / fewer as f64).min(1.0) } else { 1.0 };
-        let pays = figures.cost() < COST_MAX.min(to_beat * partitions as f64 / SPEEDUP_MIN);
         let speedup = to_beat * partitions as f64 / figures.cost();
         let former_work = if to_beat < 1.0 { work_of_a_node(staying.cost(), fewer) } else { 1.0 };
         let short_speedup = former_work / work_of_a_node(figures.cost(), partitions);
+        let pays =
+            figures.cost() < COST_MAX && speedup > SPEEDUP_MIN && short_speedup > SHORT_SPEEDUP_MIN;
         let former = if to_beat < 1.0 { "the former layout" } else { "one partition" };
         let (all, later) = (
             self.evidence.transactions.len() - best.since,

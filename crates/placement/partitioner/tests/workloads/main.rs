@@ -439,3 +439,32 @@ fn a_header_that_names_no_owner_goes_where_it_is_made() {
     assert_placed(&cut, &[("postings", "where it is made"), ("entries", "by account")]);
     assert!(predicted(&cut).cross_partition_share < 0.02 && cut.explanation.pays);
 }
+
+#[test]
+fn a_header_is_not_put_beside_a_row_that_is_inserted_after_it() {
+    let mut it = Stage::new();
+    let tills = it.table("tills", "id", 1, 1000);
+    let receipts = it.table("receipts", "id", 1, 10_000_000);
+    let payments = it.table("payments", "receipt till", 1, 10_000_000);
+    for receipt in 10_000..20_000 {
+        let till = it.dice.random_range(0..1000);
+        it.insert(receipts, &[receipt]);
+        it.update(tills, &[till]);
+        it.insert(payments, &[receipt, till]);
+        it.commit();
+    }
+    let cut = it.cut(4);
+    assert_placed(&cut, &[("receipts", "where it is made")]);
+    assert!(predicted(&cut).cross_partition_share < 0.02 && cut.explanation.pays);
+}
+
+#[test]
+fn a_cut_does_not_pay_if_forwarding_and_followers_would_take_all_that_it_gains() {
+    let mut it = bank();
+    for _ in 0..5000 {
+        let id = it.dice.random_range(0..1000);
+        it.update(0, &[id, id % 5]);
+        it.commit();
+    }
+    assert_eq!([2, 3].map(|partitions| it.cut(partitions).explanation.pays), [false, true]);
+}

@@ -39,7 +39,7 @@ pub trait App: Send + Sync + 'static {
     fn adds_row(request: &Self::Request) -> bool;
 
     /// It needs no BEGIN.
-    fn is_lone_query(_request: &Self::Request) -> bool {
+    fn is_one_statement(_request: &Self::Request) -> bool {
         false
     }
 
@@ -171,7 +171,8 @@ impl<A: App> driver::Client for User<A> {
         };
         let (rows, mut commit_sent) = (A::adds_row(request).into(), false);
         let transaction = async {
-            if A::is_lone_query(request) {
+            if A::is_one_statement(request) {
+                commit_sent = A::adds_row(request);
                 return app.transact(&mut sql, request).await;
             }
             sql.client.batch_execute("BEGIN").await?;

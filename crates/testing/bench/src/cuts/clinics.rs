@@ -72,7 +72,7 @@ impl App for Clinics {
         request.act == Act::Book
     }
 
-    fn is_lone_query(request: &Request) -> bool {
+    fn is_one_statement(request: &Request) -> bool {
         request.act != Act::Book
     }
 

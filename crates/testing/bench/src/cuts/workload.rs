@@ -10,8 +10,11 @@ use super::bank::Bank;
 use super::clinics::Clinics;
 use super::documents::Documents;
 use super::market::Market;
+use super::meters::Meters;
 use super::outbox::Outbox;
+use super::parcels::Parcels;
 use super::postings::Postings;
+use super::rooms::Rooms;
 use super::stretch::{Gauge, Stretch};
 use super::tills::Tills;
 use super::tracker::Tracker;
@@ -49,6 +52,12 @@ pub enum Kind {
     Tills,
     /// Every change leaves a message, and senders take those in batches
     Outbox,
+    /// Chat, in which most transactions read the rooms that others are writing
+    Rooms,
+    /// Batches of readings, each one statement
+    Meters,
+    /// Parcels that are found by a unique code, of which a few change depots
+    Parcels,
 }
 
 impl Kind {
@@ -73,6 +82,9 @@ pub enum Workload {
     Clinics(Arc<Running<Clinics>>),
     Tills(Arc<Running<Tills>>),
     Outbox(Arc<Running<Outbox>>),
+    Rooms(Arc<Running<Rooms>>),
+    Meters(Arc<Running<Meters>>),
+    Parcels(Arc<Running<Parcels>>),
 }
 
 impl Workload {
@@ -103,6 +115,9 @@ impl Workload {
             Kind::Clinics => Workload::Clinics(Running::load(at, Clinics(groups)).await?),
             Kind::Tills => Workload::Tills(Running::load(at, Tills(groups)).await?),
             Kind::Outbox => Workload::Outbox(Running::load(at, Outbox(groups)).await?),
+            Kind::Rooms => Workload::Rooms(Running::load(at, Rooms(groups)).await?),
+            Kind::Meters => Workload::Meters(Running::load(at, Meters(groups)).await?),
+            Kind::Parcels => Workload::Parcels(Running::load(at, Parcels::new(groups)).await?),
             Kind::Circles | Kind::Strangers => {
                 let bank = Bank::new(groups, kind == Kind::Circles, seed);
                 Workload::Bank(Running::load(at, bank).await?)
@@ -121,6 +136,9 @@ impl Workload {
             Workload::Documents(_) => Documents::SHARE_BETWEEN_GROUPS,
             Workload::Clinics(_) | Workload::Tills(_) => 0.0,
             Workload::Outbox(_) => Outbox::SHARE_BETWEEN_GROUPS,
+            Workload::Rooms(_) => Rooms::SHARE_BETWEEN_GROUPS,
+            Workload::Meters(_) => Meters::SHARE_BETWEEN_GROUPS,
+            Workload::Parcels(_) => Parcels::SHARE_BETWEEN_GROUPS,
             Workload::Bank(bank) => bank.app.share_between_groups,
         }
     }
@@ -150,6 +168,9 @@ impl Workload {
             Workload::Clinics(clinics) => clinics.drive(load, gauge).await,
             Workload::Tills(tills) => tills.drive(load, gauge).await,
             Workload::Outbox(outbox) => outbox.drive(load, gauge).await,
+            Workload::Rooms(rooms) => rooms.drive(load, gauge).await,
+            Workload::Meters(meters) => meters.drive(load, gauge).await,
+            Workload::Parcels(parcels) => parcels.drive(load, gauge).await,
         }
     }
 
@@ -169,6 +190,9 @@ impl Workload {
             Workload::Clinics(clinics) => clinics.audit().await,
             Workload::Tills(tills) => tills.audit().await,
             Workload::Outbox(outbox) => outbox.audit().await,
+            Workload::Rooms(rooms) => rooms.audit().await,
+            Workload::Meters(meters) => meters.audit().await,
+            Workload::Parcels(parcels) => parcels.audit().await,
         }
     }
 }

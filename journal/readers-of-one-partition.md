@@ -24,4 +24,14 @@ A crossing commit need not announce itself, which would have cost each a round: 
 
 **What failed.** At first such a query was sent back to its gateway and run again. That cost a round trip, which a test of trips caught. The model's first run failed through a fault of its own: a prepare did not move its partition's clock.
 
+**A storm of snapshots.** With 384 clients on eight nodes, `clinics` made 1.7 requests between partitions for each commit, and with 128 only 0.02. Nothing in it crosses. Three things fed each other:
+
+| cause | now |
+| --- | --- |
+| No lone query could use its view while any snapshot was being captured. So they locked, waited, and took snapshots themselves | only the commits that were in flight when the capture began count as crossing. The model holds with that rule too |
+| A waiting reader came up every 5 ms to see whether it was in somebody's way, and went back to the end of the queue. Behind a busy row it never had its turn | it keeps its place |
+| A reader's patience and grace were fixed, so under load all were late | both grow with the snapshots that are under way, up to ten times |
+
+Together they take it to 0.01 requests. The first two each have a story that fails without them. The third was not measured by itself.
+
 **Left.** A transaction of several statements still locks, also if it is `READ ONLY`, and still gives way in five rounds.

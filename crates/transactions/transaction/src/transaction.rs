@@ -39,7 +39,7 @@ use crate::contention::conditional::Conditional;
 use crate::contention::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::contention::soft_locks::{self, SoftLockRequest};
 use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
-use crate::locks::{GlobalTxnId, LockRequest, Role, Standing};
+use crate::locks::{GlobalTxnId, LockRequest, Position, Role, Standing};
 use crate::reading::ahead::ReadAhead;
 use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
 use crate::transfer::forwarded::{ForwardedCall, LockManner};
@@ -119,6 +119,8 @@ pub struct LocalTransaction {
     pub(crate) claimed_at_watch: Vec<(KeyRange, Access)>,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
+    /// Where it stood in the queue then. A reader across partitions comes straight back, unless it must give way.
+    place_in_queue: Option<Position>,
     /// A search of this statement has waited for an idle writer for as long as any query does.
     was_held_up: bool,
     confirmed: bool,
@@ -209,6 +211,7 @@ impl LocalTransaction {
             waited_for_searches: Duration::ZERO,
             claimed_at_watch: Vec::new(),
             held_up_by: None,
+            place_in_queue: None,
             was_held_up: false,
             confirmed: false,
             sequence_round: None,
@@ -279,8 +282,7 @@ impl LocalTransaction {
         let is_fresh = matches!(self.mode, Mode::Reading)
             && shared.locks.held_by(self.owner).is_empty()
             && shared.barriers.place_of(self.owner) == Some(false);
-        // LOCAL-3.
-        if !is_fresh || !shared.captures.is_empty() {
+        if !is_fresh {
             return None;
         }
         let view = self.current_view(&mut shared);
@@ -739,7 +741,10 @@ impl LocalTransaction {
                 };
                 (sender, verdict) = oneshot::channel();
                 shared.waiting.insert(self.owner, (leader.env.now(), sender));
-                shared.locks.wait(self.owner, claim.clone());
+                match self.place_in_queue.take() {
+                    Some(place) => shared.locks.wait_again(place, self.owner, claim.clone()),
+                    None => shared.locks.wait(self.owner, claim.clone()),
+                }
                 leader.announce(&mut shared);
             }
             self.has_waited = true;
@@ -924,6 +929,7 @@ impl LocalTransaction {
                 let mut shared = leader.lock()?;
                 if if writing { overdue } else { self.enlisted } {
                     self.held_up_by = shared.locks.opposing_statement(self.owner);
+                    self.place_in_queue = shared.locks.position(self.owner).filter(|_| !writing);
                     return Err(kv::Error::LockTimeout);
                 }
                 if env.now() - began >= STUCK_AFTER && shared.waits_for_stuck(self.owner, env.now())
@@ -1184,7 +1190,7 @@ impl Transaction for LocalTransaction {
     fn begin_statement(&mut self) {
         self.conditional.keep();
         self.buffer.begin_statement();
-        (self.forwarded_ids, self.was_held_up) = (0..0, false);
+        (self.forwarded_ids, self.was_held_up, self.place_in_queue) = (0..0, false, None);
     }
 
     fn intend_to_write(&mut self) -> BoxFuture<'_, kv::Result<()>> {

@@ -509,8 +509,8 @@ impl Branches {
         let (coordinator, owner, signals) =
             (self.terms.coordinator.clone(), self.terms.owner, self.signals.clone());
         let (began, snapshot_time) = (self.terms.began, *self.terms.site.snapshot_time.lock());
-        let cell =
-            Arc::new(SharedBranches { branches: self.into(), signals, began, snapshot_time });
+        let anchor = self.terms.site.leader.clone();
+        let cell = Arc::new(SharedBranches { branches: self.into(), signals, began, snapshot_time, anchor });
         coordinator.anchored.lock().insert(owner, Arc::downgrade(&cell));
         cell
     }

@@ -22,7 +22,7 @@ use crate::two_phase::member::{Branch, Called, Place, TermAttestation, Terms};
 use crate::two_phase::op::{Answer, Mark, Op};
 use crate::two_phase::participant::Notice;
 use crate::two_phase::site::CoordinatorState;
-use crate::two_phase::snapshot::Signals;
+use crate::two_phase::snapshot::{Signals, reluctance};
 
 const QUEUE_BYTES_MAX: usize = 256 << 10;
 /// A member that is asked nothing is still sent its savepoints, once it has missed this many.
@@ -337,7 +337,9 @@ impl Branches {
         let began = self.terms.coordinator.env.now();
         loop {
             let waited = self.terms.coordinator.env.now() - began;
-            if self.signals.is_nudged() || waited >= READER_PATIENCE {
+            let is_out_of_patience = waited >= READER_PATIENCE
+                && waited >= READER_PATIENCE * reluctance(&self.terms.site.leader);
+            if self.signals.is_nudged() || is_out_of_patience {
                 Box::pin(self.give_way()).await?;
             }
             match self.attempt_in_order(ops.clone()).await {

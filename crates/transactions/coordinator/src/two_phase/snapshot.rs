@@ -14,6 +14,9 @@
 //! Most readers end sooner than those rounds would. So a young one first gets a *grace*, as long as the last
 //! snapshot took. As in the ski rental problem, the writer then waits at most twice as long as it had to.
 //!
+//! Snapshots slow a busy tenant down, so that more of its readers are late and take one. To break that circle, a grace
+//! and a reader's patience both grow with the number of snapshots that are under way.
+//!
 //! A bulk load is too large to lay over a view. If no attempt
 //! succeeds, it closes every gate, waits until they are empty, notes each view, and reopens them. Writers then
 //! pause for about one commit. If the gates were slow to empty, the next attempt may keep them closed
@@ -28,7 +31,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
-use rookery_transaction::{GlobalTxnId, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
+use rookery_transaction::{GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -42,6 +45,7 @@ const ROUNDS: u32 = 5;
 const GRACE_MAX: Duration = Duration::from_millis(50);
 /// A reader that is older than so many snapshots take gets no grace.
 const SNAPSHOTS_PER_YOUTH: u32 = 3;
+const RELUCTANCE_MAX: u32 = 10;
 const CAPTURE_ATTEMPTS: u32 = 4;
 /// How far ahead the first attempt's timestamp lies. Each later one's lies twice as far.
 const LEAD_MIN: Duration = Duration::from_millis(10);
@@ -93,13 +97,18 @@ pub(crate) struct SharedBranches {
     pub began: Moment,
     /// What a snapshot was expected to take then.
     pub snapshot_time: Duration,
+    pub anchor: Arc<Leader>,
+}
+
+/// How many times as long as usual it is worth waiting, before another snapshot is begun.
+pub(crate) fn reluctance(anchor: &Leader) -> u32 {
+    RELUCTANCE_MAX.min(1 + anchor.snapshots_under_way() as u32)
 }
 
 impl SharedBranches {
     fn grace(&self, now: Moment) -> Duration {
-        (self.snapshot_time * SNAPSHOTS_PER_YOUTH)
-            .saturating_sub(now - self.began)
-            .min(self.snapshot_time)
+        let cost = self.snapshot_time * reluctance(&self.anchor);
+        (cost * SNAPSHOTS_PER_YOUTH).saturating_sub(now - self.began).min(cost)
     }
 
     /// It will not be nudged again, so if it cannot give way it must go.

@@ -107,6 +107,11 @@ impl Captures {
 }
 
 impl Leader {
+    /// Every snapshot of its tenant is captured here too.
+    pub fn snapshots_under_way(&self) -> usize {
+        self.shared().captures.by_owner.len()
+    }
+
     /// SNAPSHOT-2. Gives back a view that may take effect now.
     pub(crate) fn unless_held(
         &self,
@@ -190,6 +195,9 @@ impl LocalTransaction {
             return Ok(false);
         }
         leader.clock.advance(at);
+        for owner in shared.barriers.committing() {
+            shared.transactions.open.entry(owner).and_modify(|it| it.may_be_captured = true);
+        }
         let (base, void_at) = (leader.view(&mut shared), Some(leader.env.now() + limit));
         let capture = Capture { at, base, entries: Vec::new(), bytes: 0, void_at };
         shared.captures.by_owner.insert(self.owner(), capture);

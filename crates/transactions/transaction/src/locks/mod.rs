@@ -36,8 +36,8 @@ use freed::Freed;
 use holders::Holders;
 pub use listing::ListedLock;
 use overtaking::Overtaking;
-pub(crate) use queue::Rank;
-use queue::{Position, Queue, Waiter};
+pub(crate) use queue::{Position, Rank};
+use queue::{Queue, Waiter};
 use ranges::Ranges;
 use savepoints::{Replaced, Serial};
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
@@ -501,6 +501,13 @@ impl LockTable {
         self.reconsider(vec![owner]);
     }
 
+    /// Like [`LockTable::wait`], at the [`LockTable::position`] of a wait that `owner` has just broken off.
+    pub fn wait_again(&mut self, position: Position, owner: GlobalTxnId, claim: LockRequest) {
+        let blocker = Blocker { owner, reason: Reason::QueuedEarlier };
+        self.waiters.insert_again(position, Waiter { owner, claim, blocker, jumps_queue: false });
+        self.reconsider(vec![owner]);
+    }
+
     /// No key of `range` beyond this is locked against its coming or going.
     pub fn last_claimed(&self, index: IndexId, range: &KeyRange) -> Option<Vec<u8>> {
         let locks = self.indexes.get(&index)?;
@@ -694,7 +701,7 @@ impl LockTable {
         self.is_writer(owner) || !self.patience(owner).is_zero()
     }
 
-    fn position(&self, owner: GlobalTxnId) -> Option<Position> {
+    pub fn position(&self, owner: GlobalTxnId) -> Option<Position> {
         self.waiters.position(owner)
     }
 

@@ -14,7 +14,7 @@ use super::{Blocker, GlobalTxnId, Key, LockRequest, Span};
 pub(crate) type Rank = (u8, i64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Position(Rank, u64);
+pub(crate) struct Position(Rank, u64);
 
 pub(super) struct Waiter {
     pub owner: GlobalTxnId,
@@ -71,9 +71,21 @@ impl Queue {
 
     /// It replaces any other wait of the same owner.
     pub fn insert(&mut self, rank: Rank, waiter: Waiter) {
-        self.remove(waiter.owner);
         self.arrivals += 1;
-        let position = Position(rank, self.arrivals);
+        self.insert_at(Position(rank, self.arrivals), waiter);
+    }
+
+    /// For one that had this position, and left it for a moment.
+    pub fn insert_again(&mut self, position: Position, waiter: Waiter) {
+        // The numbers begin again once the queue has been empty.
+        match position.1 > self.arrivals || self.waiters.contains_key(&position) {
+            true => self.insert(position.0, waiter),
+            false => self.insert_at(position, waiter),
+        }
+    }
+
+    fn insert_at(&mut self, position: Position, waiter: Waiter) {
+        self.remove(waiter.owner);
         self.by_owner.insert(waiter.owner, position);
         self.by_blocker.insert((waiter.blocker.owner, position));
         self.by_claim.extend(lists_of(&waiter.claim).map(|list| (list, position)));

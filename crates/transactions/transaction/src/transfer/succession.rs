@@ -61,6 +61,8 @@ pub(crate) struct OpenPart {
     pub is_logged: bool,
     /// LOCAL-2. Its commit involves no other partition.
     pub commits_alone: bool,
+    /// LOCAL-3. It was inside the gate when a capture began.
+    pub may_be_captured: bool,
     /// It has drawn its id at another partition, and will log its commit here even if it writes nothing.
     pub has_id_elsewhere: bool,
     /// STAND-IN-1, if it is a stand-in.

@@ -7,7 +7,7 @@
 //!          To go on, it locks what it has read, which must be unchanged.
 //! LOCAL-2. Its answer *stands* only if nothing that it has read was locked for writing, when it began, by one who
 //!          may be committing across partitions. Any other writer comes after it, and neither waits for the other.
-//! LOCAL-3. It does not begin while a snapshot is being captured, which may hold a commit that is in flight here.
+//! LOCAL-3. A commit that was in flight here when a snapshot's capture began counts as such a one, since the snapshot may hold it.
 //!
 //! One whose view is of no use begins again, with locks. `model` checks these rules.
 
@@ -21,13 +21,13 @@ use crate::transaction::UNLOCKED_READS_MAX;
 use rookery_layout::PartitionId;
 
 impl Shared {
-    /// LOCAL-2, at the leader of `partition`.
+    /// LOCAL-2 and LOCAL-3, at the leader of `partition`.
     pub fn may_commit_across(&self, partition: PartitionId, owner: GlobalTxnId) -> bool {
         let Some(part) = self.transactions.open.get(&owner) else { return true };
         let is_running = owner.anchor == partition
             && self.barriers.place_of(owner) == Some(false)
             && part.authority.is_none();
-        !(part.commits_alone || is_running)
+        part.may_be_captured || !(part.commits_alone || is_running)
     }
 
     /// LOCAL-2.

@@ -27,7 +27,7 @@ enum Rule {
     MindsPrepared,
     /// The same for any who crosses partitions, and has a lock for writing there.
     MindsCrossing,
-    /// And unless a snapshot is being captured there. These are LOCAL-2 and LOCAL-3.
+    /// And for any whose commit was in flight there when a capture began. These are LOCAL-2 and LOCAL-3.
     MindsCrossingAndCaptures,
     /// It reads partition 0 like that, and later partition 1 as of the first one's clock.
     GoesOnByTimestamp,
@@ -49,6 +49,8 @@ struct State {
     capture: [Set; 3],
     /// The writers that it waits for.
     awaited: Set,
+    /// Those that were committing at a partition when its capture began.
+    in_flight: [Set; 2],
     begun: Set,
     ended: Set,
     /// For each actor, those that must come before it.
@@ -139,12 +141,11 @@ impl History {
     }
 
     fn may_read_view(&self, state: &State, partition: usize) -> bool {
-        let is_capturing = has(state.capture[0] & !state.capture[2], partition);
         (0..2).filter(|&it| self.held(state, it) & KEYS_AT[partition] != 0).all(|it| {
             match self.rule {
                 Rule::MindsPrepared => !has(state.commits[it].prepared, partition),
                 Rule::MindsCrossing => !self.writers[it].crosses(),
-                _ => !self.writers[it].crosses() && !is_capturing,
+                _ => !self.writers[it].crosses() && !has(state.in_flight[partition], it),
             }
         })
     }
@@ -210,6 +211,7 @@ impl History {
                     .then_some(())?;
                 state.begin(SNAPSHOT);
                 state.advance(1 << partition, at);
+                state.in_flight[partition] = committing;
                 (state.at[0], state.capture[0]) = (at, begun | 1 << partition);
             }
             Step::Seal(partition) => {

@@ -1,8 +1,9 @@
 //! Lone queries of a split tenant, which take no locks where one partition is enough.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all, select};
 use rookery_control::api::Cut;
 use tokio_postgres::Client;
 
@@ -88,4 +89,55 @@ fn a_lone_query_that_goes_on_to_another_partition_sees_one_state() {
             join(writing, reading).await;
         });
     }
+}
+
+#[test]
+fn a_lone_query_takes_no_lock_while_snapshots_are_taken() {
+    play(0, |it| async move {
+        let (writer, reader) = clients(&it).await;
+        ask(&writer, "BEGIN; UPDATE t SET n = 1 WHERE id = 1").await.unwrap();
+        let reporting = join_all((0..4).map(async |_| {
+            let client = it.connect().await;
+            loop {
+                ask(&client, "BEGIN READ ONLY; SELECT pg_export_snapshot(); COMMIT").await.unwrap();
+            }
+        }));
+        let reading = async {
+            it.wait(500).await;
+            let (waits, sql) = (it.lock_waits().await, read(1));
+            for _ in 0..40 {
+                assert_eq!(number(&reader, &sql).await, 0);
+            }
+            assert_eq!(it.lock_waits().await, waits);
+        };
+        select(pin!(reporting), pin!(reading)).await;
+    });
+}
+
+/// The row is never free, and each writer has it for longer than a reader waits at a time.
+#[test]
+fn a_reader_keeps_its_place_in_a_queue_of_writers_and_so_needs_no_snapshot() {
+    play(0, |it| async move {
+        let (_, reader) = clients(&it).await;
+        it.fleet.world.make_punctual();
+        it.fleet.wires.set_round_trip(Some(Duration::from_micros(200)));
+        let writing = join_all((0..3).map(async |_| {
+            let client = it.connect().await;
+            let hold = "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT pg_sleep(0.012); COMMIT";
+            loop {
+                ask(&client, hold).await.unwrap();
+            }
+        }));
+        let reading = async {
+            let twice = format!("BEGIN; {0}; {0}; COMMIT", read(1));
+            it.wait(1000).await;
+            let before = it.requests(&["rows"]);
+            for _ in 0..20 {
+                let seen = ask(&reader, &twice).await.unwrap();
+                assert_eq!(seen[0], seen[1]);
+            }
+            assert_eq!(it.requests(&["rows"]), before);
+        };
+        select(pin!(writing), pin!(reading)).await;
+    });
 }

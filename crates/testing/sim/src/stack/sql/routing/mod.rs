@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_control::Scope;
-use rookery_control::api::{Cut, SplitDatabase};
+use rookery_control::api::{Cut, DatabaseDetail, SplitDatabase};
 use rookery_layout::{Declaration, DeclaredPlacement};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -126,17 +126,22 @@ impl Story {
         counts.filter(|it| kinds.contains(&it.0)).map(|it| it.1).sum()
     }
 
+    async fn show(&self) -> DatabaseDetail {
+        let shown = self.stack.control(&self.fleet, |it| async move {
+            it.show_database(&Scope::Operator, &name(0)).await
+        });
+        shown.await.unwrap().unwrap()
+    }
+
+    async fn lock_waits(&self) -> u64 {
+        self.show().await.lock_waits
+    }
+
     /// The share of the commits during `work` that crossed partitions.
     async fn crossing(&self, work: impl Future<Output = ()>) -> f64 {
-        let show = async || {
-            let shown = self.stack.control(&self.fleet, |it| async move {
-                it.show_database(&Scope::Operator, &name(0)).await
-            });
-            shown.await.unwrap().unwrap()
-        };
-        let before = show().await;
+        let before = self.show().await;
         work.await;
-        let after = show().await;
+        let after = self.show().await;
         let crossed = after.committed_cross_partition - before.committed_cross_partition;
         crossed as f64 / (after.committed - before.committed) as f64
     }

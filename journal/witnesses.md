@@ -22,6 +22,9 @@ this does most for small clusters. Split transactions do not use it, since they 
 **Measured.** pgbench select-only, 64 clients, three nodes on 8 cores of a busy machine: from 40,000 to
 47,000 tps at 117 to 141 µs of CPU each, to 82,000 at 73 µs in one run, and 80,000 to 89,000 with 128 clients.
 
-**Sequences: built, and taken out again (42954be8).** The anchor of a split transaction draws at the home, which must show that it leads. An anchor with no replica of the home asked one of the home's followers for its word while it drew,
-so a draw took one round trip from everywhere. But `a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced` then failed: it cuts the home off from its followers, and the anchor still reaches those.
-By reading the value is right, since the witness has seen no later term. To bring this back, first replace that story with one in which a successor has really drawn further, and have it checked.
+**Sequences.** The anchor of a split transaction draws at the home, which must show that it leads. An anchor with no replica of the home asks one of the home's followers for its word while it draws,
+so a draw takes one round trip from everywhere. If the word does not fit, the home confirms as before, and values from another term are skipped.
+
+That was built, taken out (05dcd1da), and put back. A story had cut the home off from its followers, and demanded that no value be drawn, while the anchor still reached those followers.
+The story asked for more than R1 does: the leader and the witness are a majority, and neither had seen a later term when the statement was under way, so no heir could have drawn before it began.
+It now cuts the anchor off from them too, and demands the same. A second story lets an heir be elected first, of which the old leader has not heard.

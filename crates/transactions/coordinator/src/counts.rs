@@ -35,6 +35,8 @@ impl RequestCounts {
             Request::Probe(..) | Request::Neighbours(..) | Request::KeyMap(_) => "location",
             Request::SequenceDraw(..)
             | Request::SequenceDraws(..)
+            | Request::UnconfirmedDraws(_)
+            | Request::ConfirmedTerm
             | Request::SequenceGiveBack(..) => "sequence",
             Request::Waits | Request::SessionWaits(_) => "deadlock",
             Request::Contention(_) => "serial_lock",

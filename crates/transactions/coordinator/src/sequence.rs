@@ -4,15 +4,23 @@
 //! meanwhile go together in the next. Each value is drawn while its statement waits for it, so values are in
 //! the order of their draws. Only a sequence with a CACHE is drawn ahead, that many for each anchor.
 //!
+//! The home must show that it still leads (R1), which would take a second round trip. So an anchor without a replica of
+//! the home asks one of its followers at the same time, as a *witness*.
+//!
 //! A statement that keeps drawing takes ever more values at a time, and gives the rest back when it
 //! ends or reads on. So a bulk insert costs few round trips, and leaves a gap only if others drew meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::{Either, OptionFuture, select};
 use rookery_budget::uncharged;
 use rookery_kv::{self as kv, SequenceId, SequenceRule};
 use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::Drawn;
 use serde::{Deserialize, Serialize};
@@ -20,10 +28,13 @@ use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 
 use crate::Coordinator;
+use crate::repartition::replicas::NodeCall;
 use crate::route::key_map::MapGeneration;
 use crate::two_phase::participant::Request;
 use crate::two_phase::site::CoordinatorState;
 
+/// A witness may be this much slower than the home.
+const WITNESS_LAG_MAX: Duration = Duration::from_millis(5);
 const SINGLE_DRAWS: u32 = 4;
 const SPARE_VALUES_MAX: u32 = 1024;
 const CACHED_SEQUENCES_MAX: usize = 1024;
@@ -44,12 +55,23 @@ pub struct Draws {
 
 type Outcome = kv::Result<Option<Drawn>>;
 
+/// The answer to [`Request::UnconfirmedDraws`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    pub outcomes: Vec<Outcome>,
+    pub term: u64,
+    /// Each follower, with the word that shows this leader to lead.
+    pub partners: Vec<(NodeId, u64)>,
+}
+
 /// What the transactions of one anchor share.
 #[derive(Default)]
 pub(crate) struct SharedDraws {
     /// One for each waiting transaction at most. It is `Some` while a request is out.
     waiting: Mutex<Option<Vec<Waiter>>>,
     cache: Mutex<Cache>,
+    /// The follower of the home to ask next.
+    witness: Mutex<Option<NodeId>>,
 }
 
 struct Waiter(Draw, oneshot::Sender<Outcome>);
@@ -124,6 +146,37 @@ impl Coordinator {
         outcome.await.unwrap_or(Err(kv::Error::LeaderLost))
     }
 
+    async fn draw_before_a_witness(
+        &self,
+        shared: &SharedDraws,
+        home: PartitionId,
+        draws: Vec<Draw>,
+    ) -> kv::Result<Vec<Outcome>> {
+        let witness = *shared.witness.lock();
+        let hearing = pin!(OptionFuture::from(witness.map(async |node| {
+            let word = self.call_node::<Option<u64>>(node, &NodeCall::Witness(home)).await;
+            Some((node, word.ok()??))
+        })));
+        let request = Request::UnconfirmedDraws(draws.clone());
+        let (drawn, word) =
+            match select(pin!(self.ask::<Unconfirmed>(home, &request)), hearing).await {
+                Either::Left((drawn, hearing)) => {
+                    (drawn?, self.env.timeout(WITNESS_LAG_MAX, hearing).await.ok().flatten())
+                }
+                Either::Right((word, drawing)) => (drawing.await?, word),
+            };
+        let Unconfirmed { outcomes, term, partners } = drawn;
+        if word.flatten().is_some_and(|it| partners.contains(&it)) {
+            return Ok(outcomes);
+        }
+        *shared.witness.lock() = partners.iter().map(|it| it.0).find(|&it| Some(it) != witness);
+        match self.ask::<u64>(home, &Request::ConfirmedTerm).await? == term {
+            true => Ok(outcomes),
+            // Those values are skipped.
+            false => self.ask(home, &Request::SequenceDraws(draws, None)).await,
+        }
+    }
+
     /// On a task of its own, since any of the statements may be cancelled.
     async fn keep_drawing(self: Arc<Self>, anchor: Arc<CoordinatorState>, home: PartitionId) {
         loop {
@@ -138,8 +191,12 @@ impl Coordinator {
                 waiters
             };
             let draws = waiters.iter().map(|it| it.0).collect();
-            let request = Request::SequenceDraws(draws, self.cluster.witness(home));
-            let outcomes = self.ask::<Vec<Outcome>>(home, &request).await;
+            let outcomes = match self.cluster.witness(home) {
+                None if self.format() >= Format::THIRTEEN => {
+                    self.draw_before_a_witness(&anchor.draws, home, draws).await
+                }
+                word => self.ask(home, &Request::SequenceDraws(draws, word)).await,
+            };
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); waiters.len()]);
             waiters.into_iter().zip(outcomes).for_each(|(it, outcome)| _ = it.1.send(outcome));
         }

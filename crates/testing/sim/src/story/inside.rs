@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_backend::resolve_layout;
-use rookery_checker::{Counter, Step};
+use rookery_checker::{Answer, Counter, Step};
 use rookery_cluster::Shape;
 use rookery_cluster::Zones;
-use rookery_kv::{Access, Error, IndexId, Transaction, TransactionStatus, Wait, cells};
+use rookery_kv::{Access, Error, IndexId, Sees, Transaction, TransactionStatus, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{
     CommitRecord, CommitToken, Counters, Fill, FillPart, Leader, MovePriority, ReadyCommit,
@@ -213,23 +213,97 @@ fn a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting() {
 }
 
 /// R1. The home's leader hears no follower, so it may have an heir that has drawn further.
+/// Neither the home nor the anchor reaches a follower of the home, whose word would show that it has not been.
 #[test]
 fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
     on_stage(async |fleet| {
         spread(&fleet, Place::ByKey).await;
         let anchor = fleet.stack.partitions(0)[1];
-        reshape(&fleet, anchor, &[3, 1, 2]).await;
+        reshape(&fleet, anchor, &[3, 0, 1]).await;
         let mut session = fleet.stack.session(&fleet, 0);
         let (get, draw) = (Step::Get { key: 1, lists: [true; 2] }, Step::Draw(Counter::Sequence));
         // A session comes to start where its rows are, and a sequence to be reserved ahead.
         for step in [[&get; 8], [&draw; 8]].concat() {
             session.step_alone(step, Manner::Plain).await.unwrap();
         }
-        (1..3).for_each(|follower| fleet.wires.cut(0, follower));
+        for follower in 1..3 {
+            fleet.wires.cut(0, follower);
+            fleet.wires.cut(3, follower);
+        }
         let drawn = session.step_alone(&draw, Manner::Plain);
         let drawn = fleet.outside.timeout(Duration::from_millis(300), drawn).await;
         assert!(drawn.is_err(), "{drawn:?}");
         mend(&fleet, 0);
+        mend(&fleet, 3);
+    });
+}
+
+/// The anchor still reaches that leader, which has heard of no heir and has values left.
+#[test]
+fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
+    on_stage(async |fleet| {
+        spread(&fleet, Place::ByKey).await;
+        reshape(&fleet, fleet.stack.partitions(0)[1], &[3, 0, 1]).await;
+        let mut session = fleet.stack.session(&fleet, 0);
+        let (get, draw) = (Step::Get { key: 1, lists: [true; 2] }, Step::Draw(Counter::Sequence));
+        let mut last = None;
+        for step in [[&get; 8], [&draw; 8]].concat() {
+            last = session.step_alone(step, Manner::Plain).await.ok();
+        }
+        let Some(Answer::Number(last)) = last else { panic!("{last:?}") };
+        for follower in 1..3 {
+            fleet.wires.cut(0, follower);
+            fleet.wires.cut(follower, 0);
+        }
+        let heir = || async {
+            _ = fleet.outside.timeout(CLOSURE, fleet.stack.voters(&fleet, HOME)).await;
+            fleet.leader_of(HOME).filter(|it| it.0 != 0)
+        };
+        fleet.insist("elect an heir", heir).await;
+        let drawn = session.step_alone(&draw, Manner::Plain);
+        let drawn = fleet.outside.timeout(Duration::from_millis(300), drawn).await;
+        // The heir begins beyond all that the first had reserved.
+        assert!(!matches!(drawn, Ok(Ok(Answer::Number(it))) if it <= last + 1), "{drawn:?}");
+        (0..3).for_each(|machine| mend(&fleet, machine));
+    });
+}
+
+/// LOCAL-3. The commit keeps to its partition, and is in flight throughout.
+#[test]
+fn a_local_view_does_not_stand_beside_a_commit_that_a_snapshot_may_hold() {
+    on_stage(async |fleet| {
+        let (leader, index) = (leader(&fleet).await, IndexId(99));
+        let enlisted = async || {
+            let (mut transaction, guard) = leader.anchor(None).await.unwrap();
+            transaction.enlist(Arc::new(|| {})).unwrap();
+            (transaction, guard)
+        };
+        let stands = async |key: &[u8]| {
+            let (mut reader, _guard) = enlisted().await;
+            reader.read_local_view().unwrap();
+            let read = reader.get(index, key, Access::EXISTS, Sees::EarlierStatements).await;
+            read == Ok(None) && reader.local_view_stands()
+        };
+        let (mut writer, guard) = enlisted().await;
+        writer.insert(index, b"written", cells::single(b"row")).await.unwrap();
+        let clock = Some(leader.clock());
+        let ready = ReadyCommit::at_anchor(&leader, Some(&guard), clock, Tally::default(), None);
+        let ready = ready.await.unwrap();
+        writer.note_commit_is_alone();
+        writer.pin_anchor(guard);
+        let mut commit = Box::pin(writer.commit_ready(ready));
+        assert!(futures::poll!(&mut commit).is_pending());
+        assert!(stands(b"written").await);
+        let mut snapshot = leader.begin(None).unwrap();
+        let at = snapshot.timestamp_after(CLOSURE);
+        assert_eq!(snapshot.begin_capture(at, CLOSURE), Ok(true));
+        assert!(!stands(b"written").await);
+        assert!(stands(b"other").await);
+        drop(snapshot);
+        commit.await.unwrap();
+        let mut sweeper = leader.begin(None).unwrap();
+        sweeper.delete(index, b"written", &cells::single(b"row")).await.unwrap();
+        sweeper.commit(None).await.unwrap();
     });
 }
 

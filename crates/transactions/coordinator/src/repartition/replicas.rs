@@ -73,6 +73,8 @@ pub(crate) enum NodeCall {
     Build(PartitionId, Shadowing, BuildCall),
     /// Only shows that the node answers.
     Ping,
+    /// From format 13: the word of its replica, as a witness: see [`crate::sequence`].
+    Witness(PartitionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -245,6 +247,7 @@ impl Coordinator {
             }
             NodeCall::Build(home, at, call) => call.answer(self, home, at).await,
             NodeCall::Ping => reply(Ok(())),
+            NodeCall::Witness(partition) => reply(Ok(self.cluster.witness(partition))),
         }
     }
 

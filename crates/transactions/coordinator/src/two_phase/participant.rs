@@ -26,7 +26,7 @@ use crate::route::fresh::Survey;
 use crate::route::glance;
 use crate::route::key_map::{KeyPlace, MapAsk};
 use crate::route::router::lookup;
-use crate::sequence::Draw;
+use crate::sequence::{Draw, Unconfirmed};
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::site::{CoordinatorState, charged_sizes};
 use crate::{Coordinator, contention};
@@ -115,6 +115,9 @@ pub(crate) enum Request {
     Build(BuilderAsk),
     /// From format 13.
     Backlog(crate::backlog::BacklogAsk),
+    /// From format 13, to the home. The sender finds out itself whether this leader still leads, by the next if need be.
+    UnconfirmedDraws(Vec<Draw>),
+    ConfirmedTerm,
 }
 
 impl Request {
@@ -289,6 +292,8 @@ impl Services {
             Request::KeyMap(ask) => ask.answer(coordinator, &site).await,
             Request::SequenceDraw(..)
             | Request::SequenceDraws(..)
+            | Request::UnconfirmedDraws(_)
+            | Request::ConfirmedTerm
             | Request::SequenceGiveBack(..)
             | Request::SequenceState(_)
             | Request::SequenceSet(..)
@@ -336,11 +341,15 @@ async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Reques
             reply(confirm(leader, caller.node, witness).await.and(drawn))
         }
         Request::SequenceDraws(draws, witness) => {
-            let mut all = Vec::new();
-            for Draw { id, rule, spare } in draws {
-                all.push(leader.sequence_draw(id, rule, spare).await);
-            }
+            let all = draw_each(leader, draws).await;
             reply(confirm(leader, caller.node, witness).await.map(|()| all))
+        }
+        Request::UnconfirmedDraws(draws) => {
+            let (outcomes, term) = (draw_each(leader, draws).await, leader.term());
+            reply(leader.partners().map(|partners| Unconfirmed { outcomes, term, partners }))
+        }
+        Request::ConfirmedTerm => {
+            reply(confirm(leader, caller.node, None).await.map(|()| leader.term()))
         }
         Request::ForgetCachedValues(id) => {
             site.draws.forget(id);
@@ -357,6 +366,14 @@ async fn serve_sequence(site: &CoordinatorState, caller: Caller, request: Reques
         Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
         _ => unreachable!("it is about a sequence"),
     }
+}
+
+async fn draw_each(leader: &Arc<Leader>, draws: Vec<Draw>) -> Vec<kv::Result<Option<Drawn>>> {
+    let mut all = Vec::new();
+    for Draw { id, rule, spare } in draws {
+        all.push(leader.sequence_draw(id, rule, spare).await);
+    }
+    all
 }
 
 async fn catalog_since(

@@ -199,6 +199,11 @@ impl Leader {
         self.changed();
     }
 
+    /// The nodes whose word shows that this leader leads, each with that word.
+    pub fn partners(&self) -> kv::Result<Vec<(NodeId, u64)>> {
+        Ok(self.lock()?.log.partners.clone())
+    }
+
     pub fn on_partners(&self, partners: Vec<(NodeId, u64)>) {
         self.shared().log.partners = partners;
     }

@@ -1,6 +1,7 @@
 //! Draws that share a request to the home.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
@@ -8,6 +9,7 @@ use rookery_control::api::Cut;
 use tokio_postgres::Client;
 
 use super::{Story, ask, number, play};
+use crate::stack::Stack;
 
 const SCRIPT: &str = "CREATE SEQUENCE plain; CREATE SEQUENCE cached CACHE 50;
     CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 99)";
@@ -177,6 +179,70 @@ fn an_index_may_ask_for_the_id_of_its_transaction_wherever_that_runs() {
                 run("COMMIT").await;
             }
             assert_eq!(number(&client, "SELECT count(*) FROM t WHERE f(id)").await, 112);
+        });
+    }
+}
+
+/// Some of the anchors have no replica of the home.
+#[test]
+fn a_draw_takes_one_round_trip_at_most_from_every_anchor() {
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    play(0, |it| async move {
+        let client = begin(&it).await;
+        it.fleet.world.make_punctual();
+        it.fleet.wires.set_round_trip(Some(ROUND_TRIP));
+        for row in 0..16 {
+            ask(&client, &format!("BEGIN; SELECT nextval('plain') FROM t WHERE id = {row}"))
+                .await
+                .unwrap();
+            let trips = async |sql| {
+                let began = it.fleet.outside.now();
+                number(&client, sql).await;
+                (it.fleet.outside.now() - began).div_duration_f64(ROUND_TRIP).round() as u32
+            };
+            let (plain, drawing) =
+                (trips("SELECT 1").await, trips("SELECT nextval('plain')").await);
+            assert!(drawing <= plain + 1, "{drawing} trips, and {plain} without a draw");
+            ask(&client, "COMMIT").await.unwrap();
+        }
+    });
+}
+
+/// R1. The other anchors can still reach the former leader.
+#[test]
+fn values_keep_their_order_while_the_home_is_cut_off_from_its_followers() {
+    for seed in super::seeds(6) {
+        play(seed, move |it| async move {
+            begin(&it).await;
+            let (Story { fleet, stack }, highest) = (&it, AtomicI64::new(0));
+            let work = async |row| {
+                let client = it.connect().await;
+                for _ in 0..120 {
+                    let (floor, sql) = (
+                        highest.load(Relaxed),
+                        format!("SELECT nextval('plain') FROM t WHERE id = {row}"),
+                    );
+                    if let Ok(drawn) = ask(&client, &sql).await {
+                        let value = drawn[0].parse().unwrap();
+                        assert!(value > floor, "{value} is drawn after {floor}");
+                        highest.fetch_max(value, Relaxed);
+                    }
+                    it.wait(20).await;
+                }
+            };
+            let cut = async {
+                it.wait(300).await;
+                let (leader, home) = fleet.leader_of(stack.partitions(0)[0]).unwrap();
+                let follows = |&it: &usize| it != leader && home.voters().contains(&fleet.id(it));
+                let followers = Vec::from_iter(fleet.machines().filter(follows));
+                // It hears of its heir only in every other run.
+                let links = followers.iter().flat_map(|&it| [(leader, it), (it, leader)]);
+                let links = Vec::from_iter(links.filter(|it| it.0 == leader || seed % 2 == 1));
+                links.iter().for_each(|it| fleet.wires.cut(it.0, it.1));
+                it.wait(4000).await;
+                links.iter().for_each(|it| fleet.wires.mend(it.0, it.1));
+            };
+            join(join_all((0..16).map(&work)), cut).await;
         });
     }
 }

@@ -16,5 +16,30 @@ The range was also read again around each later statement, so a batch took time 
 
 **Wrong guess.** That the watch should begin as early as possible. Begun before the search had waited for earlier commits, it saw those as rivals, and most workers fell back to waiting. It begins with the first offer.
 
-**Left.** Workers that search at the same time go for the same rows, and one wins each round. With hundreds of them a queue that is spread out collapses.
-An arbiter that reserves rows for the losers is in 1a6f25ed. It passed 300 seeds, but its gain was not measured, so it is not in use. The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.
+## An outbox
+It was still slower split than whole. On eight nodes its producers waited 50 to 600 ms a commit, and with 384 clients a sender made up to 1,000 requests. The causes hid each other, and were found in this order, by counting each kind of request.
+
+| cause | now |
+| --- | --- |
+| A sender that found nothing held up the producers of all partitions. That emptied the queue, so more found nothing | a transaction that has written nothing may come first too. Producers wait only for a kind of worker that acts on an empty queue |
+| A sender locked a row that a rival had just finished. That put it after the rival, and one such alarm made producers wait for the next 1,024 searches | rows that commits have freed since the watch began are skipped without a lock. What still slips through is caught before the first answer, where a second run is unnoticed |
+| A partition listed only its first 1,024 locks, and a statement remembered 8,192 rows. Beyond either, each held row took four requests | holders are looked up for each row that is offered, and 65,000 are remembered |
+| With producers set free there was a backlog, and all senders went for its first 50 rows | an arbiter, below |
+| After each statement all members were asked about their watches, and index entries were searched for though their rows' keys said where they were | a member reports with its answer. Marking a batch as done takes one round, and took three |
+
+**The arbiter.** Requests for each transaction, where workers take five jobs at a time from a backlog in eight partitions. One worker alone makes 24. Single runs.
+
+| | 8 workers | 32 | 64 |
+| --- | --- | --- | --- |
+| racing, as in the first design | 54 | 166 | |
+| racing, with less to ask after a lost round | 41 to 48 | 72 | 104 |
+| reservations that count only once their claim has been seen (1a6f25ed) | 37 to 40 | 73 | 114 |
+| **reservations that count as claims** | 28 | | 32 |
+
+The first kind gained nothing: a worker waited at each partition for the others' claims, and under load its time ran out first. The second needs no wait and no clock. A reservation counts only for the statements that were
+under way when it was made, and its owner goes straight on to lock the row. So to them it is a lock that was taken a round trip early. A later statement ignores it, so it need never be given back.
+
+Not built: a turn for each search, which would allow one search in three round trips, and locking all that is offered, which would have others skip rows that nobody takes.
+
+**Left.** Each search still fetches every row that others hold, so its time grows with the number of workers, as in PostgreSQL but at a far higher price for a row. And a sender commits at every partition.
+The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.

@@ -79,14 +79,15 @@ pub trait Spread: Send {
     /// them. Those that others have claimed against `access` do not count towards a scan's limit.
     fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>);
 
-    /// For SKIP LOCKED: locks those of these rows that are free, all in one round. The statement has seen
-    /// them without locks, and will take every one that it can.
+    /// For SKIP LOCKED: locks up to `wanted` of these rows, the first that are free, all in one round. The statement
+    /// has seen them without locks. Returns how many of `keys` it has dealt with.
     fn claim_rows<'a>(
         &'a mut self,
         index: IndexId,
         keys: &'a [&'a [u8]],
         access: Access,
-    ) -> BoxFuture<'a, Result<()>>;
+        wanted: usize,
+    ) -> BoxFuture<'a, Result<usize>>;
 
     /// Whether that has shown another transaction to have claimed the row during this statement.
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;

@@ -617,6 +617,9 @@ impl Context<'_> {
     }
 
     fn tell_searches_of(&mut self, prepared: &Prepared) {
+        if matches!(prepared.action, Action::Query(_)) && !prepared.sizes.is_empty() {
+            self.note_query_after_searches();
+        }
         self.state.searches.has_read_on |= !prepared.sizes.is_empty();
         self.state.searches.stand_alone = !self.state.has_written
             && prepared.bound.shape.targets.is_empty()

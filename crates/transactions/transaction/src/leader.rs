@@ -36,6 +36,7 @@ use crate::commit::clock::Clock;
 use crate::commit::early_release::EarlyReleaser;
 use crate::commit::expiry::Sweeps;
 use crate::commit::prepared::Prepared;
+use crate::contention::reservations::Reservations;
 use crate::contention::soft_locks::SoftLocks;
 use crate::locks::LockTable;
 use crate::reading::old_views::OldViews;
@@ -137,6 +138,7 @@ pub(crate) struct Shared {
 
     pub barriers: Barriers,
     pub captures: Captures,
+    pub reservations: Reservations,
     pub prepared: BTreeMap<GlobalTxnId, Prepared>,
     pub forgotten: Vec<GlobalTxnId>,
 
@@ -459,6 +461,7 @@ impl Shared {
             lenders: VecDeque::new(),
             barriers: Barriers::default(),
             captures: Captures::default(),
+            reservations: Reservations::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             throttle: Default::default(),

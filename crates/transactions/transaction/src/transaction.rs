@@ -117,6 +117,7 @@ pub struct LocalTransaction {
     pub(crate) waited_for_searches: Duration,
     /// See [`kv::Meanwhile::claimed`].
     pub(crate) claimed_at_watch: Vec<(KeyRange, Access)>,
+    pub(crate) reservations_at_watch: Option<u64>,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
     /// Where it stood in the queue then. A reader across partitions comes straight back, unless it must give way.
@@ -210,6 +211,7 @@ impl LocalTransaction {
             has_waited: false,
             waited_for_searches: Duration::ZERO,
             claimed_at_watch: Vec::new(),
+            reservations_at_watch: None,
             held_up_by: None,
             place_in_queue: None,
             was_held_up: false,

@@ -21,6 +21,11 @@ use crate::expr::{Slot, is_identical};
 use crate::plan::{Contention, Locks, Over, RowLock, Step};
 
 const CLAIMED_AHEAD_MAX: usize = 256;
+/// With those that are taken, and those to choose from.
+const READ_AHEAD_MAX: usize = 4096;
+const CHOICE_MAX: usize = 1024;
+const CHOICE_PER_ROUND: usize = 6;
+const ROUNDS_COUNTED_MAX: u32 = 3;
 
 pub(super) struct Locking {
     plan: Arc<Over<Locks>>,
@@ -30,8 +35,11 @@ pub(super) struct Locking {
     charge: Charge,
     /// How many more rows its reader is sure to ask for, if they may be claimed ahead.
     wanted: usize,
-    /// The slots of the rows that were read ahead for that.
-    ahead: VecDeque<Vec<Value>>,
+    /// The keys and slots of the rows that were read ahead for that. The first `settled` have been asked for.
+    ahead: VecDeque<(Vec<u8>, Vec<Value>)>,
+    settled: usize,
+    /// How often it has asked for all that it wanted.
+    rounds: u32,
     has_run_out: bool,
     has_limit: bool,
 }
@@ -62,6 +70,8 @@ impl Locking {
                 _ => 0,
             },
             ahead: VecDeque::new(),
+            settled: 0,
+            rounds: 0,
             has_run_out: false,
             has_limit: matches!(appetite, Appetite::AtMost(_)),
         }
@@ -72,34 +82,43 @@ impl Locking {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<bool> {
-        if self.ahead.is_empty() && self.wanted > 1 && context.kv.spread().is_some() {
+        if self.settled == 0 && self.wanted > 0 && context.kv.spread().is_some() {
             Box::pin(self.claim_ahead(context, frame)).await?;
         }
+        self.settled = self.settled.saturating_sub(1);
         match self.ahead.pop_front() {
-            Some(values) => frame.fill(&self.plan.slots(), values),
+            Some((_, values)) => frame.fill(&self.plan.slots(), values),
             None => return Ok(!self.has_run_out && self.input.next(context, frame).await?),
         }
         Ok(true)
     }
 
-    /// Reads as many rows as are wanted and not known to be taken, and claims them in one round.
+    /// Reads as many rows as are wanted and not known to be taken, and claims them in one round. Each time that has
+    /// not been enough, it reads more to choose from.
     async fn claim_ahead(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
         let (RowLock { row, access, .. }, slots) = (&self.plan.task.rows[0], self.plan.slots());
-        let (index, mut keys) = (row.table.rows, Vec::new());
-        while keys.len() < self.wanted && self.ahead.len() < CLAIMED_AHEAD_MAX && !self.has_run_out
-        {
+        let index = row.table.rows;
+        let is_open = |context: &mut Context<'_>, key: &[u8]| {
+            context.kv.spread().is_some_and(|it| !it.is_taken(index, key, *access))
+        };
+        let wanted = self.wanted.min(CLAIMED_AHEAD_MAX);
+        let choice =
+            CHOICE_MAX.min(wanted * CHOICE_PER_ROUND.pow(self.rounds.min(ROUNDS_COUNTED_MAX)));
+        let mut open =
+            Vec::from_iter((0..self.ahead.len()).filter(|&it| is_open(context, &self.ahead[it].0)));
+        while open.len() < choice && self.ahead.len() < READ_AHEAD_MAX && !self.has_run_out {
             self.has_run_out = !self.input.next(context, frame).await?;
             if !self.has_run_out {
-                self.ahead.push_back(frame.save(&slots));
-                let key = frame.key(row);
-                let is_taken =
-                    context.kv.spread().is_some_and(|it| it.is_taken(index, key, *access));
-                keys.extend((!is_taken).then(|| key.to_vec()));
+                open.extend(is_open(context, frame.key(row)).then_some(self.ahead.len()));
+                self.ahead.push_back((frame.key(row).to_vec(), frame.save(&slots)));
             }
         }
-        let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+        self.rounds += u32::from(open.len() >= wanted);
+        let keys = Vec::from_iter(open.iter().map(|&it| &self.ahead[it].0[..]));
         let Some(spread) = context.kv.spread() else { return Ok(()) };
-        spread.claim_rows(index, &keys, *access).await.sql()
+        let dealt_with = spread.claim_rows(index, &keys, *access, wanted).await.sql()?;
+        self.settled = open.get(dealt_with).copied().unwrap_or(self.ahead.len());
+        Ok(())
     }
 }
 
@@ -185,7 +204,7 @@ async fn attainable(
 ) -> Result<Option<Access>> {
     let (table, access) = (&lock.row.table, lock.access);
     if let Some(spread) = context.kv.spread().filter(|_| lock.contention == Contention::Skip) {
-        spread.claim_rows(table.rows, &[key], access).await.sql()?;
+        spread.claim_rows(table.rows, &[key], access, 1).await.sql()?;
         if spread.is_taken(table.rows, key, access) {
             return Ok(None);
         }

@@ -194,8 +194,9 @@ impl Spread for Traced {
         index: IndexId,
         keys: &'a [&'a [u8]],
         access: Access,
-    ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move { self.inner_spread().claim_rows(index, keys, access).await })
+        wanted: usize,
+    ) -> BoxFuture<'a, Result<usize>> {
+        Box::pin(async move { self.inner_spread().claim_rows(index, keys, access, wanted).await })
     }
 
     fn expect_claims(&mut self, index: IndexId, table: IndexId, access: Option<Access>) {

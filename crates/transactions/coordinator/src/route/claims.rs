@@ -7,18 +7,25 @@
 //!          (`sql::execute::search`). One that has left its place since it was seen is such a row.
 //! CLAIM-2. A client is told that its transaction has ended before all of its parts have. So a holder
 //!          counts only if its anchor still has it, or it has prepared since the search looked there.
+//! CLAIM-3. If that is so of all holders that were offered, then so it is of any who holds an offered row later.
+//! CLAIM-4. A row that a commit has freed since the partition's watch began is skipped without being locked. Its lock
+//!          would put this worker after that commit, and so after the producers that it means to come before.
+//! CLAIM-5. Workers that search at the same time see the same rows, and only one would win each round. So one that has
+//!          rivals first has the table's *arbiter* reserve some for it, and then claims all of those. A reservation counts
+//!          as a claim for the statements that were under way when it was made, and for no later one.
 //!
 //! Whatever this leaves open is tried row by row, with all the rules of [`kv::Transaction::lock`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use rookery_kv::{self as kv, Access, IndexId, Sees, cells};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, cells};
 use rookery_layout::{Destination, PartitionId, Placement};
 use rookery_transaction::{GlobalTxnId, LocalTransaction};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::route::fresh::Ceilings;
 use crate::route::offers::{Held, Offers, Wanted};
@@ -28,7 +35,7 @@ use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::participant::Request;
 
-const ROWS_MAX: usize = 8192;
+const ROWS_MAX: usize = 1 << 16;
 
 /// What one statement has learned without locks.
 #[derive(Default)]
@@ -41,6 +48,9 @@ pub(crate) struct Claims {
     is_open: BTreeMap<GlobalTxnId, bool>,
     /// A row that it asked for was not to be had.
     has_lost_a_race: bool,
+    has_rivals: bool,
+    /// CLAIM-3.
+    has_met_an_ended_holder: bool,
     /// Those that it has scanned, and so has waited at for the commits from before it.
     pub scanned: BTreeSet<PartitionId>,
     /// See [`kv::Spread::set_validating`].
@@ -79,7 +89,54 @@ impl Router {
         }
     }
 
+    /// See [`kv::Spread::claim_rows`].
     pub async fn claim_rows(
+        &mut self,
+        branches: &mut Branches,
+        (index, access): (IndexId, Access),
+        keys: &[&[u8]],
+        wanted: usize,
+    ) -> kv::Result<usize> {
+        let count = match self.arbiter(branches, (index, access), keys) {
+            Some(arbiter) => {
+                let rows = keys.iter().map(|key| xxh3_64_with_seed(key, index.0.into())).collect();
+                let answer = branches.call(arbiter, Op::Reserve(rows, wanted as u32)).await?;
+                let Answer::Reserved(are_own) = answer else { unreachable!("it was asked for") };
+                for (key, _) in keys.iter().zip(&are_own).filter(|it| !it.1) {
+                    self.claims.note_taken(index, key, access);
+                }
+                are_own.len()
+            }
+            None => keys.len().min(wanted),
+        };
+        self.claim_each(branches, index, &keys[..count], access).await.map(|()| count)
+    }
+
+    /// CLAIM-5, if one is worth asking about these rows.
+    fn arbiter(
+        &self,
+        branches: &Branches,
+        (index, access): (IndexId, Access),
+        keys: &[&[u8]],
+    ) -> Option<PartitionId> {
+        let Claims { offers, has_rivals, has_lost_a_race, .. } = &self.claims;
+        let is_open = |key: &&[u8]| {
+            self.prefetch.get(&lookup(index, key, access, Sees::EarlierStatements)).is_none()
+                && !self.claims.is_taken(index, key, access)
+        };
+        let is_contested = offers.is_watched && (*has_rivals || *has_lost_a_race);
+        if !(is_contested
+            && access.conflicts_with(access)
+            && !keys.is_empty()
+            && keys.iter().all(is_open))
+        {
+            return None;
+        }
+        let owners = self.layout.owners_of_range(index, &KeyRange::ALL);
+        Some(owners[index.0 as usize % owners.len()]).filter(|it| branches.members.contains_key(it))
+    }
+
+    async fn claim_each(
         &mut self,
         branches: &mut Branches,
         index: IndexId,
@@ -99,27 +156,31 @@ impl Router {
         if asked.is_empty() {
             return Ok(());
         }
-        // It has rivals, and the next rows that they hold may be anywhere.
-        if self.claims.has_lost_a_race {
+        // The next rows that its rivals hold may be anywhere, and no arbiter says which.
+        if self.claims.has_lost_a_race && !self.claims.offers.is_watched {
             self.claims.scanned.iter().for_each(|&it| _ = asked.entry(it).or_default());
         }
         self.route(&[self.anchor])?;
         self.prefetch.make_room();
         branches.intend_to_write().await?;
-        let ops = asked.iter().map(|(&it, keys)| {
-            (it, Op::ClaimRows(RowClaims { index, keys: keys.clone(), access }))
-        });
+        let op = if self.claims.offers.is_watched { Op::ClaimWatched } else { Op::ClaimRows };
+        let ops = asked
+            .iter()
+            .map(|(&it, keys)| (it, op(RowClaims { index, keys: keys.clone(), access })));
+        let are_all_open = self.claims.offers.is_watched && !self.claims.has_met_an_ended_holder;
         let (answers, mut held) = (branches.call_each(ops.collect()).await?, Vec::new());
         for ((partition, keys), answer) in asked.into_iter().zip(answers) {
             let Answer::Claimed(sightings, mut others) = answer else {
                 unreachable!("it was asked for")
             };
-            // One that is anchored there has just been seen by its anchor.
-            others.iter_mut().for_each(|it| it.1.retain(|holder| holder.anchor != partition));
             // Most rows that it has not seen are still being inserted, and are not worth a round.
             others.retain(|(key, holders)| {
-                holders.is_empty() || self.claims.seen.contains_key(&(index, key[..].into()))
+                holders.iter().all(|it| it.anchor == partition)
+                    || self.claims.seen.contains_key(&(index, key[..].into()))
             });
+            // One that is anchored there has just been seen by its anchor.
+            let is_in_doubt = |holder: &GlobalTxnId| !are_all_open && holder.anchor != partition;
+            others.iter_mut().for_each(|it| it.1.retain(is_in_doubt));
             held.extend(others);
             for (key, sighting) in keys.into_iter().zip(sightings) {
                 self.claims.has_lost_a_race |= !matches!(sighting, Sighting::Locked(Some(_)));
@@ -155,6 +216,7 @@ impl Router {
             && !held.is_empty()
         {
             let held = std::mem::take(held);
+            self.claims.has_rivals = true;
             self.note_held(branches, (table, access), held).await;
         }
     }
@@ -169,6 +231,8 @@ impl Router {
         for (key, holders) in held {
             if holders.iter().all(|it| self.claims.is_open[it]) {
                 self.claims.note_taken(index, &key, access);
+            } else {
+                self.claims.has_met_an_ended_holder = true;
             }
         }
     }
@@ -207,13 +271,26 @@ impl RowClaims {
         self,
         at: &mut LocalTransaction,
         ceilings: &Ceilings,
+        is_watched: bool,
     ) -> kv::Result<Answer> {
         let RowClaims { index, keys, access } = self;
-        let claims = keys.iter().map(|key| lookup(index, key, access, Sees::EarlierStatements));
-        let sightings = prefetch::look(at, claims.collect(), true, ceilings).await?;
-        let is_contested =
-            keys.is_empty() || sightings.iter().any(|it| matches!(it, Sighting::Unknown));
-        let held = if is_contested { at.claimants(index, access)? } else { Vec::new() };
+        // CLAIM-4.
+        let done = if is_watched { at.claimed_by_commits(index, access) } else { BTreeSet::new() };
+        let open = keys.iter().filter(|key| !done.contains(*key));
+        let claims = open.map(|key| lookup(index, key, access, Sees::EarlierStatements));
+        let mut looked = prefetch::look(at, claims.collect(), true, ceilings).await?.into_iter();
+        let sightings = Vec::from_iter(keys.iter().map(|key| match done.contains(key) {
+            true => Sighting::Missed,
+            false => looked.next().unwrap_or(Sighting::Unknown),
+        }));
+        let is_won = |it: &Sighting| matches!(it, Sighting::Locked(Some(_)));
+        if !keys.is_empty() && sightings.iter().all(is_won) {
+            return Ok(Answer::Claimed(sightings, Held::new()));
+        }
+        let refused = keys.iter().zip(&sightings).filter(|it| matches!(it.1, Sighting::Unknown));
+        let mut held = at.claimants_of(index, refused.map(|it| &it.0[..]), access)?;
+        held.extend(at.claimants(index, access)?);
+        held.extend(done.into_iter().map(|key| (key, Vec::new())));
         Ok(Answer::Claimed(sightings, held))
     }
 }

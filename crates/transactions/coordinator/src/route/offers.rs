@@ -16,6 +16,8 @@ use crate::route::prefetch::ANSWER_BYTES_MAX;
 use crate::route::router::Key;
 use crate::two_phase::op::{Answer, Op, pairs};
 
+/// So that one who loses a race for its first rows has others at hand.
+const OFFERED_MIN: usize = 8;
 /// Further rows are fetched one by one.
 const KEPT_BYTES_MAX: usize = 8 << 20;
 const KEPT_OVERHEAD_BYTES: usize = 96;
@@ -51,6 +53,8 @@ pub(crate) struct Offers {
     bytes: usize,
     /// Their holders have yet to be asked after.
     pub held: Held,
+    /// The partitions have watched since their first offers.
+    pub is_watched: bool,
 }
 
 impl Offers {
@@ -108,9 +112,8 @@ impl Wanted {
         if self.begins_watch {
             at.watch(scan.index, &scan.range);
         }
-        let claimants = self.access.map(|it| at.claimants(self.table, it)).transpose()?;
-        let mut claimants = FxHashMap::from_iter(claimants.into_iter().flatten());
         let (mut entries, mut rows, mut held) = (Vec::new(), Vec::new(), Held::new());
+        scan.limit = scan.limit.map(|it| it.max(OFFERED_MIN));
         let (wanted, mut bytes) = (scan.limit.unwrap_or(1), 0);
         while entries.len() < wanted + held.len()
             && !scan.range.is_empty()
@@ -120,11 +123,15 @@ impl Wanted {
                 Some(fragment) => coordinator.evaluator()?(at, &mut scan, fragment).await?,
                 None => at.scan(&mut scan).await?,
             };
-            for (key, entry) in &batch {
-                let key = if scan.index == self.table { key } else { cells::first(entry) };
-                held.extend(claimants.remove_entry(serde_bytes::Bytes::new(key)));
+            let is_table = scan.index == self.table;
+            let keys =
+                batch.iter().map(|(key, entry)| if is_table { key } else { cells::first(entry) });
+            if let Some(access) = self.access {
+                held.extend(at.claimants_of(self.table, keys.clone(), access)?);
+            }
+            for (key, (_, entry)) in keys.zip(&batch) {
                 bytes += key.len() + entry.len();
-                if scan.index != self.table
+                if !is_table
                     && bytes < ANSWER_BYTES_MAX
                     && let Some(row) = at.get(self.table, key, scan.access, scan.sees).await?
                 {

@@ -326,7 +326,11 @@ impl Router {
         }
         let (mut wanted, mut listed) = (Vec::new(), FxHashSet::default());
         for &Read { index, ref key, access, sees, expects_row } in &reads {
-            if self.reads_copy(index, access) || key.len() > kv::KEY_BYTES_MAX {
+            let is_found_by_its_row = access == Access::EXISTS && self.has_keyed_rows(index);
+            if self.reads_copy(index, access)
+                || key.len() > kv::KEY_BYTES_MAX
+                || is_found_by_its_row
+            {
                 continue;
             }
             let lookup = lookup(index, key, access, sees);
@@ -386,8 +390,11 @@ impl Router {
         &mut self,
         branches: &mut Branches,
         index: IndexId,
-        key: &[u8],
+        (key, row): (&[u8], &[u8]),
     ) -> kv::Result<Owners> {
+        if let Some(owner) = self.owner_of_entry(index, row) {
+            return self.route_key(&[owner], index, key).map(|()| [owner][..].into());
+        }
         let owners =
             self.owners_of_key(branches, index, key, (Access::EXISTS, Sees::Everything)).await?;
         self.route_key(&owners, index, key)?;
@@ -507,6 +514,13 @@ impl Router {
         self.insert(branches, index, key, row).await.map(|()| true)
     }
 
+    /// Whether [`Router::owner_of_entry`] answers for all of an index.
+    fn has_keyed_rows(&self, index: IndexId) -> bool {
+        let placement = |it| self.layout.scheme.placement(it);
+        matches!(*placement(index), Placement::WithRow { table }
+            if !placement(table).floats() && !self.layout.is_copied(table))
+    }
+
     /// An entry that lies with its row need not be looked for, if that row's key says where it is.
     fn owner_of_entry(&self, index: IndexId, entry: &[u8]) -> Option<PartitionId> {
         let Placement::WithRow { table } = *self.layout.scheme.placement(index) else {
@@ -522,10 +536,7 @@ impl Router {
         key: &[u8],
         old: &[u8],
     ) -> kv::Result<()> {
-        let holders = match self.owner_of_entry(index, old) {
-            Some(owner) => self.route_key(&[owner], index, key).map(|()| [owner][..].into())?,
-            None => self.holders(branches, index, key).await?,
-        };
+        let holders = self.holders(branches, index, (key, old)).await?;
         self.forget(index, key);
         if let Some(&holder) = holders.first().filter(|_| self.is_parent(index)) {
             self.parents.note((index, key), holder);

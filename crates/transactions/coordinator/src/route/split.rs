@@ -373,7 +373,7 @@ impl SplitTransaction {
             match *unsent {
                 Unsent::Mark(mark) => branches.mark(mark),
                 Unsent::Abandon => branches.abandon_writes(),
-                Unsent::Watch(index, ref range) => _ = branches.here()?.watch(index, range),
+                Unsent::Watch(index, ref range) => branches.begin_watch(index, range)?,
                 Unsent::RenewWatch => branches.renew_watch()?,
                 Unsent::Undo if branches.mode != Mode::Writing => {}
                 Unsent::Undo => {
@@ -510,7 +510,13 @@ impl Branches {
             (self.terms.coordinator.clone(), self.terms.owner, self.signals.clone());
         let (began, snapshot_time) = (self.terms.began, *self.terms.site.snapshot_time.lock());
         let anchor = self.terms.site.leader.clone();
-        let cell = Arc::new(SharedBranches { branches: self.into(), signals, began, snapshot_time, anchor });
+        let cell = Arc::new(SharedBranches {
+            branches: self.into(),
+            signals,
+            began,
+            snapshot_time,
+            anchor,
+        });
         coordinator.anchored.lock().insert(owner, Arc::downgrade(&cell));
         cell
     }
@@ -911,7 +917,7 @@ impl Transaction for SplitTransaction {
             {
                 return Ok(());
             }
-            let holders = router.holders(&mut branches, index, key).await?;
+            let holders = router.holders(&mut branches, index, (key, old)).await?;
             router.prefetch.forget(index, key);
             let op = Op::Update {
                 index,
@@ -1165,10 +1171,11 @@ impl Spread for SplitTransaction {
         index: IndexId,
         keys: &'a [&'a [u8]],
         access: Access,
-    ) -> BoxFuture<'a, kv::Result<()>> {
+        wanted: usize,
+    ) -> BoxFuture<'a, kv::Result<usize>> {
         Box::pin(async move {
             let (mut branches, router) = self.enter().await?;
-            router.claim_rows(&mut branches, index, keys, access).await
+            router.claim_rows(&mut branches, (index, access), keys, wanted).await
         })
     }
 
@@ -1177,6 +1184,7 @@ impl Spread for SplitTransaction {
         let offers = &mut self.router.claims.offers;
         offers.forget_rows();
         offers.held.clear();
+        offers.is_watched = begins_watch && self.coordinator.format() >= Format::THIRTEEN;
         offers.wanted = (self.coordinator.format() >= Format::TWELVE)
             .then_some((index, Wanted { table, access, begins_watch }));
     }

@@ -97,7 +97,15 @@ impl Branches {
         let (version, began) = (Some(layout.version), coordinator.env.now());
         let anchor = Branch::new(Place::Here(Box::new(transaction)));
         Ok(Branches {
-            terms: Terms { coordinator, site, owner, account, version, began },
+            terms: Terms {
+                coordinator,
+                site,
+                owner,
+                account,
+                version,
+                began,
+                wants_reports: false,
+            },
             layout,
             anchor_guard: Some(anchor_guard),
             members: [(owner.anchor, anchor)].into(),

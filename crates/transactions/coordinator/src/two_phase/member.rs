@@ -15,6 +15,7 @@ use rookery_layout::{Account, LayoutVersion, PartitionId};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp};
 
+use crate::route::watch::Watch;
 use crate::two_phase::op::{Answer, Mark, Op};
 use crate::two_phase::participant::{Join, Request, TimedWorked, Work, Worked};
 use crate::two_phase::site::CoordinatorState;
@@ -32,6 +33,8 @@ pub(crate) struct Terms {
     /// `None` for the transaction that changes the layout.
     pub version: Option<LayoutVersion>,
     pub began: Moment,
+    /// WATCH-1.
+    pub wants_reports: bool,
 }
 
 type Flight = BoxFuture<'static, Result<(NodeId, TimedWorked), RouteError>>;
@@ -65,8 +68,7 @@ pub(crate) struct Branch {
     pub visited: bool,
     pub wrote: bool,
     has_waited: bool,
-    /// It may have taken a lock, or been overtaken, since it was last asked what others did meanwhile.
-    pub has_new_locks: bool,
+    pub watch: Watch,
     /// As of its last answer.
     pub clock: Timestamp,
     /// It holds locks on something that was read. The anchor always does: on the layout.
@@ -91,7 +93,7 @@ impl Branch {
             advice,
             update_lock_waits: Duration::ZERO,
             has_waited: false,
-            has_new_locks: false,
+            watch: Watch::default(),
             clock: Timestamp::ZERO,
             queue,
             queue_bytes,
@@ -118,7 +120,7 @@ impl Branch {
         self.touched |= op.locks();
         self.visited |= op.locks() || op.finds();
         self.wrote |= op.writes();
-        self.has_new_locks |= op.locks() || op.finds() || matches!(op, Op::Certify);
+        self.watch.has_new_locks |= op.locks() || op.finds() || matches!(op, Op::Certify);
     }
 
     /// An error here, unlike one in the answer, means that the member is lost.
@@ -130,7 +132,7 @@ impl Branch {
     ) -> kv::Result<Called> {
         self.note(&op);
         let (reads, finds) = (op.reads(), op.finds());
-        let queued = std::mem::take(&mut self.queue);
+        let mut queued = std::mem::take(&mut self.queue);
         self.queue_bytes = 0;
         let mut testimony = TermAttestation::default();
         let answer = match &mut self.place {
@@ -138,6 +140,8 @@ impl Branch {
                 Op::apply_all(queued, op, at, &terms.coordinator, &terms.site.ceilings).await
             }
             place => {
+                let is_due = self.watch.has_new_locks && !matches!(op, Op::Meanwhile(_));
+                queued.extend((terms.wants_reports && is_due).then_some(Op::ReportWatch));
                 self.flight = Some(terms.send(place, partition, queued, op));
                 self.land().await.map(|(answer, given)| {
                     testimony = given;
@@ -188,6 +192,13 @@ impl Branch {
         // A request that failed may have waited, too.
         self.has_waited |= !worked.as_ref().is_ok_and(|worked| !worked.has_waited);
         let Worked { answer, witnessed, witness, .. } = worked?;
+        let answer = match answer {
+            Answer::Watched(both) => {
+                self.watch.hear(both.1);
+                both.0
+            }
+            answer => answer,
+        };
         let for_anchor = witness.map(|term| (node, term));
         Ok((answer, TermAttestation { for_member: witnessed, for_anchor }))
     }

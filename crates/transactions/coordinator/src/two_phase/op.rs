@@ -123,6 +123,12 @@ pub(crate) enum Op {
     Supersede(GlobalTxnId),
     /// From format 13: how far the change stream has come in the view that it keeps.
     StreamedBytes,
+    /// From format 13: `ClaimRows` in the step that began the watch (CLAIM-4).
+    ClaimWatched(claims::RowClaims),
+    /// From format 13, and only among the queued: the answer is to be [`Answer::Watched`].
+    ReportWatch,
+    /// From format 13 (CLAIM-5): digests of rows, and how many of them are wanted.
+    Reserve(Vec<u64>, u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +164,9 @@ pub(crate) enum Answer {
     DiskNeed(rookery_transaction::DiskNeed),
     Meanwhile(kv::Meanwhile),
     Offer(Box<offers::Offer>),
+    /// With what an `Op::Meanwhile` about no table would have said next.
+    Watched(Box<(Answer, kv::Meanwhile)>),
+    Reserved(Vec<bool>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -257,7 +266,7 @@ impl Op {
 
     /// Whether it locks only the rows that turn out to be there.
     pub fn finds(&self) -> bool {
-        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..))
+        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..) | Op::ClaimWatched(..))
     }
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
@@ -368,7 +377,8 @@ impl Op {
             Op::Look { lookups, finding } => {
                 prefetch::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
-            Op::ClaimRows(claim) => Box::pin(claim.answer(at, ceilings)).await,
+            Op::ClaimRows(claim) => Box::pin(claim.answer(at, ceilings, false)).await,
+            Op::ClaimWatched(claim) => Box::pin(claim.answer(at, ceilings, true)).await,
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::StartScans(all, follow) => Box::pin(prefetch_scans::start(at, all, follow)).await,
             Op::InsertTogether(it, rows) => at.insert_together(it, &rows).await.map(Answer::Flag),
@@ -385,6 +395,8 @@ impl Op {
                 Ok(Answer::Done)
             }
             Op::StreamedBytes => Ok(Answer::Growth(at.viewed_state()?.streamed_bytes() as i64)),
+            Op::Reserve(rows, wanted) => Ok(Answer::Reserved(at.reserve(&rows, wanted as usize))),
+            Op::ReportWatch => Ok(Answer::Done),
             Op::RenewWatch => {
                 at.renew_watch();
                 Ok(Answer::Done)
@@ -458,7 +470,8 @@ impl Op {
         coordinator: &Coordinator,
         ceilings: &Ceilings,
     ) -> kv::Result<Answer> {
-        let mut result = Ok(Answer::Done);
+        let (mut result, is_watched) =
+            (Ok(Answer::Done), matches!(queued.last(), Some(Op::ReportWatch)));
         for op in queued.into_iter().chain([last]) {
             match op {
                 Op::Mark(mark) => mark.apply(at),
@@ -466,7 +479,12 @@ impl Op {
                 _ => {}
             }
         }
-        result
+        match result? {
+            answer if is_watched => {
+                Ok(Answer::Watched(Box::new((answer, at.meanwhile(&[]).await?))))
+            }
+            answer => Ok(answer),
+        }
     }
 }
 

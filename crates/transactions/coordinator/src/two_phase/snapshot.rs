@@ -31,7 +31,9 @@ use std::time::Duration;
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Moment, NodeId, SharedEnv};
-use rookery_transaction::{GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp, YieldRequest};
+use rookery_transaction::{
+    GlobalTxnId, Leader, LocalTransaction, SnapshotStep, Timestamp, YieldRequest,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 

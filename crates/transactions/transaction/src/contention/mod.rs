@@ -3,6 +3,7 @@
 pub mod claimants;
 pub mod conditional;
 pub mod idle;
+pub mod reservations;
 pub mod searched;
 pub mod soft_locks;
 mod watch;

@@ -10,6 +10,7 @@ impl LocalTransaction {
     pub(crate) fn begin_watch(&mut self, index: IndexId, range: &KeyRange) -> bool {
         let Ok(mut shared) = self.leader.lock() else { return false };
         shared.locks.watch(self.owner());
+        self.reservations_at_watch = Some(shared.reservations.count);
         drop(shared);
         let claimed = self.claims_here(index, range, Duration::ZERO);
         claimed.map(|it| self.claimed_at_watch = it).is_ok()

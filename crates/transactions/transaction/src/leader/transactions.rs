@@ -216,6 +216,11 @@ impl Leader {
         if shared.locks.are_crossers_watched() && shared.may_commit_across(self.partition, owner) {
             shared.locks.list_as_freed_by_a_crosser(owner);
         }
+        if shared.locks.is_watched()
+            && shared.transactions.open.get(&owner).is_some_and(|it| it.is_logged)
+        {
+            shared.locks.list_as_freed_by_a_commit(owner);
+        }
         shared.transactions.remove(hold);
         shared.waiting.remove(&owner);
         shared.readers.remove(owner);
@@ -228,7 +233,11 @@ impl Leader {
             shared.update_locks.confirm_guesses(owner, &shared.locks);
             shared.update_locks.release(owner, self.env.now());
         }
+        let was_watched = shared.locks.is_watched();
         shared.locks.release(owner);
+        if was_watched && !shared.locks.is_watched() {
+            shared.reservations.forget();
+        }
         self.announce(shared);
     }
 }

@@ -215,6 +215,7 @@ impl LockTable {
             stale: _,
             verdicts: _,
             freed: _,
+            freed_by_commits: _,
             freed_by_crossers: _,
         } = self;
         let unused = unused_table_locks.iter().filter(|it| it.0 == owner);

@@ -2,7 +2,7 @@
 //!
 //! A transaction none of whose locks conflicts with those could have held them all ever since. So it may take
 //! its place in the serial order at the beginning of its watch. SKIP LOCKED uses that (`sql::execute::search`).
-//! A second list has only the locks of commits across partitions, for those who read a `local_view`.
+//! A second list has only the locks of commits, and a third only those of commits across partitions, for who reads a `local_view`.
 //!
 //! FREED-1. A lock is listed when it is freed, and before that if it is lent.
 //! FREED-2. Nothing is kept while nobody watches. A watch that has lasted for too many locks knows nothing.
@@ -110,6 +110,15 @@ impl LockTable {
 
     pub fn watch(&mut self, owner: GlobalTxnId) {
         self.freed.watch(owner);
+        self.freed_by_commits.watch(owner);
+    }
+
+    pub fn is_watched(&self) -> bool {
+        !self.freed_by_commits.watches.is_empty()
+    }
+
+    pub fn list_as_freed_by_a_commit(&mut self, owner: GlobalTxnId) {
+        self.holdings.get(&owner).inspect(|it| self.freed_by_commits.list(it));
     }
 
     /// See [`rookery_kv::Transaction::renew_watch`].
@@ -144,6 +153,22 @@ impl LockTable {
             has_changed: freed.any(writes),
             claimed: Vec::new(),
         }
+    }
+
+    /// Some of the keys that were claimed against `access` by those who have committed since `owner` began to watch.
+    pub fn claimed_by_commits(
+        &self,
+        owner: GlobalTxnId,
+        index: IndexId,
+        access: Access,
+    ) -> Vec<Vec<u8>> {
+        let freed = self.freed_by_commits.since_watch(owner).into_iter().flatten();
+        let is_claim = |held: Access| !held.writes().is_empty() && held.is_claim();
+        let claims = freed.filter(|it| {
+            it.index == index && is_claim(it.access) && it.access.conflicts_with(access)
+        });
+        let keys = claims.map(|it| it.to_range()).filter(|it| *it == KeyRange::only(&it.start));
+        keys.take(CLAIMS_SEARCHED_MAX).map(|it| it.start).collect()
     }
 
     pub fn writes_in(&self, owner: GlobalTxnId, index: IndexId) -> bool {

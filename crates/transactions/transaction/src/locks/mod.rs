@@ -153,6 +153,7 @@ pub(crate) struct LockTable {
     waiters: Queue,
     stale: Stale,
     freed: Freed,
+    freed_by_commits: Freed,
     freed_by_crossers: Freed,
     /// Of those that have had a span.
     claimed: BTreeMap<GlobalTxnId, Claimed>,
@@ -527,6 +528,7 @@ impl LockTable {
 
     pub fn release(&mut self, owner: GlobalTxnId) {
         self.freed.end_watch(owner);
+        self.freed_by_commits.end_watch(owner);
         self.freed_by_crossers.end_watch(owner);
         self.list_as_freed(owner);
         self.remove_all(owner);

@@ -15,7 +15,8 @@
 //! SEARCH-1. If nobody has written the table since the search or its last validation, it still holds.
 //! SEARCH-2. If none of those locks conflicts with one of its own, the transaction comes before all who freed them.
 //!           The rows that they added were locked while it ran, and count as skipped. That is allowed for a *batch*, which has a
-//!           LIMIT and has taken a row, and for any search that its transaction ends with. Others say that no more such rows exist.
+//!           LIMIT and has taken a row, for any search that its transaction ends with, and while that has written nothing.
+//!           Others say that no more such rows exist, and two that each acted on that would both have to come first.
 //!
 //! Where neither is likely, inserts wait a little, to make phantoms rare (`wariness`, `transaction::searched`).
 
@@ -35,6 +36,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use self::own::OwnWrites;
 pub use self::wariness::Wariness;
+use self::wariness::Worker;
 use super::Frame;
 use super::range::Stretches;
 use super::scan::Scanning;
@@ -201,7 +203,7 @@ impl Search {
         let (index, ranges) = (look.plan.index(), look.ranges());
         let rows = look.plan.row.table.rows;
         let is_watched = matches!(&look.stretches[..], [Stretch::Range(range)] if number == 0 && context.kv.watch(index, range));
-        let is_trusting = is_watched && !context.cache.wariness.is_called_for(rows);
+        let is_trusting = is_watched && !context.cache.wariness.is_called_for(rows, Worker::Any);
         context.state.searches.is_settled = is_watched;
         if !is_trusting {
             let is_remote = context
@@ -229,15 +231,15 @@ impl Search {
     }
 
     /// SEARCH-2.
-    fn may_come_first(&self) -> bool {
-        self.is_batch() || !self.progress.lock().is_followed
+    fn may_come_first(&self, has_writes: bool) -> bool {
+        !has_writes || self.is_batch() || !self.progress.lock().is_followed
     }
 
     /// For a phantom. An empty search that is run again unnoticed finds that row, and is then a batch.
     fn alarm(&self, rows: IndexId, wariness: &Wariness) {
         let was_answered = self.progress.lock().is_guarded;
         if was_answered || self.is_batch() {
-            wariness.raise(rows, was_answered);
+            wariness.raise(rows, Worker::Any, was_answered);
         }
     }
 
@@ -316,11 +318,11 @@ impl Search {
 
     /// Has inserts wait where they are likely to be phantoms.
     async fn guard(&self, context: &mut Context<'_>) -> Result<()> {
-        if self.is_batch() && context.state.searches.is_settled && self.progress.lock().is_trusting
-        {
-            return Ok(());
-        }
+        let is_trusting = context.state.searches.is_settled && self.progress.lock().is_trusting;
         for look in self.looks_at_risk(context) {
+            if is_trusting && (self.is_batch() || !look.needs_guard_when_idle(context)) {
+                continue;
+            }
             if !(self.new_rows_come_later() && look.seen.lock().has_ended) {
                 look.note_claims(look.passed_ranges(), DELAY, context).await?;
             }
@@ -430,6 +432,11 @@ impl Look {
         self.seen.lock().has_ended = true;
     }
 
+    fn needs_guard_when_idle(&self, context: &Context<'_>) -> bool {
+        context.kv.has_writes()
+            || context.cache.wariness.is_called_for(self.plan.row.table.rows, Worker::Idle)
+    }
+
     /// Whole keys are left out, since a list of them may be long.
     fn ranges(&self) -> Vec<KeyRange> {
         let range =
@@ -526,6 +533,15 @@ impl Look {
 }
 
 impl Context<'_> {
+    /// Before a query of a table. While inserts wait, nothing else would show that it needs them to.
+    pub(crate) fn note_query_after_searches(&self) {
+        for search in self.state.searches.all.iter().filter(|it| !it.is_batch()) {
+            for look in search.looks_at_risk(self) {
+                self.cache.wariness.raise(look.plan.row.table.rows, Worker::Idle, true);
+            }
+        }
+    }
+
     /// Before a statement that `uses` a table that was searched. Even its error might show a phantom.
     /// A batch is left until afterwards, when the statement's locks show whether it could have.
     pub(crate) async fn validate_searches_before(
@@ -570,7 +586,8 @@ impl Context<'_> {
         if at_risk.is_empty() {
             return Ok(true);
         }
-        let may_come_first = *is_settled && at_risk.iter().all(|it| it.may_come_first());
+        let has_writes = self.kv.has_writes();
+        let may_come_first = *is_settled && at_risk.iter().all(|it| it.may_come_first(has_writes));
         if may_come_first && !self.meanwhile(&[]).await?.is_preceded {
             return Ok(true);
         }
@@ -578,9 +595,13 @@ impl Context<'_> {
         for search in &at_risk {
             let looks = search.looks_at_risk(self);
             tables.extend(looks.iter().map(|it| it.plan.row.table.rows));
-            if may_come_first && !search.new_rows_come_later() && search.progress.lock().is_guarded
-            {
-                self.cache.wariness.raise(looks[0].plan.row.table.rows, true);
+            if !search.new_rows_come_later() && search.progress.lock().is_guarded {
+                let rows = looks[0].plan.row.table.rows;
+                match search.is_batch() {
+                    true if may_come_first => self.cache.wariness.raise(rows, Worker::Any, true),
+                    true => {}
+                    false => self.cache.wariness.raise(rows, Worker::Idle, true),
+                }
             }
         }
         tables.sort_unstable();
@@ -620,7 +641,8 @@ impl Context<'_> {
         }
         let is_due = std::mem::take(&mut self.state.searches.has_read_on)
             && !self.state.searches.stand_alone;
-        if is_due {
+        // One that has met a rival while it claimed its rows can still be run again unnoticed.
+        if is_due || self.state.searches.is_settled && new.iter().any(|it| it.is_batch()) {
             self.validate_all_searches().await?;
         }
         new.into_iter().for_each(|it| it.progress.lock().is_guarded = true);

@@ -1,7 +1,8 @@
 //! Whether a table's producers should wait for its workers.
 //!
 //! They need not while its workers touch nothing that others have just touched. That is learned from the workers
-//! themselves, and until then they are taken to. No answer depends on it.
+//! themselves, and until then they are taken to. Those that find no job are judged apart: they mostly just end, but one
+//! that goes on to read or write needs the queue to stay as it was. No answer depends on any of this.
 
 use parking_lot::Mutex;
 use rookery_kv::IndexId;
@@ -14,24 +15,32 @@ const SEARCHES_AFTER_ALARM: u16 = 1024;
 const SEARCHES_AFTER_RERUN: u16 = 2;
 const TABLES_MAX: usize = 1024;
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Worker {
+    Any,
+    /// Its search is no batch.
+    Idle,
+}
+
 /// By the index that has each table's rows.
 #[derive(Default)]
-pub struct Wariness(Mutex<FxHashMap<IndexId, u16>>);
+pub struct Wariness(Mutex<FxHashMap<(IndexId, Worker), u16>>);
 
 impl Wariness {
-    /// For a search that begins.
-    pub(super) fn is_called_for(&self, rows: IndexId) -> bool {
+    /// Ask once for each search.
+    pub(super) fn is_called_for(&self, rows: IndexId, worker: Worker) -> bool {
         let mut tables = self.0.lock();
         if tables.len() >= TABLES_MAX {
             tables.clear();
         }
-        let left = rookery_budget::uncharged(|| *tables.entry(rows).or_insert(FIRST_SEARCHES));
-        tables.insert(rows, left.saturating_sub(1));
+        let left =
+            rookery_budget::uncharged(|| *tables.entry((rows, worker)).or_insert(FIRST_SEARCHES));
+        tables.insert((rows, worker), left.saturating_sub(1));
         left > 0
     }
 
-    pub(super) fn raise(&self, rows: IndexId, was_answered: bool) {
+    pub(super) fn raise(&self, rows: IndexId, worker: Worker, was_answered: bool) {
         let searches = if was_answered { SEARCHES_AFTER_ALARM } else { SEARCHES_AFTER_RERUN };
-        self.0.lock().entry(rows).and_modify(|it| *it = searches.max(*it));
+        self.0.lock().entry((rows, worker)).and_modify(|it| *it = searches.max(*it));
     }
 }

@@ -83,3 +83,26 @@ fn a_read_and_a_payment_at_their_leader_allocate_little() {
         assert!(payment.0 <= 170 && payment.1 <= 72 << 10);
     });
 }
+
+/// Its search used to be read again around each statement.
+#[test]
+fn a_cursor_that_skips_locked_rows_works_no_harder_for_its_later_rows() {
+    play(async |stage| {
+        let listing = &stage.stack.listing;
+        let stream = listing.dial(&stage.fleet, stage.machines[0]).unwrap();
+        let (client, traffic) = listing.credentials(0).connect_raw(stream, NoTls).await.unwrap();
+        stage.fleet.outside.spawn(async { drop(traffic.await) });
+        let run = async |sql| client.batch_execute(sql).await.unwrap();
+        run("CREATE TABLE jobs (id int PRIMARY KEY, is_done bool); INSERT INTO jobs SELECT generate_series(1, 600)").await;
+        run("BEGIN; DECLARE due CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED")
+            .await;
+        let work = || async {
+            let job: i32 = client.query_one("FETCH due", &[]).await.unwrap().get(0);
+            client.execute("UPDATE jobs SET is_done = true WHERE id = $1", &[&job]).await.unwrap();
+        };
+        let (early, _) = allocations(work).await;
+        run("MOVE 500 IN due").await;
+        let (late, _) = allocations(work).await;
+        assert!(late < early + 50, "{late} blocks for a late row, and {early} for an early one");
+    });
+}

@@ -1,12 +1,15 @@
 //! SKIP LOCKED on rows that float.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
 use futures::future::{join, join_all};
 use rookery_control::api::Cut;
 use rookery_layout::{Declaration, DeclaredPlacement, Slot};
 
 use tokio_postgres::Client;
 
-use super::{PARTITIONS, Story, ask, number, play};
+use super::{PARTITIONS, Story, ask, number, play, seeds};
 
 const SCRIPT: &str = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
     INSERT INTO t (bank) SELECT generate_series(1, 600)";
@@ -199,5 +202,175 @@ fn a_worker_does_not_ask_again_for_the_rows_that_it_has_claimed() {
             .await
             .unwrap();
         assert_eq!(ask(&other, &take(2)).await, ids(9..=10));
+    });
+}
+
+#[test]
+fn a_crowd_of_workers_does_not_race_for_each_job() {
+    play(0, |it| async move {
+        it.float(SCRIPT).await;
+        let crowd = join_all((0..30).map(|_| it.connect())).await;
+        let (before, take) = (it.requests(&["rows"]), format!("BEGIN; {}", take(4)));
+        let taken =
+            join_all(crowd.iter().map(async |worker| ask(worker, &take).await.unwrap())).await;
+        let mut taken =
+            Vec::from_iter(taken.concat().iter().map(|it| it.parse::<usize>().unwrap()));
+        taken.sort_unstable();
+        assert_eq!(taken, Vec::from_iter(1..=120));
+        let each = (it.requests(&["rows"]) - before) / 30;
+        println!("each {each}");
+        assert!(each < 12 * PARTITIONS as u64, "{each} requests for each");
+    });
+}
+
+/// The same, once the worker is known to end when it finds no job.
+async fn idlers(it: &Story, is_split: bool) -> (Client, Client) {
+    let (worker, producer) = batches(it, is_split).await;
+    for client in [&worker, &producer].repeat(40) {
+        ask(client, &format!("BEGIN; {}", take(8))).await.unwrap();
+        ask(client, "COMMIT").await.unwrap();
+    }
+    (worker, producer)
+}
+
+#[test]
+fn a_worker_that_finds_no_job_and_does_nothing_neither_holds_a_producer_up_nor_fails() {
+    for is_split in [false, true] {
+        play(0, move |it| async move {
+            let (worker, producer) = idlers(&it, is_split).await;
+            ask(&producer, "INSERT INTO t (bank) VALUES (0); DELETE FROM t").await.unwrap();
+            for bank in 1..=8 {
+                assert_eq!(ask(&worker, &format!("BEGIN; {}", take(8))).await, Ok(Vec::new()));
+                let began = it.fleet.outside.now();
+                ask(&producer, &format!("INSERT INTO t (bank) VALUES ({bank})")).await.unwrap();
+                assert!((it.fleet.outside.now() - began).as_millis() < 250);
+                ask(&worker, "DELETE FROM t WHERE id = ANY('{}')").await.unwrap();
+                ask(&worker, "COMMIT; DELETE FROM t").await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_finds_no_job_and_acts_on_that_does_not_miss_one() {
+    const ADD: &str = "INSERT INTO t (bank) VALUES (1)";
+    let both = "BEGIN; UPDATE flag SET n = 1 WHERE id = 1; INSERT INTO t (bank) VALUES (1); COMMIT";
+    let cases = [
+        ("BEGIN; SELECT FROM t LIMIT 8 FOR UPDATE SKIP LOCKED; $add; COMMIT", ADD),
+        (ADD, "UPDATE flag SET n = 1 WHERE id = 2"),
+        (ADD, "SELECT count(*) FROM t"),
+        (both, "SELECT n FROM flag WHERE id = 1"),
+    ];
+    for (is_split, (producing, working)) in
+        [false, true].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        play(0, move |it| async move {
+            let (worker, producer) = idlers(&it, is_split).await;
+            assert_eq!(ask(&worker, &format!("BEGIN; {}", take(8))).await, Ok(Vec::new()));
+            ask(&producer, &producing.replace("$add", ADD)).await.unwrap();
+            assert_eq!(ask(&worker, working).await, Err("40001".into()), "{working}");
+        });
+    }
+}
+
+#[test]
+fn producers_wait_for_a_kind_of_worker_that_acts_on_finding_no_job() {
+    for acting in ["SELECT n FROM flag WHERE id = 1", "UPDATE flag SET n = n + 1 WHERE id = 2"] {
+        play(0, move |it| async move {
+            let (worker, producer) = idlers(&it, false).await;
+            ask(&worker, &format!("BEGIN; {}", take(8))).await.unwrap();
+            ask(&worker, &format!("{acting}; COMMIT")).await.unwrap();
+            ask(&worker, &format!("BEGIN; {}", take(8))).await.unwrap();
+            let finishing = async {
+                it.wait(100).await;
+                ask(&worker, &format!("{acting}; COMMIT")).await.unwrap();
+            };
+            let add = "INSERT INTO t (bank) VALUES (1); UPDATE flag SET n = 1 WHERE id = 1";
+            join(ask(&producer, add), finishing).await.0.unwrap();
+        });
+    }
+}
+
+/// Rows that one was offered are often done by the time that it claims them.
+#[test]
+fn workers_that_race_neither_fail_nor_hold_producers_up() {
+    const TAKE: &str =
+        "BEGIN; SELECT id FROM t WHERE NOT is_done ORDER BY id LIMIT 50 FOR UPDATE SKIP LOCKED";
+    for seed in seeds(2) {
+        play(seed, |it| async move {
+            it.float(
+                "CREATE TABLE t (id serial PRIMARY KEY, bank int, is_done bool DEFAULT false)",
+            )
+            .await;
+            let (added, done, failures) = (Cell::new(0), RefCell::new(Vec::new()), Cell::new(0));
+            let working = join_all((0..6).map(async |_| {
+                let client = it.connect().await;
+                while done.borrow().len() < 600 {
+                    let jobs = ask(&client, TAKE).await.unwrap();
+                    let list = jobs.join(",");
+                    let finish =
+                        format!("UPDATE t SET is_done = true WHERE id = ANY('{{{list}}}')");
+                    match ask(&client, &format!("{finish}; COMMIT")).await {
+                        Ok(_) => done.borrow_mut().extend(jobs),
+                        Err(state) => {
+                            assert_eq!(state, "40001");
+                            failures.set(failures.get() + 1);
+                            ask(&client, "ROLLBACK").await.unwrap();
+                        }
+                    }
+                }
+            }));
+            let producing = async {
+                // Until then every anchor is wary.
+                it.wait(10_000).await;
+                join_all((0..4).map(async |_| {
+                    let client = it.connect().await;
+                    while added.replace(added.get() + 1) < 600 {
+                        let add = format!("INSERT INTO t (bank) VALUES ({})", added.get());
+                        ask(&client, &add).await.unwrap();
+                    }
+                }))
+                .await;
+            };
+            join(working, producing).await;
+            assert_eq!(BTreeSet::from_iter(done.take()).len(), 600);
+            assert_eq!((failures.get(), it.lock_waits().await), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn a_batch_is_marked_as_done_in_one_round() {
+    play(0, |it| async move {
+        let worker = it.connect().await;
+        let script = "CREATE TABLE t (id int PRIMARY KEY, due int); CREATE INDEX ON t (due);
+            INSERT INTO t SELECT n, n FROM generate_series(1, 600) n";
+        ask(&worker, script).await.unwrap();
+        let by_id = DeclaredPlacement::By { columns: vec!["id".into()], map: None };
+        let tables = [("t".into(), by_id)].into_iter().collect();
+        it.split(Cut::Layout(Declaration { tables, ..Declaration::default() })).await;
+        let take = format!("BEGIN; {}", take(30).replace("BY id", "BY due"));
+        for round in 0..3 {
+            let jobs = ask(&worker, &take).await.unwrap().join(",");
+            let before = it.requests(&["rows"]);
+            let finish = format!("UPDATE t SET due = due + 600 WHERE id = ANY('{{{jobs}}}')");
+            ask(&worker, &finish).await.unwrap();
+            let requests = it.requests(&["rows"]) - before;
+            assert!(round == 0 || requests < PARTITIONS as u64, "{requests} requests");
+            ask(&worker, "COMMIT").await.unwrap();
+        }
+    });
+}
+
+/// A partition lists only so many of its locks at a time.
+#[test]
+fn skip_locked_passes_any_number_of_held_rows_without_a_request_for_each() {
+    play(0, |it| async move {
+        let (holder, worker) = (it.float(&SCRIPT.replace("600", "6100")).await, it.connect().await);
+        assert_eq!(ask(&holder, &format!("BEGIN; {}", take(6000))).await, ids(1..=6000));
+        let before = it.requests(&["rows", "location"]);
+        assert_eq!(ask(&worker, &take(10)).await, ids(6001..=6010));
+        let requests = it.requests(&["rows", "location"]) - before;
+        assert!(requests < 5 * PARTITIONS as u64, "{requests} requests to pass 6,000 rows");
     });
 }

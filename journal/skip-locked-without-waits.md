@@ -25,7 +25,7 @@ It was still slower split than whole. On eight nodes its producers waited 50 to 
 | A sender locked a row that a rival had just finished. That put it after the rival, and one such alarm made producers wait for the next 1,024 searches | rows that commits have freed since the watch began are skipped without a lock. What still slips through is caught before the first answer, where a second run is unnoticed |
 | A partition listed only its first 1,024 locks, and a statement remembered 8,192 rows. Beyond either, each held row took four requests | holders are looked up for each row that is offered, and 65,000 are remembered |
 | With producers set free there was a backlog, and all senders went for its first 50 rows | an arbiter, below |
-| After each statement all members were asked about their watches, and index entries were searched for though their rows' keys said where they were | a member reports with its answer. Marking a batch as done takes one round, and took three |
+| After each statement all members were asked about their watches, and index entries were searched for though their rows' keys said where they were | a member reports with its answer. Marking a batch as done takes one round, and took two |
 
 **The arbiter.** Requests for each transaction, where workers take five jobs at a time from a backlog in eight partitions. One worker alone makes 24. Single runs.
 

@@ -238,7 +238,7 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
     });
 }
 
-/// The anchor still reaches that leader, which has heard of no heir and has values left.
+/// The anchor still reaches that leader, which may have heard of no heir, and has values left.
 #[test]
 fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
     on_stage(async |fleet| {
@@ -251,10 +251,8 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
             last = session.step_alone(step, Manner::Plain).await.ok();
         }
         let Some(Answer::Number(last)) = last else { panic!("{last:?}") };
-        for follower in 1..3 {
-            fleet.wires.cut(0, follower);
-            fleet.wires.cut(follower, 0);
-        }
+        // As long as it hears machine 2, it does not step down.
+        [(0, 1), (0, 2), (1, 0)].into_iter().for_each(|(from, to)| fleet.wires.cut(from, to));
         let heir = || async {
             _ = fleet.outside.timeout(CLOSURE, fleet.stack.voters(&fleet, HOME)).await;
             fleet.leader_of(HOME).filter(|it| it.0 != 0)
@@ -272,7 +270,7 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
 #[test]
 fn a_local_view_does_not_stand_beside_a_commit_that_a_snapshot_may_hold() {
     on_stage(async |fleet| {
-        let (leader, index) = (leader(&fleet).await, IndexId(99));
+        let (leader, index) = (leader(&fleet).await, IndexId::FIRST_USER);
         let enlisted = async || {
             let (mut transaction, guard) = leader.anchor(None).await.unwrap();
             transaction.enlist(Arc::new(|| {})).unwrap();

@@ -235,9 +235,9 @@ fn values_keep_their_order_while_the_home_is_cut_off_from_its_followers() {
                 let (leader, home) = fleet.leader_of(stack.partitions(0)[0]).unwrap();
                 let follows = |&it: &usize| it != leader && home.voters().contains(&fleet.id(it));
                 let followers = Vec::from_iter(fleet.machines().filter(follows));
-                // It hears of its heir only in every other run.
-                let links = followers.iter().flat_map(|&it| [(leader, it), (it, leader)]);
-                let links = Vec::from_iter(links.filter(|it| it.0 == leader || seed % 2 == 1));
+                // In every other run it may not hear of its heir, and yet has no reason to step down.
+                let silent = (seed % 2 == 1).then_some((followers[0], leader));
+                let links = Vec::from_iter(followers.iter().map(|&it| (leader, it)).chain(silent));
                 links.iter().for_each(|it| fleet.wires.cut(it.0, it.1));
                 it.wait(4000).await;
                 links.iter().for_each(|it| fleet.wires.mend(it.0, it.1));

@@ -483,7 +483,7 @@ impl Context<'_> {
         self.add_literals(prepared, &mut parameters)?;
         let is_in_doubt = prepared.doubts().may_matter(prepared.feedback());
         let variant =
-            if is_in_doubt { Box::pin(self.variant(prepared, &parameters)).await } else { None };
+            if is_in_doubt { Box::pin(self.variant(prepared, &parameters)).await? } else { None };
         let prepared = variant.as_ref().unwrap_or(prepared);
         let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
         frame.snapshot = earlier;

@@ -9,14 +9,16 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use rookery_value::Value;
+use rookery_value::{Result, Value};
 use smallvec::SmallVec;
 
+use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::{Doubts, Evidence, Question, Subject};
 use crate::{Context, Prepared};
 
 const VARIANTS_MAX: usize = 16;
+const DIVES_MAX: usize = 4;
 /// An answer may leave a condition of which more can be asked.
 const TRUTH_ROUNDS_MAX: usize = 3;
 /// Numbers of rows below this are all alike, and others if they lie between two powers of four.
@@ -45,20 +47,21 @@ impl Context<'_> {
         &mut self,
         general: &Prepared,
         parameters: &[Value],
-    ) -> Option<Arc<Prepared>> {
+    ) -> Result<Option<Arc<Prepared>>> {
         let mut special: Option<Arc<Prepared>> = None;
         for _ in 0..TRUTH_ROUNDS_MAX {
             let plan = special.as_deref().unwrap_or(general);
             if plan.doubts().truths.is_empty() {
                 break;
             }
-            let Some(next) = self.variant_by_truths(plan, parameters) else { return special };
+            let Some(next) = self.variant_by_truths(plan, parameters) else { return Ok(special) };
             if !next.doubts().may_matter(next.feedback()) {
-                return Some(next);
+                return Ok(Some(next));
             }
             special = Some(next);
         }
-        self.variant_by_sizes(special.as_deref().unwrap_or(general), parameters).await.or(special)
+        let by_sizes = self.variant_by_sizes(special.as_deref().unwrap_or(general), parameters);
+        Ok(by_sizes.await?.or(special))
     }
 
     fn variant_by_truths(
@@ -74,7 +77,8 @@ impl Context<'_> {
         let sizes = truths.iter().map(|truth| truth.map_or(u8::MAX, u8::from)).collect();
         general.variants.get(&sizes).or_else(|| {
             let truths = assumed.iter().cloned().chain(tests.iter().cloned().zip(truths)).collect();
-            self.add_variant(general, sizes, Evidence { truths, ..Evidence::default() })
+            let plan = self.plan_again(general, Evidence { truths, ..Evidence::default() })?;
+            Some(self.add_variant(general, sizes, plan))
         })
     }
 
@@ -82,7 +86,7 @@ impl Context<'_> {
         &mut self,
         general: &Prepared,
         parameters: &[Value],
-    ) -> Option<Arc<Prepared>> {
+    ) -> Result<Option<Arc<Prepared>>> {
         let doubts = general.doubts();
         // A statement that goes to every partition can afford to sample them all.
         let may_travel = doubts.reads_everything || general.is_explain();
@@ -97,7 +101,7 @@ impl Context<'_> {
             tables.push((table.oid, rows as f64, statistics));
         }
         if tables.iter().all(|(_, _, statistics)| statistics.is_empty()) {
-            return None;
+            return Ok(None);
         }
         let mut answers = SmallVec::<[_; 8]>::new();
         for Question { subject, operands } in &doubts.questions {
@@ -122,25 +126,38 @@ impl Context<'_> {
 
         let known = general.variants.get(&sizes);
         let overruns = match known.as_ref().map(|known| known.feedback().revision()) {
-            Some(None) => return known,
+            Some(None) => return Ok(known),
             revision => revision.flatten().unwrap_or_default(),
         };
         let answers = doubts.questions.iter().zip(answers);
         let answers = answers.filter_map(|(it, answer)| Some((it.clone(), answer?))).collect();
-        self.add_variant(
-            general,
-            sizes,
-            Evidence { truths: doubts.assumed.clone(), answers, overruns },
-        )
+        let evidence =
+            Evidence { truths: doubts.assumed.clone(), answers, overruns, ..Evidence::default() };
+        let plan = Box::pin(self.plan_with_dives(general, evidence, parameters)).await?;
+        Ok(plan.map(|plan| self.add_variant(general, sizes, plan)))
     }
 
-    fn add_variant(
-        &self,
+    /// A join is planned once more if a range proves far shorter than the first plan took it to be.
+    async fn plan_with_dives(
+        &mut self,
         general: &Prepared,
-        sizes: Sizes,
-        evidence: Evidence,
-    ) -> Option<Arc<Prepared>> {
-        let plan = Arc::new(self.plan_again(general, evidence)?);
+        mut evidence: Evidence,
+        parameters: &[Value],
+    ) -> Result<Option<Prepared>> {
+        let Some(plan) = self.plan_again(general, evidence.clone()) else { return Ok(None) };
+        let Doubts { dives, tables, .. } = plan.doubts();
+        if tables.len() < 2 || dives.is_empty() {
+            return Ok(Some(plan));
+        }
+        let mut frame = Frame::new(&plan.bound.shape, parameters.to_vec());
+        for dive in dives.iter().take(DIVES_MAX) {
+            evidence.counts.extend(dive.count(self, &mut frame).await?.map(|it| (dive.path, it)));
+        }
+        Ok(if evidence.counts.is_empty() { Some(plan) } else { self.plan_again(general, evidence) })
+    }
+
+    fn add_variant(&self, general: &Prepared, sizes: Sizes, plan: Prepared) -> Arc<Prepared> {
+        let plan = Arc::new(plan);
         let is_more = {
             let mut variants = general.variants.0.write();
             let before = variants.len();
@@ -154,6 +171,6 @@ impl Context<'_> {
         if is_more {
             self.generation().count_variant(&plan);
         }
-        Some(plan)
+        plan
     }
 }

@@ -14,6 +14,7 @@
 //! grouping above it, to other threads or to the partitions that have the rows (`morsels`, `pipeline`).
 
 mod byte_sort;
+mod dive;
 mod explain;
 mod fragment;
 mod frame;

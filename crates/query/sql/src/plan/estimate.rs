@@ -218,6 +218,8 @@ impl Planner<'_> {
             None if self.is_in_doubt(source) => candidate.rows.min(selectivity.rows),
             None => candidate.rows,
         };
+        let counted = self.evidence.counts.get(&PathId::of(source, path));
+        let entries = counted.filter(|_| path.is_known_ahead()).map_or(entries, |&it| it as f64);
         let narrower = self.evidence.overruns.iter().filter(|it| it.0.is_within(source, path));
         let entries = narrower.fold(entries, |entries, it| entries.max(*it.1 as f64));
         (entries.max(self.overrun(source, candidate)).max(1.0), selectivity.of_all(left))

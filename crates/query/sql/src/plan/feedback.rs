@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rookery_kv::IndexId;
 
-use super::{Path, Question, TableSource};
+use super::{Path, Question, Scan, TableSource};
 use crate::Cache;
 use crate::expr::{Expr, Slot};
 
@@ -21,6 +21,9 @@ const USES_PER_ROW: u64 = 16;
 /// read this many times as much, and enough to pay for planning again.
 const PATIENCE_FACTOR: u64 = 4;
 const PATIENCE_ROWS_MIN: u64 = 20_000;
+/// A range that is expected to have this many rows is dived into, for a part of them and no more than this many.
+const DIVE_ROWS: usize = 1000;
+const EXPECTED_ROWS_PER_DIVED: usize = 4;
 
 /// One way to read one mention of a table: its first slot, the index, and the parts that are equal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,11 +33,20 @@ pub struct PathId(Slot, Option<usize>, usize);
 pub type Overruns = BTreeMap<PathId, u64>;
 
 /// What is known of the runs that a plan is made for.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Evidence {
     pub truths: Vec<(Expr, Option<bool>)>,
     pub answers: Vec<(Question, f64)>,
     pub overruns: Overruns,
+    /// The rows that dives have found, where those were far fewer than expected.
+    pub counts: BTreeMap<PathId, u64>,
+}
+
+/// A range that a plan takes to be long, and that is known before its run.
+pub struct Dive {
+    pub path: PathId,
+    pub scan: Scan,
+    pub rows_max: usize,
 }
 
 /// What the runs of one plan have shown.
@@ -54,7 +66,28 @@ pub struct Watch {
     feedback: Arc<Feedback>,
     path: PathId,
     table: IndexId,
+    expected_rows: usize,
     rows_max: u64,
+}
+
+impl Dive {
+    pub(super) fn of(scan: &Scan) -> Option<Dive> {
+        let watch = scan.watch.as_ref().filter(|it| it.expected_rows > DIVE_ROWS)?;
+        let is_range = matches!(&scan.path.spans[..], [span] if !span.is_everything());
+        (is_range && scan.path.is_known_ahead()).then(|| Dive {
+            path: watch.path,
+            scan: Scan { watch: None, ..scan.clone() },
+            rows_max: DIVE_ROWS.min(watch.expected_rows / EXPECTED_ROWS_PER_DIVED),
+        })
+    }
+}
+
+impl Path {
+    /// Whether a statement's parameters say which keys it has.
+    pub(super) fn is_known_ahead(&self) -> bool {
+        let is_known = |it: &Expr| it.is_pure() && !it.is_volatile() && it.slots().is_empty();
+        !self.skips() && self.terms.is_empty() && self.keys().all(is_known)
+    }
 }
 
 impl PathId {
@@ -108,7 +141,8 @@ impl Watch {
     ) -> Watch {
         let rows_max = (expected_rows * OVERRUN_FACTOR + OVERRUN_ROWS_MIN) as u64;
         let (path, table) = (PathId::of(source, path), source.row.table.rows);
-        Watch { feedback: feedback.clone(), path, table, rows_max }
+        let expected_rows = expected_rows as usize;
+        Watch { feedback: feedback.clone(), path, table, expected_rows, rows_max }
     }
 
     /// Call it for each `count` rows, with how many this run of the scan has then read.

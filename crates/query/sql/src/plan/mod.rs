@@ -43,7 +43,7 @@ mod union;
 pub use covered::Covered;
 pub use dice::Dice;
 pub use estimate::SKIPS_MAX;
-pub use feedback::{Evidence, Feedback, Watch};
+pub use feedback::{Dive, Evidence, Feedback, Watch};
 pub use path::{Choice, Edge, Path, Span};
 pub use pattern::Pattern;
 pub use planner::Planner;

@@ -32,7 +32,7 @@ use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    AtIdleWriter, Claim, Consumer, Contention, Covered, Locks, Over, Path, Plan, Planner, Relation,
+    AtIdleWriter, Claim, Consumer, Contention, Covered, Dive, Locks, Over, Path, Plan, Planner, Relation,
     RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableRow, TableSource,
 };
 use crate::catalog::Index;
@@ -213,6 +213,7 @@ impl Planner<'_> {
             claim.met = apply_claim(&mut scan, &claim.lock, aim) && gives_at_once;
             claim.fit(&mut scan);
         }
+        self.doubts.borrow_mut().dives.extend(Dive::of(&scan));
         let plan = Plan { step: Step::Scan(Arc::new(scan)), rows };
         Planned { plan, ordered: candidate.ordered }
     }

@@ -66,6 +66,7 @@ pub struct Doubts {
     /// Whether some scan does more than look up whole keys, and whether one reads a whole index.
     pub reads_range: bool,
     pub reads_everything: bool,
+    pub dives: Vec<super::Dive>,
 }
 
 pub(super) struct Selectivity<'a> {

@@ -96,6 +96,8 @@ struct Node {
 pub struct Breakdown {
     tps: u32,
     verdict: Verdict,
+    /// Of all the nodes' cores together, for one transaction.
+    cpu_micros: f64,
     requests: Vec<Requests>,
     nodes: Vec<Node>,
 }
@@ -110,13 +112,16 @@ impl Run<'_> {
         let nodes = usize::from(self.options.nodes_min);
         let site = Site::open(self.rig, side, nodes, &self.tenants).await?;
         let mut breakdowns = Vec::new();
-        for (round, percent) in (0..).zip(PERCENTS) {
-            let breakdown = self.break_down(&site, percent, round).await?;
+        let (rate, listed) = (self.options.rate, self.options.listed_rates()?);
+        let stops_at_failure = listed.is_none();
+        let rates = listed.unwrap_or(Box::new(PERCENTS.into_iter().map(move |it| Ok(rate * it / 100))));
+        for (round, tps) in (0..).zip(rates) {
+            let breakdown = self.break_down(&site, tps?, round).await?;
             eprintln!("  {breakdown}");
-            let has_failed = !breakdown.verdict.passes();
+            let is_beyond = !breakdown.verdict.passes() && breakdown.tps >= rate;
             if round > 0 {
                 breakdowns.push(breakdown);
-                if has_failed && percent >= 100 {
+                if is_beyond && stops_at_failure {
                     break;
                 }
             }
@@ -125,8 +130,8 @@ impl Run<'_> {
         Ok(Finding::Time { nodes, breakdowns })
     }
 
-    async fn break_down(&self, site: &Site<'_>, percent: u32, round: u32) -> Result<Breakdown> {
-        let trial = self.options.trial(self.options.rate * percent / 100, round, false);
+    async fn break_down(&self, site: &Site<'_>, tps: u32, round: u32) -> Result<Breakdown> {
+        let trial = self.options.trial(tps, round, false);
         let running = site.start(trial).await?;
         let read = async |at| {
             sleep_until(at).await;
@@ -167,12 +172,11 @@ impl Run<'_> {
             });
             Requests::of(kind, some.collect(), (self.rig.shape.round_trip(), flush))
         });
-        Ok(Breakdown {
-            tps: trial.tps,
-            verdict: Verdict::of(&tenants, &samples, 0..trial.seconds),
-            requests: requests.into(),
-            nodes: nodes.collect(),
-        })
+        let (verdict, nodes) = (Verdict::of(&tenants, &samples, 0..trial.seconds), Vec::from_iter(nodes));
+        let busy: f64 = nodes.iter().map(|it| (it.percents[0] + it.percents[1]) / 100.0).sum();
+        let core_seconds = busy * f64::from(self.rig.shape.node_cores) * f64::from(trial.seconds);
+        let cpu_micros = 1e6 * core_seconds / verdict.done.max(1) as f64;
+        Ok(Breakdown { tps, verdict, cpu_micros, requests: requests.into(), nodes })
     }
 }
 
@@ -195,8 +199,9 @@ impl fmt::Display for Requests {
 
 impl fmt::Display for Breakdown {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Breakdown { tps, verdict, requests, nodes } = self;
+        let Breakdown { tps, verdict, cpu_micros, requests, nodes } = self;
         write!(f, "{tps} tps {}: {verdict}", if verdict.passes() { "passes" } else { "FAILS" })?;
+        write!(f, "; {cpu_micros:.0} us each")?;
         write!(f, "; the clients' lag has a p99 of {:.1} ms", millis(verdict.lag_p99_micros))?;
         requests.iter().try_for_each(|it| write!(f, "\n      {it}"))?;
         let mut row = |name: &str, of: fn(&Node) -> f64| {

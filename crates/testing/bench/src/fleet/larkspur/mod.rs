@@ -230,6 +230,13 @@ impl Options {
         ) + &String::from_iter(changes)
     }
 
+    /// Those of `--rates-from`. Each is read only when it is wanted.
+    fn listed_rates(&self) -> Result<Option<Box<dyn Iterator<Item = Result<u32>>>>> {
+        let Some(path) = &self.rates_from else { return Ok(None) };
+        let lines = BufReader::new(File::open(path).context("--rates-from")?).lines();
+        Ok(Some(Box::new(lines.map(|line| line?.trim().parse().context("--rates-from")))))
+    }
+
     fn trial(&self, tps: u32, round: u32, is_first: bool) -> Trial {
         let warmup_seconds = if is_first { FIRST_WARMUP_SECONDS } else { WARMUP_SECONDS };
         Trial {
@@ -276,11 +283,10 @@ impl Run<'_> {
         let [mut lasting, mut all] = [first; 2].map(RateSearch::from_rate);
         let (mut steps, mut outcomes, mut is_settling) = (Vec::new(), Vec::new(), true);
         let (mut void, mut settling) = (0, 0);
-        let file = self.options.rates_from.as_ref().map(File::open).transpose();
-        let mut lines = file.context("--rates-from")?.map(|it| BufReader::new(it).lines());
+        let mut listed = self.options.listed_rates()?;
         loop {
-            let next = match lines.as_mut().map(Iterator::next) {
-                Some(Some(line)) => Some(step_near(line?.trim().parse().context("--rates-from")?)),
+            let next = match listed.as_mut().map(Iterator::next) {
+                Some(Some(tps)) => Some(step_near(tps?)),
                 Some(None) => None,
                 None if steps.len() == self.options.trials as usize => None,
                 None => lasting.next().or(all.next()),

@@ -1,13 +1,11 @@
 //! The steady part: TPC-C's transactions for minutes on end, on a real disk, with far more data than memory.
 
 use std::fmt;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use serde::Serialize;
 
@@ -169,10 +167,9 @@ impl Shops<'_> {
         options: &super::Options,
     ) -> Result<Option<Outcome>> {
         let seconds = options.seconds.into();
-        if let Some(path) = &options.rates_from {
-            for line in BufReader::new(File::open(path).context("--rates-from")?).lines() {
-                let tps = rate_at(step_near(line?.trim().parse().context("--rates-from")?));
-                self.try_out(orders, tps, seconds).await?;
+        if let Some(listed) = options.listed_rates()? {
+            for tps in listed {
+                self.try_out(orders, rate_at(step_near(tps?)), seconds).await?;
             }
             return Ok(None);
         }

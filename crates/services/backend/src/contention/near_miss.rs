@@ -28,16 +28,13 @@ pub(super) fn find(
     theirs: &[Lock],
     sharing: Sharing,
 ) -> Option<[RangeInclusive<usize>; 2]> {
-    let conflicts = ours.iter().flat_map(|our| {
-        let first = theirs.partition_point(|their| their.index < our.index);
-        let near = theirs[first..].iter().take_while(|their| their.index == our.index);
-        near.filter(move |their| {
-            matches!(sharing, Sharing::Supposed) || our.keys.overlaps(&their.keys)
-        })
-        .filter(|their| our.waits_for(their) || their.waits_for(our) || our.excludes(their))
-        .map(move |their| (our, their))
-    });
-    let conflicts = Vec::from_iter(conflicts.take(CONFLICTS_MAX));
+    // Most pairs of transactions have no such conflict, and few of their locks need be compared to see that.
+    if conflicts(ours.iter().filter(|it| it.is_plain_read), theirs, sharing).next().is_none()
+        && conflicts(theirs.iter().filter(|it| it.is_plain_read), ours, sharing).next().is_none()
+    {
+        return None;
+    }
+    let conflicts = Vec::from_iter(conflicts(ours.iter(), theirs, sharing).take(CONFLICTS_MAX));
     let are_kept_apart = |our_wait: &Lock, their_wait: &Lock| {
         conflicts.iter().any(|(our, their)| {
             our.place < our_wait.place && their.place < their_wait.place && our.excludes(their)
@@ -61,6 +58,22 @@ pub(super) fn find(
         }
     }
     None
+}
+
+fn conflicts<'a>(
+    ours: impl Iterator<Item = &'a Lock>,
+    theirs: &'a [Lock],
+    sharing: Sharing,
+) -> impl Iterator<Item = (&'a Lock, &'a Lock)> {
+    ours.flat_map(move |our| {
+        let first = theirs.partition_point(|their| their.index < our.index);
+        let near = theirs[first..].iter().take_while(|their| their.index == our.index);
+        near.filter(|their| our.waits_for(their) || their.waits_for(our) || our.excludes(their))
+            .filter(move |their| {
+                matches!(sharing, Sharing::Supposed) || our.keys.overlaps(&their.keys)
+            })
+            .map(move |their| (our, their))
+    })
 }
 
 /// These are for locks whose keys overlap.

@@ -45,6 +45,8 @@ pub struct Allowance {
     tenant: TenantId,
     /// How much more its reads may push into the cache, in a crowd.
     cache_bytes: AtomicI64,
+    /// The most that it may save up.
+    cache_bytes_max: AtomicI64,
 }
 
 /// Memory that counts against an allowance until this is dropped.
@@ -78,7 +80,8 @@ impl Pool {
     }
 
     pub fn allowance(self: &Arc<Self>, tenant: TenantId) -> Arc<Allowance> {
-        Arc::new(Allowance { pool: self.clone(), tenant, cache_bytes: AtomicI64::new(i64::MAX) })
+        let (cache_bytes, cache_bytes_max) = (i64::MAX.into(), 0.into());
+        Arc::new(Allowance { pool: self.clone(), tenant, cache_bytes, cache_bytes_max })
     }
 }
 
@@ -102,8 +105,14 @@ impl Allowance {
         !self.is_crowded() || self.cache_bytes.fetch_update(Relaxed, Relaxed, spend).is_ok()
     }
 
+    /// Whether its reads need not be sparing with the cache.
+    pub fn has_cache_to_spare(&self) -> bool {
+        !self.is_crowded() || self.cache_bytes.load(Relaxed) > self.cache_bytes_max.load(Relaxed) / 2
+    }
+
     /// Lets its reads cache `bytes` more, saving up no more than `bytes_max`.
     pub fn grant_cache(&self, bytes: i64, bytes_max: i64) {
+        self.cache_bytes_max.store(bytes_max, Relaxed);
         let grant = |left: i64| Some(left.saturating_add(bytes).min(bytes_max));
         let _ = self.cache_bytes.fetch_update(Relaxed, Relaxed, grant);
     }

@@ -137,6 +137,11 @@ pub trait Store: Send + Sync + 'static {
     /// Holds its cache to so much, which must be no more than it began with.
     fn resize_cache(&self, _bytes: u64) {}
 
+    /// Whether its cache can take more rows without giving any up.
+    fn has_room_for_rows(&self) -> bool {
+        false
+    }
+
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {
         false
@@ -223,6 +228,8 @@ pub enum Reach {
     Disk,
     /// To the disk, leaving nothing in the cache for more than a moment.
     DiskInPassing,
+    /// To the disk, leaving in the cache a row that is read by its key, and its blocks only while those have room.
+    DiskForRow,
     /// To the disk, for a query's scan, which may fill the cache at any rate until that is half full.
     DiskEagerly,
 }

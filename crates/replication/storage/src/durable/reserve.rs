@@ -114,6 +114,7 @@ impl Reserve {
                 let (least, most) = MEASURING_PAUSE.into_inner();
                 let is_ample = self.measure().is_none_or(Room::is_ample);
                 self.store.review_pace(is_ample);
+                self.store.review_cache();
                 let rest = if is_ample { most } else { began.elapsed() * REST_FACTOR };
                 std::thread::sleep(rest.clamp(least, most));
             }

@@ -32,6 +32,7 @@ use crate::{Merge, Owner, StoreBatch, StoreWrite};
 const SHARDS_MAX: u64 = 256;
 /// Smaller shards would hold so few large rows that some overflowed by chance.
 const SHARD_BYTES_MIN: u64 = 256 << 10;
+const ROOMY_PERCENT_MAX: u64 = 90;
 const STRIPES: usize = 32 << 10;
 const ROW_BYTES_MAX: usize = 16 << 10;
 /// A write takes a larger row out, so that it never copies much.
@@ -131,9 +132,24 @@ impl RowCache {
     }
 
     pub fn resize(&self, bytes: u64) {
+        let each = bytes / self.shards.len() as u64;
         for shard in &self.shards {
-            shard.lock().rows.set_capacity(bytes / self.shards.len() as u64);
+            let rows = &mut shard.lock().rows;
+            // Each change rounds the hot rows' share down.
+            if rows.capacity().abs_diff(each) > each / 100 {
+                rows.set_capacity(each);
+            }
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.lock().rows.weight()).sum()
+    }
+
+    /// The shards fill alike, so one speaks for all.
+    pub fn has_room(&self) -> bool {
+        let rows = &self.shards[0].lock().rows;
+        rows.weight() < rows.capacity() / 100 * ROOMY_PERCENT_MAX
     }
 
     /// K1. Ask before taking the snapshot.

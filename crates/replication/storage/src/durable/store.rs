@@ -107,6 +107,8 @@ struct Shared {
     admission: Mutex<Admission>,
     blocks: Cache,
     block_bytes: AtomicUsize,
+    /// Of both caches. It is held while they are resized.
+    cache_bytes: Mutex<u64>,
     damage: SyncSender<Error>,
     known_damage: OnceLock<String>,
     reclaimer: Reclaimer,
@@ -117,6 +119,10 @@ struct Shared {
 impl Shared {
     fn reads_quickly(&self) -> bool {
         Duration::from_nanos(self.read_nanos.load(Ordering::Relaxed)) <= QUICK_READ_MAX
+    }
+
+    fn has_room_for_blocks(&self) -> bool {
+        self.blocks.get_usage() < self.block_bytes.load(Ordering::Relaxed) / 2
     }
 
     fn note_read(&self, took: Duration) {
@@ -147,7 +153,8 @@ impl DurableStore {
             return damaged("the store is missing");
         }
         super::manifest::check(directory)?;
-        let (row_bytes, block_bytes) = divide_cache(cache_bytes(options));
+        let cache_bytes = cache_bytes(options);
+        let (row_bytes, block_bytes) = divide_cache(cache_bytes, (0, cache_bytes));
         let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
         let pacer = Pacer::new(Instant::now());
         let damage_file = directory.join(DAMAGE_FILE);
@@ -184,6 +191,7 @@ impl DurableStore {
                 admission,
                 blocks,
                 block_bytes: block_bytes.into(),
+                cache_bytes: cache_bytes.into(),
                 damage,
                 known_damage,
                 reclaimer: Reclaimer::default(),
@@ -278,6 +286,15 @@ impl DurableStore {
         let intake = Intake { batches: self.shared.rows.finished().0, bytes: self.written_bytes() };
         let waiting_files = self.flushed_files().saturating_sub(FLUSHED_FILES);
         self.pacer.review(Instant::now(), intake, waiting_files, has_room);
+    }
+
+    pub(super) fn review_cache(&self) {
+        let Shared { rows, blocks, block_bytes, cache_bytes, .. } = &*self.shared;
+        let bytes = cache_bytes.lock();
+        let (for_rows, for_blocks) = divide_cache(*bytes, (rows.bytes(), blocks.get_usage() as u64));
+        rows.resize(for_rows);
+        blocks.clone().set_capacity(for_blocks);
+        block_bytes.store(for_blocks, Ordering::Relaxed);
     }
 
     fn flushed_files(&self) -> u64 {
@@ -530,10 +547,12 @@ impl Store for DurableStore {
     }
 
     fn resize_cache(&self, bytes: u64) {
-        let (row_bytes, block_bytes) = divide_cache(bytes);
-        self.shared.rows.resize(row_bytes);
-        self.shared.blocks.clone().set_capacity(block_bytes);
-        self.shared.block_bytes.store(block_bytes, Ordering::Relaxed);
+        *self.shared.cache_bytes.lock() = bytes;
+        self.review_cache();
+    }
+
+    fn has_room_for_rows(&self) -> bool {
+        self.shared.rows.has_room()
     }
 
     fn is_behind(&self) -> bool {

@@ -28,6 +28,7 @@ const TRIES_BETWEEN_YIELDS: usize = 128;
 
 pub(crate) struct Preloading {
     tries_left: AtomicU32,
+    misses: AtomicU32,
     extra_threads: Arc<Semaphore>,
 }
 
@@ -35,14 +36,17 @@ impl Default for Preloading {
     fn default() -> Preloading {
         Preloading {
             tries_left: 0.into(),
+            misses: 0.into(),
             extra_threads: Arc::new(Semaphore::new(EXTRA_THREADS_MAX)),
         }
     }
 }
 
 impl Preloading {
-    pub fn note_miss(&self) {
+    /// Returns how many came before.
+    pub fn note_miss(&self) -> u32 {
         self.tries_left.store(NEEDLESS_PRELOADS_MAX, Relaxed);
+        self.misses.fetch_add(1, Relaxed)
     }
 }
 
@@ -59,7 +63,12 @@ impl Leader {
         let mut missing = Vec::new();
         for (tries, one) in (1_usize..).zip(wanted) {
             if let Err(storage::Error::NotInMemory) = read(&view, &one, Reach::Memory) {
-                missing.push((one, Reader::committed(self, &view).reach_after_a_miss()));
+                let reader = Reader::committed(self, &view);
+                let reach = match one.stretch {
+                    Stretch::Point(_) => reader.reach_for_a_row(Space::Committed(one.index)),
+                    Stretch::Range(_) => reader.reach_after_a_miss(),
+                };
+                missing.push((one, reach));
             }
             if tries.is_multiple_of(TRIES_BETWEEN_YIELDS) {
                 self.env.yield_now().await;

@@ -17,6 +17,10 @@ use crate::writing::buffer::{Layer, Pending, runs_near};
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
 /// What a miss brings into the cache.
 const BLOCK_BYTES: usize = 4 << 10;
+/// What the cache spends on a row beyond its bytes.
+const CACHED_ROW_OVERHEAD_BYTES: usize = 128;
+/// So many misses of a tenant that is short of cache bring in one's blocks, among which are indexes and filters.
+const MISSES_PER_CACHED_BLOCK: u32 = 32;
 const KEYS_PER_THREAD: usize = 512;
 /// Of a scan in bulk.
 const BYTES_PER_THREAD: usize = 512 << 10;
@@ -241,11 +245,11 @@ impl<'a> Reader<'a> {
         }
         match self.view.get(space, key, Reach::Memory) {
             Err(storage::Error::NotInMemory) if self.leader.store.reads_quickly() => {
-                self.view.get(space, key, self.reach_after_a_miss())
+                self.view.get(space, key, self.reach_for_a_row(space))
             }
             Err(storage::Error::NotInMemory) => {
                 let (view, key) = (self.view.clone(), key.to_vec());
-                let reach = self.reach_after_a_miss();
+                let reach = self.reach_for_a_row(space);
                 self.leader.env.offload(move || view.get(space, &key, reach)).await
             }
             read => read,
@@ -347,6 +351,28 @@ impl<'a> Reader<'a> {
         self.leader.preloading.note_miss();
         let may_cache = self.leader.allowance.get().is_none_or(|it| it.may_cache(BLOCK_BYTES));
         if may_cache { Reach::Disk } else { Reach::DiskInPassing }
+    }
+
+    /// After a miss by key. A row takes about a tenth of its block, so a tenant that misses much spends its share on rows.
+    pub fn reach_for_a_row(&self, space: Space) -> Reach {
+        let Leader { allowance, preloading, store, .. } = self.leader;
+        let (Space::Committed(index), Some(allowance)) = (space, allowance.get()) else {
+            return self.reach_after_a_miss();
+        };
+        if allowance.has_cache_to_spare() {
+            return self.reach_after_a_miss();
+        }
+        self.leader.meter().count_cache_miss();
+        let is_turn_of_blocks = preloading.note_miss().is_multiple_of(MISSES_PER_CACHED_BLOCK);
+        let size = self.view.state.sizes.get(&index).copied().unwrap_or_default();
+        let row_bytes = (size.bytes.max(0) / size.rows.max(1)) as usize + CACHED_ROW_OVERHEAD_BYTES;
+        if is_turn_of_blocks && allowance.may_cache(BLOCK_BYTES) {
+            Reach::Disk
+        } else if store.has_room_for_rows() || allowance.may_cache(row_bytes.min(BLOCK_BYTES)) {
+            Reach::DiskForRow
+        } else {
+            Reach::DiskInPassing
+        }
     }
 
     pub fn touch(&self, space: Space, key: &[u8], row: &[u8]) {

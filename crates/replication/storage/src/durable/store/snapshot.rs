@@ -1,7 +1,6 @@
 //! Reading the store, through its caches.
 
 use std::ops::{ControlFlow, Range};
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -54,7 +53,7 @@ self_cell::self_cell! {
 
 struct View<'a> {
     /// By reach, each made on first use.
-    gets: [OnceLock<ReadOptions>; 4],
+    gets: [OnceLock<ReadOptions>; 5],
     holds: WriteNumber,
     snapshot: rocksdb::Snapshot<'a>,
     routes: Arc<Routes>,
@@ -67,7 +66,7 @@ impl View<'_> {
         if reach == Reach::Memory {
             options.set_read_tier(ReadTier::BlockCache);
         }
-        options.fill_cache(reach != Reach::DiskInPassing);
+        options.fill_cache(!matches!(reach, Reach::DiskInPassing | Reach::DiskForRow));
         options
     }
 }
@@ -112,6 +111,8 @@ impl Snapshot for DurableSnapshot {
         if shared.rows.is_absent(key, view.holds) {
             return Ok(None);
         }
+        let is_free = reach == Reach::DiskForRow && shared.has_room_for_blocks();
+        let reach = if is_free { Reach::Disk } else { reach };
         let began = (reach != Reach::Memory).then(Instant::now);
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
         let tree = view.routes.of(Owner::of(key));
@@ -146,8 +147,7 @@ impl Snapshot for DurableSnapshot {
             }
             visit(key, value)
         };
-        let is_free = reach == Reach::DiskEagerly
-            && shared.blocks.get_usage() < shared.block_bytes.load(Ordering::Relaxed) / 2;
+        let is_free = reach == Reach::DiskEagerly && shared.has_room_for_blocks();
         let is_admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
             && !is_free
             && shared.admission.lock().has_room();

@@ -14,8 +14,10 @@ const CACHE_PERCENT_OF_MEMORY: u64 = 40;
 const UPKEEP_BYTES: u64 = 176 << 20;
 const CACHE_PERCENT_OF_SPARE: u64 = 60;
 pub(super) const CACHE_BYTES_MIN: u64 = 16 << 20;
-/// A third of the cache holds single rows, and the rest blocks.
-const CACHE_BYTES_PER_ROW_BYTE: u64 = 3;
+/// Single rows and blocks are each sure of a third of the cache.
+const CACHE_BYTES_PER_SURE_BYTE: u64 = 3;
+/// The blocks leave this part free for the rows to grow into.
+const CACHE_BYTES_PER_FREE_BYTE: u64 = 16;
 const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
 const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
 const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
@@ -39,10 +41,12 @@ pub fn cache_bytes(options: &StorageOptions) -> u64 {
     usual_bytes.min(spare_bytes / 100 * CACHE_PERCENT_OF_SPARE).max(CACHE_BYTES_MIN)
 }
 
-/// Among rows and blocks.
-pub(super) fn divide_cache(bytes: u64) -> (u64, usize) {
-    let row_bytes = bytes / CACHE_BYTES_PER_ROW_BYTE;
-    (row_bytes, (bytes - row_bytes) as usize)
+/// Among rows and blocks, by what each holds now. Where both want more the rows get it, since a block has few that are in use.
+/// The blocks shrink only as others come in, so the rows follow what those really hold.
+pub(super) fn divide_cache(bytes: u64, (in_rows, in_blocks): (u64, u64)) -> (u64, usize) {
+    let least = bytes / CACHE_BYTES_PER_SURE_BYTE;
+    let beside = |other: u64| bytes.saturating_sub(other).clamp(least, bytes - least);
+    (beside(in_blocks), beside(in_rows + bytes / CACHE_BYTES_PER_FREE_BYTE) as usize)
 }
 
 pub(super) fn table_format() -> BlockBasedOptions {

@@ -71,3 +71,7 @@ Every answer was right in the nine runs that ended.
 
 **What stands in the way** is now the processor: 375 µs a transaction at 36,000 tps, spread thin over the whole path. A payment is still three times its limit there, and nearly twice at a quarter of the rate.
 The shipped build, whose layout is guided by a profile, has not been measured at this size.
+
+## The third question
+With nine nodes the shipped build fails on a few small tenants, long before its cores are full. Which of the waits that we add on purpose (for envelopes, for looks at the sockets, for help) make those late, and what does each save?
+And what rate does the steady part hold beside PostgreSQL? Both need the same machine, with nothing else on its disk.

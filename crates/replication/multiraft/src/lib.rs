@@ -63,14 +63,3 @@ pub use rows::state::State;
 pub use rows::timestamp::Timestamp;
 pub use rows::view::{Space, View};
 pub use zones::{Refusal, Zones};
-
-/// Switches for an experiment: see `journal/where-the-time-goes.md`. Zero leaves a thing as it is.
-pub static SWITCHES: [std::sync::atomic::AtomicU64; 12] = [const { std::sync::atomic::AtomicU64::new(0) }; 12];
-
-pub fn switch(number: usize) -> u64 {
-    SWITCHES[number].load(std::sync::atomic::Ordering::Relaxed)
-}
-
-pub fn switched(number: usize, usual: std::time::Duration) -> std::time::Duration {
-    if switch(number) == 0 { usual } else { std::time::Duration::from_micros(switch(number)) }
-}

@@ -73,9 +73,7 @@ impl ReplicaContext {
     }
 
     pub fn send_sized(&mut self, to: NodeId, message: Message, size_bytes: usize) {
-        let is_answer = crate::switch(1) > 0 && matches!(message, Message::Replica(_, crate::messaging::message::ReplicaMessage::Confirmed { .. }));
-        let wait = outbox::wait_max(self.peers.round_trip(to));
-        let due = self.now + if is_answer { wait.min(Duration::from_micros(crate::switch(1) - 1)) } else { wait };
+        let due = self.now + outbox::wait_max(self.peers.round_trip(to));
         if self.outbox.push(to, message, size_bytes, due) {
             self.post(to);
         }

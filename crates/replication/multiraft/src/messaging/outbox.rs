@@ -45,7 +45,6 @@ impl Outbox {
         let empty = || Unsent { messages: Vec::new(), bytes: 0, due };
         let unsent = self.unsent.entry(to).or_insert_with(empty);
         unsent.messages.push(message);
-        unsent.due = unsent.due.min(due);
         unsent.bytes += size_bytes;
         unsent.bytes >= ENVELOPE_BYTES
     }
@@ -63,7 +62,7 @@ impl Outbox {
     pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
-            let added = (crate::switched(7, BUSY_ENVELOPE_INTERVAL) - ENVELOPE_INTERVAL) / 100 * self.batching_percent;
+            let added = (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent;
             self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL + added;
         } else if now < first.due {
             return None;
@@ -80,7 +79,7 @@ impl Outbox {
 
 /// How long an envelope may wait for a peer that is this far away.
 pub(crate) fn wait_max(round_trip: Duration) -> Duration {
-    if round_trip < WAITING_ROUND_TRIP_MIN { Duration::ZERO } else { crate::switched(0, round_trip.min(WAIT_MAX)) }
+    if round_trip < WAITING_ROUND_TRIP_MIN { Duration::ZERO } else { round_trip.min(WAIT_MAX) }
 }
 
 #[cfg(test)]

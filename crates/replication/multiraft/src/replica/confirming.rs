@@ -101,7 +101,7 @@ impl Replica {
         }
         let is_on_time = out.now < rounds.late_at;
         if rounds.is_in_flight() {
-            if is_on_time && rounds.latest < rounds.wanted && crate::switch(6) == 0 {
+            if is_on_time && rounds.latest < rounds.wanted {
                 rounds.latest = rounds.wanted;
                 self.ask(|rounds, voter| rounds.asked.contains(&voter), out);
             }

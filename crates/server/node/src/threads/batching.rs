@@ -39,12 +39,12 @@ impl Batching {
     }
 
     pub fn look_delay(&self) -> Duration {
-        self.share_of(rookery_multiraft::switched(2, LOOK_DELAY_MAX))
+        self.share_of(LOOK_DELAY_MAX)
     }
 
     pub fn help_delay(&self, now: Duration) -> Duration {
         let is_hurried = now < Duration::from_nanos(self.hurried_until_nanos.load(Relaxed));
-        if is_hurried { Duration::ZERO } else { self.share_of(rookery_multiraft::switched(4, HELP_DELAY_MAX)) }
+        if is_hurried { Duration::ZERO } else { self.share_of(HELP_DELAY_MAX) }
     }
 
     fn share_of(&self, longest: Duration) -> Duration {
@@ -64,10 +64,6 @@ impl LoadMeter {
     pub fn update(&mut self, batching: &Batching, now: Duration, busy: Duration) {
         if now >= self.read_at + LOAD_PERIOD {
             let load = (busy - self.busy).div_duration_f64(now - self.read_at);
-            for (switch, word) in rookery_multiraft::SWITCHES.iter().zip(std::fs::read_to_string("/tmp/rookery-switches").unwrap_or_default().split_whitespace()) {
-                switch.store(word.parse().unwrap_or(0), Relaxed);
-            }
-            let load = load + rookery_multiraft::switch(3) as f64 / 100.0 - rookery_multiraft::switch(10) as f64 / 100.0;
             let share = ((load - LOAD.start) / (LOAD.end - LOAD.start)).clamp(0.0, 1.0);
             batching.percent.store((share * 100.0).round() as u64, Relaxed);
             *self = LoadMeter { read_at: now, busy };

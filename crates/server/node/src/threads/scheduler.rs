@@ -226,9 +226,6 @@ impl Scheduler {
 
     pub fn spawn_urgently(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let (runnable, task) = async_task::spawn(task, |ready| {
-            if rookery_multiraft::switch(8) > 0 {
-                return self.queue(ready, false);
-            }
             self.urgent.push(ready);
             if self.seat().is_none() {
                 self.call_unless_attended();
@@ -244,8 +241,8 @@ impl Scheduler {
 
     fn queue(&self, task: Runnable, has_yielded: bool) {
         match self.seat() {
-            Some(_) if has_yielded && DEFERS.take() && rookery_multiraft::switch(9) == 0 => self.deferred.push(task),
-            Some(_) if RUNS_URGENT.get() && rookery_multiraft::switch(11) == 0 => self.resumed.push(task),
+            Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
+            Some(_) if RUNS_URGENT.get() => self.resumed.push(task),
             Some(seat) => seat.desk().queue.lock().push(task),
             None => {
                 self.arrivals.push(task);
@@ -292,7 +289,7 @@ impl Scheduler {
         let mut load = LoadMeter::default();
         let (mut is_calm, mut wary_until) = (true, Duration::ZERO);
         loop {
-            thread::sleep(if rookery_multiraft::switch(5) > 0 { rookery_multiraft::switched(5, CALM_WATCH_INTERVAL) } else if is_calm { CALM_WATCH_INTERVAL } else { WATCH_INTERVAL });
+            thread::sleep(if is_calm { CALM_WATCH_INTERVAL } else { WATCH_INTERVAL });
             let longest_round = self.longest_round();
             if longest_round >= CALM_WATCH_INTERVAL || !watchdog.is_idle() {
                 wary_until = self.now() + WARY_PERIOD;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_layout::{PartitionId, Scheme, TenantId};
-use rookery_packer::{Amounts, Demand, Load, Profile, Resource, Second};
+use rookery_packer::{Amounts, Capacity, Demand, Load, Profile, Resource, Second};
 use rookery_partitioner::{Cut, Explanation, Goal};
 use rookery_runtime::NodeId;
 
@@ -207,9 +207,8 @@ impl Autopilot {
     fn rooms(&self) -> Vec<(NodeId, Amounts)> {
         let outlooks = self.packing().outlooks.clone().into_iter();
         let able = outlooks.filter(|&(node, _)| !self.monitor().health.is_strained(node));
-        let rooms = able.filter_map(|(node, (_, outlook))| {
-            let ceilings = outlook.ceilings?;
-            Some((node, outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling)))
+        let rooms = able.filter_map(|(node, (capacity, outlook))| {
+            Some((node, room(outlook.in_use, outlook.ceilings?, &capacity)))
         });
         rooms.collect()
     }
@@ -276,6 +275,12 @@ impl Autopilot {
         self.order_split(name, record.id, scheme, &provenance).await?;
         self.log_decision(action, reason).await.map(|()| None)
     }
+}
+
+/// A node's ceiling for its cache is stretched while nobody feels its misses, which makes no room for another's working set.
+fn room(in_use: Amounts, mut ceilings: Amounts, capacity: &Capacity) -> Amounts {
+    ceilings[Resource::Cache] = capacity.partition_ceilings(ceilings).of(Resource::Cache);
+    in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling)
 }
 
 /// Whether the tenant with these profiles is busy enough to mind a flood. One that has been counts
@@ -378,6 +383,24 @@ mod tests {
         assert!(counts_after(15.0, 2.0));
         assert!(counts_after(45.0, 0.4));
         assert!(!counts_after(25.0, 0.0));
+    }
+
+    #[test]
+    fn a_cache_that_is_outgrown_has_no_room_though_its_misses_are_not_felt() {
+        let disk = rookery_packer::DiskModel {
+            bytes_per_second: 1e8,
+            amplification: 2.0,
+            floor_seconds: 0.002,
+            limit_seconds: 0.033,
+        };
+        let capacity = Capacity { cores: 2.0, cache_bytes: 200 << 20, free_bytes: 1 << 40, disk };
+        let room_beside = |working_set_bytes: f32| {
+            let (mut in_use, mut ceilings) = (Amounts::default(), capacity.ceilings(0.0).unwrap());
+            (in_use[Resource::Cache], ceilings[Resource::Cache]) = (working_set_bytes, 1e9);
+            room(in_use, ceilings, &capacity).of(Resource::Cache)
+        };
+        assert!(room_beside(1e7) >= STRAIN_AFTER_SPLIT);
+        assert!(room_beside(3e8) < 0.0);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use rookery_runtime::{Moment, NodeId};
 use crate::group_commit::GroupCommit;
 use crate::job::{Application, Work};
 use crate::messaging::message::{Envelope, Message};
-use crate::messaging::outbox::{self, Outbox};
+use crate::messaging::outbox::Outbox;
 use crate::messaging::peers::{Incarnation, Peers};
 use crate::recovery::quarantines::{Digest, Quarantines};
 use crate::tail::NodeCacheBytes;
@@ -73,7 +73,7 @@ impl ReplicaContext {
     }
 
     pub fn send_sized(&mut self, to: NodeId, message: Message, size_bytes: usize) {
-        let due = self.now + outbox::wait_max(self.peers.round_trip(to));
+        let due = self.now + self.outbox.wait_max(self.peers.round_trip(to));
         if self.outbox.push(to, message, size_bytes, due) {
             self.post(to);
         }

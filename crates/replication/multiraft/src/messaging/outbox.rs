@@ -2,9 +2,9 @@
 //!
 //! A packet costs far more than the messages in it. While a node sends few, every envelope leaves
 //! at once. Beyond [`ENVELOPE_INTERVAL`] they leave at that rate, oldest first, and gather more
-//! messages meanwhile. So a busier node sends fuller packets and hardly more of them. No envelope
-//! waits longer than a round trip to its peer, or than [`WAIT_MAX`], whatever the others do.
-//! A node that is short of processor time lowers the rate.
+//! messages meanwhile. But none waits longer than that interval, however many peers there are: a transaction
+//! passes six outboxes, and a tenant with a small pool is late for that long before the processors are full.
+//! A node that is short of processor time has a longer interval.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,6 @@ const ENVELOPE_INTERVAL: Duration = Duration::from_micros(250);
 const BUSY_ENVELOPE_INTERVAL: Duration = Duration::from_micros(750);
 /// How far ahead of that rate a node may be.
 const BURST: Duration = Duration::from_millis(4);
-const WAIT_MAX: Duration = Duration::from_millis(2);
 /// With a shorter round trip a lone client could exceed the rate, and would wait for nobody.
 const WAITING_ROUND_TRIP_MIN: Duration = Duration::from_micros(500);
 
@@ -62,8 +61,7 @@ impl Outbox {
     pub fn next_to_leave(&mut self, now: Moment) -> Option<NodeId> {
         let (&to, first) = self.unsent.iter().min_by_key(|(_, unsent)| unsent.due)?;
         if self.paced_until <= now + BURST {
-            let added = (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent;
-            self.paced_until = self.paced_until.max(now) + ENVELOPE_INTERVAL + added;
+            self.paced_until = self.paced_until.max(now) + self.interval();
         } else if now < first.due {
             return None;
         }
@@ -75,11 +73,15 @@ impl Outbox {
         let due = self.unsent.values().map(|unsent| unsent.due).min()?;
         Some(due.min(Moment(self.paced_until.0.saturating_sub(BURST))))
     }
-}
 
-/// How long an envelope may wait for a peer that is this far away.
-pub(crate) fn wait_max(round_trip: Duration) -> Duration {
-    if round_trip < WAITING_ROUND_TRIP_MIN { Duration::ZERO } else { round_trip.min(WAIT_MAX) }
+    /// How long an envelope may wait for a peer that is this far away.
+    pub fn wait_max(&self, round_trip: Duration) -> Duration {
+        if round_trip < WAITING_ROUND_TRIP_MIN { Duration::ZERO } else { self.interval() }
+    }
+
+    fn interval(&self) -> Duration {
+        ENVELOPE_INTERVAL + (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent
+    }
 }
 
 #[cfg(test)]
@@ -88,14 +90,14 @@ mod tests {
 
     use super::*;
 
-    /// Sends for a second to eight peers in turn. Returns the envelopes, and the longest wait.
-    fn send(messages_per_second: u32, round_trip: Duration) -> (u32, Duration) {
+    /// Sends for a second to so many peers in turn. Returns the envelopes, and the longest wait.
+    fn send(messages_per_second: u32, peers: u32, round_trip: Duration) -> (u32, Duration) {
         let (mut outbox, mut envelopes, mut longest) = (Outbox::default(), 0, Duration::ZERO);
         for number in 0..messages_per_second {
             let now = Moment(Duration::from_secs(1) * number / messages_per_second);
             let partition = PartitionId(now.0.as_micros() as u64);
             let message = Message::Dropped { partition, members: Default::default() };
-            outbox.push(NodeId(u64::from(number % 8)), message, 0, now + wait_max(round_trip));
+            outbox.push(NodeId(u64::from(number % peers)), message, 0, now + outbox.wait_max(round_trip));
             while let Some(to) = outbox.next_to_leave(now) {
                 let Message::Dropped { partition, .. } = outbox.take(to)[0] else { unreachable!() };
                 longest = longest.max(now.0 - Duration::from_micros(partition.0));
@@ -113,7 +115,7 @@ mod tests {
             let leaves = |&number: &u64| {
                 let (now, partition) = (Moment(Duration::from_micros(50 * number)), PartitionId(1));
                 let message = Message::Dropped { partition, members: Default::default() };
-                outbox.push(NodeId(number % 2), message, 0, now + WAIT_MAX);
+                outbox.push(NodeId(0), message, 0, now + outbox.wait_max(Duration::from_millis(1)));
                 outbox.next_to_leave(now).map(|to| outbox.take(to)).is_some()
             };
             (0..20_000).filter(leaves).count()
@@ -124,9 +126,12 @@ mod tests {
     #[test]
     fn envelopes_wait_for_company_only_on_a_busy_node_that_is_far_from_its_peers() {
         let (near, far) = (Duration::from_micros(100), Duration::from_millis(20));
-        assert_eq!(send(2_000, far), (2_000, Duration::ZERO));
-        assert_eq!(send(50_000, near), (50_000, Duration::ZERO));
-        let (envelopes, longest) = send(50_000, far);
-        assert!(envelopes < 4_100 && longest <= WAIT_MAX, "{envelopes}, {longest:?}");
+        assert_eq!(send(2_000, 8, far), (2_000, Duration::ZERO));
+        assert_eq!(send(50_000, 8, near), (50_000, Duration::ZERO));
+        for peers in [1, 8] {
+            let (envelopes, longest) = send(100_000, peers, far);
+            assert!(envelopes < 4_100 * peers, "{envelopes} to {peers}");
+            assert!(longest <= ENVELOPE_INTERVAL, "{longest:?} with {peers}");
+        }
     }
 }

@@ -192,6 +192,18 @@ mod tests {
     }
 
     #[test]
+    fn a_tenant_in_a_crowd_has_cache_to_spare_until_it_has_spent_half_of_its_savings() {
+        let pool = Pool::new(MIB);
+        let allowance = pool.allowance(TenantId(1));
+        pool.set_crowded(true);
+        allowance.grant_cache(0, 1000);
+        let after = |bytes| (allowance.may_cache(bytes), allowance.has_cache_to_spare());
+        assert_eq!([400, 200, 400, 1].map(after), [(true, true), (true, false), (true, false), (false, false)]);
+        pool.set_crowded(false);
+        assert_eq!(after(1), (true, true));
+    }
+
+    #[test]
     fn of_rival_sorts_the_smaller_gives_up_and_small_statements_go_on() {
         let allowance = Pool::new(256 * MIB).allowance(TenantId(1));
         let [mut large, mut smaller, mut small] = [(); 3].map(|()| allowance.holding());

@@ -107,6 +107,29 @@ fn joins_groups_and_subqueries_read_little_more_than_they_give() {
     });
 }
 
+/// Half of the entries are the second shop's, and half are early, but only 30 are both.
+#[test]
+fn a_range_that_only_seems_long_costs_no_scan_of_the_table_that_it_joins() {
+    on_both(|url| {
+        sql(
+            url,
+            "create table item (id int primary key, price int);
+            insert into item select n, n % 7 from generate_series(1, 3000) n;
+            create table entry (shop int, day int, id int, item int, primary key (shop, day, id));
+            insert into entry select case when n < 9970 then 1 else 2 end, n / 500, n, n % 3000 + 1
+                from generate_series(0, 19999) n",
+        );
+        let early = |shop| {
+            format!(
+                "select count(*), sum(price) from entry join item on item.id = item
+                where shop = {shop} and day between 0 and 19"
+            )
+        };
+        assert_eq!(rows_read(url, &early(2)), 60);
+        assert_eq!([2, 1].map(|shop| sql(url, &early(shop))), ["30|95", "9970|29902"]);
+    });
+}
+
 const BOTH: &str = "(select id, buyer as n from sale union all select id, sale from line) u";
 
 #[test]

@@ -66,6 +66,31 @@ fn a_cache_that_is_made_smaller_holds_less() {
 }
 
 #[test]
+fn rows_that_are_read_for_themselves_grow_into_the_room_that_blocks_do_not_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = new_store(directory.path());
+    // Every tenth row is in use. Those take over half of the cache, and their blocks all of it twice.
+    let (bytes, rows) = (CACHE_BYTES_MIN, 10 * (CACHE_BYTES_MIN as usize / 2 / 500));
+    load(&store, 1, rows, 400);
+    store.resize_cache(bytes);
+    let found = |reach| {
+        let snapshot = store.snapshot();
+        let is_found = |&it: &usize| matches!(snapshot.get(&key(1, it), reach), Ok(Some(_)));
+        (0..rows).step_by(10).filter(is_found).count()
+    };
+    assert!(store.has_room_for_rows());
+    assert_eq!(found(Reach::DiskForRow), rows / 10);
+    assert_eq!(found(Reach::Memory), rows / 10);
+    assert!(rows_found(&store, 1, rows, Reach::Memory) < rows * 2 / 5, "their blocks were kept");
+
+    rows_found(&store, 1, rows, Reach::DiskForRow);
+    store.review_cache();
+    rows_found(&store, 1, rows, Reach::Disk);
+    let held = store.shared.rows.bytes() + store.shared.blocks.get_usage() as u64;
+    assert!(!store.has_room_for_rows() && held <= bytes + bytes / 20, "{held}");
+}
+
+#[test]
 fn a_write_that_would_stall_is_refused_and_leaves_no_trace_in_the_cache() {
     let directory = tempfile::tempdir().unwrap();
     let store = new_store(directory.path());

@@ -107,7 +107,8 @@ impl Allowance {
 
     /// Whether its reads need not be sparing with the cache.
     pub fn has_cache_to_spare(&self) -> bool {
-        !self.is_crowded() || self.cache_bytes.load(Relaxed) > self.cache_bytes_max.load(Relaxed) / 2
+        !self.is_crowded()
+            || self.cache_bytes.load(Relaxed) > self.cache_bytes_max.load(Relaxed) / 2
     }
 
     /// Lets its reads cache `bytes` more, saving up no more than `bytes_max`.
@@ -198,7 +199,10 @@ mod tests {
         pool.set_crowded(true);
         allowance.grant_cache(0, 1000);
         let after = |bytes| (allowance.may_cache(bytes), allowance.has_cache_to_spare());
-        assert_eq!([400, 200, 400, 1].map(after), [(true, true), (true, false), (true, false), (false, false)]);
+        assert_eq!(
+            [400, 200, 400, 1].map(after),
+            [(true, true), (true, false), (true, false), (false, false)]
+        );
         pool.set_crowded(false);
         assert_eq!(after(1), (true, true));
     }

@@ -32,8 +32,8 @@ use super::path::Candidate;
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    AtIdleWriter, Claim, Consumer, Contention, Covered, Dive, Locks, Over, Path, Plan, Planner, Relation,
-    RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableRow, TableSource,
+    AtIdleWriter, Claim, Consumer, Contention, Covered, Dive, Locks, Over, Path, Plan, Planner,
+    Relation, RowLock, Scan, SearchOrder, SortKey, Stage, Step, TableRow, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;

@@ -80,7 +80,8 @@ impl Outbox {
     }
 
     fn interval(&self) -> Duration {
-        ENVELOPE_INTERVAL + (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent
+        ENVELOPE_INTERVAL
+            + (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent
     }
 }
 
@@ -97,7 +98,12 @@ mod tests {
             let now = Moment(Duration::from_secs(1) * number / messages_per_second);
             let partition = PartitionId(now.0.as_micros() as u64);
             let message = Message::Dropped { partition, members: Default::default() };
-            outbox.push(NodeId(u64::from(number % peers)), message, 0, now + outbox.wait_max(round_trip));
+            outbox.push(
+                NodeId(u64::from(number % peers)),
+                message,
+                0,
+                now + outbox.wait_max(round_trip),
+            );
             while let Some(to) = outbox.next_to_leave(now) {
                 let Message::Dropped { partition, .. } = outbox.take(to)[0] else { unreachable!() };
                 longest = longest.max(now.0 - Duration::from_micros(partition.0));

@@ -291,7 +291,8 @@ impl DurableStore {
     pub(super) fn review_cache(&self) {
         let Shared { rows, blocks, block_bytes, cache_bytes, .. } = &*self.shared;
         let bytes = cache_bytes.lock();
-        let (for_rows, for_blocks) = divide_cache(*bytes, (rows.bytes(), blocks.get_usage() as u64));
+        let (for_rows, for_blocks) =
+            divide_cache(*bytes, (rows.bytes(), blocks.get_usage() as u64));
         rows.resize(for_rows);
         blocks.clone().set_capacity(for_blocks);
         block_bytes.store(for_blocks, Ordering::Relaxed);

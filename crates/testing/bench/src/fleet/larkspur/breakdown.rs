@@ -114,7 +114,8 @@ impl Run<'_> {
         let mut breakdowns = Vec::new();
         let (rate, listed) = (self.options.rate, self.options.listed_rates()?);
         let stops_at_failure = listed.is_none();
-        let rates = listed.unwrap_or(Box::new(PERCENTS.into_iter().map(move |it| Ok(rate * it / 100))));
+        let rates =
+            listed.unwrap_or(Box::new(PERCENTS.into_iter().map(move |it| Ok(rate * it / 100))));
         for (round, tps) in (0..).zip(rates) {
             let breakdown = self.break_down(&site, tps?, round).await?;
             eprintln!("  {breakdown}");
@@ -172,7 +173,8 @@ impl Run<'_> {
             });
             Requests::of(kind, some.collect(), (self.rig.shape.round_trip(), flush))
         });
-        let (verdict, nodes) = (Verdict::of(&tenants, &samples, 0..trial.seconds), Vec::from_iter(nodes));
+        let (verdict, nodes) =
+            (Verdict::of(&tenants, &samples, 0..trial.seconds), Vec::from_iter(nodes));
         let busy: f64 = nodes.iter().map(|it| (it.percents[0] + it.percents[1]) / 100.0).sum();
         let core_seconds = busy * f64::from(self.rig.shape.node_cores) * f64::from(trial.seconds);
         let cpu_micros = 1e6 * core_seconds / verdict.done.max(1) as f64;

@@ -57,3 +57,34 @@ That may be all. But it was also the only run with the autopilot on, and the onl
 - The foreign keys of a whole tenant's `INSERT` of many rows are still checked one by one, and the first statement of a pipeline that begins its transaction is not preloaded with the rest.
 - The packer has no ceiling for a disk's reads.
 - The autopilot took the load of nine warehouses for lasting work, and split the tenants in its midst. That load was stopped after five minutes. With the autopilot off and more memory it took two.
+
+## Again, with a disk of its own
+Two quick builds ran `--part steady --orders batched` side by side on one machine, one trial of 30 s after another. The later has the dives and the cache of this section, and compares fewer locks when it learns from a transaction.
+
+| | the tenants' p99, ms: before | after | Stock-Level's p99: before; after | µs: before; after | KB read: before; after |
+| --- | --- | --- | --- | --- | --- |
+| 610 tps, from 20 s after the load | 1,553, 756, 693 | 42, 42, 41 | 5,480; 23 | 6,256; 4,241 | 65; 9 |
+| 610 | 57, 40, 46 | 38, 38, 42 | 1,181; 22 | 4,751; 4,189 | 28; 10 |
+| 610 | 80, 76, 73 | 71, 65, 63 | 60; 38 | 4,697; 4,529 | 13; 13 |
+| 810 | 58, 80, 54 | 51, 47, 48 | 80; 26 | 4,264; 4,063 | 19; 18 |
+
+What the host stole was not recorded, and the third trial was slow for both. The changes were not run apart: the first two rows are mostly the plan's, and the last two show how little is left for the cache once that has had two minutes to fill.
+A row took 109 bytes. **No rate was held for five minutes, and PostgreSQL was not run.**
+
+**The backlog of seconds had two causes.**
+- *Stock-Level still scanned.* A sample's runs now lie where a leading value ends, so they see each district's latest orders far too often. Its 200 lines were taken for up to 11,000, and the join hashed a warehouse's stock.
+  Feedback only ever raises an estimate, so the plan stayed. Such scans take turns, one at a time, and held the tenant's whole pool.
+- *The autopilot split a tenant* after three minutes, in both builds, for its working set. A node's ceiling for its cache is stretched while misses make nobody late, and that was taken for room.
+  The move took 143 s, and that tenant's p99 was 14 to 21 s meanwhile. Room is now judged by the real cache.
+
+| for the plan | |
+| --- | --- |
+| a sample without that bias | the bias is what mended the last error, and columns that go together would still mislead it |
+| look rows up until that has cost what the hash table would | it bounds the loss for one order of the join, and not for the other |
+| feedback from scans that end early | the first run of each variant still scans, and so does one after each forgetting |
+| **an index dive** (`sql/src/execute/dive.rs`) | built. It reads a quarter of what the plan expects and at most 1,000 rows, only when a join is planned |
+
+**The cache filled slowly.** A miss was charged 4 KB of the tenant's share for a row of 450 bytes, so 200 rows a second were kept, and the rows had only a third of the cache. A tenant that is short now keeps the row alone, and free room is not rationed.
+One miss in 32 still keeps its blocks, since RocksDB cannot cache an index's partition without the data block.
+
+**A wrong guess:** that the throttle on long polls, which leaves such a tenant one worker of two, was the limit. At 750 tps the medians were the same with `--fair-shares off`.

@@ -75,3 +75,31 @@ The shipped build, whose layout is guided by a profile, has not been measured at
 ## The third question
 With nine nodes the shipped build fails on a few small tenants, long before its cores are full. Which of the waits that we add on purpose (for envelopes, for looks at the sockets, for help) make those late, and what does each save?
 And what rate does the steady part hold beside PostgreSQL? Both need the same machine, with nothing else on its disk.
+
+## The third table
+**The shipped build first,** of eef09a58, in three runs with trials of 8 s. It passed 50,000 tps three times, and 60,000 once: the other two had 11 and 1 of 209 tenants over. One trial at 80,000 had only two over.
+The quick build failed 40,000 three times. So **a quick build overstates the processor's time by about 1.7,** and the 375 µs above were never the product's. Its profile is flat because nothing is inlined across its units, and its statements run 60 KB deep on the stack.
+
+What fails first in the shipped build is a small tenant. At 30 tps it has two connections, so by arithmetic one request in fifteen waits for another, and two payments of 26 ms are over the limit. So we take it that the payment's time binds, and not the processor's.
+
+**Switches** in one quick build of the commit "Add switches for the waits of a crossing", on one standing fleet, a trial of 8 s each. The machine was slower than the one above, and its host stole over 4% of some node's time in 22 of the 33 trials. Those are left out, and so is the first.
+
+| | tps | µs | a payment: p50, p99 | BEGIN | UPDATE | COMMIT | a tenant that wakes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| as it was | 21,000 | 478; 433 | 20.7, 31; 18.8, 24 | 1.9; 1.6 | 4.9; 4.4 | 8.3; 7.7 | 42; 33 |
+| **no envelope waits,** right after each of those | | 482; 432 | 18.4, 25; 16.2, 44 | 1.9; 1.6 | 4.1; 3.6 | 7.5; 6.8 | 39; 33 |
+| that, and no task is deferred | | 468 | 18.0, 24 | 1.8 | 4.1 | 7.4 | 37 |
+| that, and no task is urgent | | 470 | 18.0, 25 | 1.6 | 4.0 | 7.6 | 35 |
+| as it was | 27,000 | 440 | 21.1, 31 | 2.0 | 5.0 | 8.4 | 40 |
+| as it was | 28,000 | 472 | 26.5, 45 | 2.4 | 6.6 | 10.2 | 46 |
+| no envelope waits, nor does a call for help | | 486 | 21.9, 42 | 2.4 | 5.1 | 8.6 | 45 |
+| no envelope waits, and no batching at all | | 476 | 20.4, 51 | 2.2 | 4.6 | 8.2 | 42 |
+
+- **Envelopes that waited cost a payment 2 to 6 ms, and saved 3% of the processor's time at most.** A node's budget was 4,000 a second, or a third of that when busy. With two peers that is a short wait. With eight, each waited its full 2 ms, at both ends of three crossings.
+  That is most of the 4 ms that a crossing took. An envelope now waits for one interval at most: 0.25 ms, or 0.75 on a busy node. With one or two peers that is nearly the old rate. **That rule itself was not among the switches.**
+- We kept a wait since this network is kind to packets: their receipt is not on the nodes' cores.
+- **The tenth that the second table added was not found** by these trials, which differ by as much. Peers first measured 6% by itself. In a profile of three nodes, partitioned filters have 1.6%, and admission's grants and surveys 1.3%.
+- **A waking tenant's login takes 27 to 34 ms,** of which by our count 14 are its own round trips, and some are the client's hashing and its check of a P-384 signature. It was not shortened. Such tenants are about 1% of the pool that they are judged in.
+
+**Not built,** with the share of a quick build's profile that each could remove: confirming all partitions of a pair of nodes at once (3%), a commit without its outcome row (3%), and no locks on the catalog (2%).
+A prepared statement as a plain call would remove up to 14%, of which the shipped build has already inlined much.

@@ -25,6 +25,20 @@ Each transaction describes the tables that it changes, once. That costs about 10
 
 The price is that an update of a published table locks its whole row, and that the row is logged twice.
 
+## Figures
+`scripts/change-stream` with PostgreSQL 18 and Debezium 3.2, in the `quick` profile, with files in memory. Three nodes shared six cores, and the consumers and the load four.
+The load was 2,000 orders a second, of four rows, and one in ten had two customers. One run each, of ten seconds a phase, on a machine that was otherwise busy: the tails are noisy.
+
+| p99 in ms | steady | split | split, steady | move | killed leader | restart | new column | merge |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no slot | 18 | 34 | 19 | 30 | 135 | 20 | 34 | 154 |
+| three slots | 28 | 53 | 20 | 41 | 66 | 40 | 16 | 42 |
+
+The orders that the kill broke off are not counted. Each copy had all 540,833 rows, and never half an order.
+At rest a commit reached the subscriber in under 0.2 s, and Debezium in 0.5 s, which is how often it polls. After the kill Debezium was 18 s behind: it waits ten before it connects again.
+A run with PostgreSQL 15 gave equal copies too. The host took 8% of its cores, nothing was pinned, and two phases reached only 1,500 orders a second.
+With every row hashed by itself, and all programs on eight cores, the split database took only 1,400 to 1,700 orders a second. That was not compared with no slot.
+
 ## How it is checked
 `sim/src/stack/sql/stream` runs two consumers under every fault, through splits and merges. Its tables have `REPLICA IDENTITY FULL`, so a change that is skipped,
 repeated or out of order has an old row that the copy lacks. Readers write down what they saw, which must be what the copy has at that point.

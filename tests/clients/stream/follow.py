@@ -178,7 +178,7 @@ class Subscriber:
             while True:
                 self.copy.sums = dict(zip(TABLES, [it or 0 for it in connection.execute(BALANCE).fetchone()]))
                 self.copy.check()
-                time.sleep(0.25)
+                time.sleep(0.5)
 
     def stop(self):
         sql(self.URL, "ALTER SUBSCRIPTION shop DISABLE")
@@ -235,13 +235,13 @@ def kill_leader():
 
 
 def main(consumers):
-    def split(partitions):
-        return lambda: rookery("db", "split", "shop_whole", "--partitions", partitions, "--by", "hash", "--wait")
+    def split(partitions, *how):
+        return lambda: rookery("db", "split", "shop_whole", "--partitions", partitions, *how, "--wait")
 
     events = {
         "snapshot": lambda: [it.start() for it in consumers.values()],
         "steady": lambda: None,
-        "split": split(3),
+        "split": split(3, "--layout", f"{HERE}/layout.json"),
         "steady, split": lambda: None,
         "move": move,
         "killed leader": kill_leader,

@@ -1,6 +1,6 @@
 //! All that a function may know besides its arguments.
 
-use rookery_value::{Result, Settings, Timestamp};
+use rookery_value::{Result, Settings, Timestamp, Value};
 
 use crate::Effort;
 
@@ -39,6 +39,11 @@ pub trait Context {
     /// The same for a relation and all above it.
     fn ancestors_of(&self, _relation: u32) -> Vec<u32> {
         Vec::new()
+    }
+
+    /// The rows of `aclexplode` for one item.
+    fn grants_in(&self, _item: &str) -> Result<Vec<Value>> {
+        Ok(Vec::new())
     }
 
     fn published_tables(&self, _publication: &str) -> Result<Vec<u32>> {

@@ -145,6 +145,10 @@ impl rookery_function::Context for Context<'_> {
         self.partition_tree(relation)
     }
 
+    fn grants_in(&self, item: &str) -> Result<Vec<rookery_value::Value>> {
+        crate::system::explode(self, item)
+    }
+
     fn published_tables(&self, publication: &str) -> Result<Vec<u32>> {
         self.tables_of_publication(publication)
     }

@@ -1,4 +1,4 @@
-//! EXPLAIN: the plan as text, and with ANALYZE the rows that each step gave when it was run.
+//! EXPLAIN: the plan as text or JSON, and with ANALYZE the rows that each step gave when it was run.
 //! Beneath it come the partitions that it might read, or with ANALYZE those that it touched.
 
 use rookery_syntax::ast::{ExplainStmt, NodeEnum};
@@ -18,6 +18,9 @@ pub struct Explain {
     costs: bool,
     verbose: bool,
     summary: bool,
+    is_json: bool,
+    /// Only JSON has each step's time.
+    timing: bool,
 }
 
 enum Subject {
@@ -28,19 +31,20 @@ enum Subject {
 impl Explain {
     pub fn bind(binder: &mut Binder<'_>, statement: &ExplainStmt) -> Result<Explain> {
         let (mut analyze, mut costs, mut summary) = (false, true, None);
-        let mut verbose = false;
+        let (mut verbose, mut is_json, mut timing) = (false, false, true);
         for option in tree::each!(DefElem in statement.options) {
             match option.defname.as_str() {
                 "analyze" => analyze = tree::option_flag(option)?,
                 "costs" => costs = tree::option_flag(option)?,
                 "summary" => summary = Some(tree::option_flag(option)?),
                 "verbose" => verbose = tree::option_flag(option)?,
+                "timing" => timing = tree::option_flag(option)?,
                 // These ask for more detail, and there is none to give.
-                "buffers" | "timing" | "settings" | "wal" => {
+                "buffers" | "settings" | "wal" => {
                     tree::option_flag(option)?;
                 }
                 "format" => match tree::option_text(option).unwrap_or_default().as_str() {
-                    "text" => {}
+                    format @ ("text" | "json") => is_json = format == "json",
                     format => {
                         return Err(Error::unsupported(format!("EXPLAIN in format {format}")));
                     }
@@ -61,11 +65,20 @@ impl Explain {
             | NodeEnum::MergeStmt(_)) => Subject::Write(write::bind(binder, tree)?),
             _ => return Err(Error::unsupported("EXPLAIN of this kind of statement")),
         };
-        Ok(Explain { subject, analyze, costs, verbose, summary: summary.unwrap_or(analyze) })
+        Ok(Explain {
+            subject,
+            analyze,
+            costs,
+            verbose,
+            summary: summary.unwrap_or(analyze),
+            is_json,
+            timing: timing && is_json,
+        })
     }
 
-    pub fn output() -> Output {
-        Output { name: "QUERY PLAN".to_owned(), expr: Expr::null(Type::Text), origin: None }
+    pub fn output(&self) -> Output {
+        let ty = if self.is_json { Type::Json } else { Type::Text };
+        Output { name: "QUERY PLAN".to_owned(), expr: Expr::null(ty), origin: None }
     }
 
     pub fn write(&self) -> Option<&Write> {
@@ -80,7 +93,7 @@ impl Explain {
     ) -> Result<Vec<Vec<Value>>> {
         let start = context.functions().wall_clock();
         if self.analyze {
-            frame.start_counting();
+            frame.start_counting(self.timing);
             bound.shape.begin(context, &mut frame).await?;
             self.run_subject(context, &mut frame).await?;
             context.settle().await?;
@@ -96,26 +109,34 @@ impl Explain {
                 describe(Some(&title), plan, write.outputs(), self.costs, (context, &frame))
             }
         };
-        let mut lines = description.lines.clone();
+        let mut notes = Vec::new();
         if self.verbose && bound.doubts.may_matter(&bound.feedback) {
             let names = bound.doubts.tables.iter().map(|&oid| &*context.catalog().table(oid).name);
-            lines.push(format!("Depends on samples of: {}", Vec::from_iter(names).join(", ")));
+            notes.push(("Depends on samples of", Vec::from_iter(names).join(", ")));
         }
         let count = context.kv.spread().map_or(1, |spread| spread.partition_count());
         if !self.analyze && self.costs && count > 1 {
             let read = description.partitions(context, &mut frame).await?;
-            lines.push(format!("Partitions read: at most {}", listing(&read, count)));
+            notes.push(("Partitions read", format!("at most {}", listing(&read, count))));
         }
+        let mut millis = None;
         if self.analyze && self.summary {
             let touched = match context.kv.spread() {
                 Some(spread) => listing(&spread.partitions_touched().await.sql()?, count),
                 None => "1 of 1".to_owned(),
             };
-            lines.push(format!("Partitions touched: {touched}"));
+            notes.push(("Partitions touched", touched));
             let micros = context.functions().wall_clock().0.saturating_sub(start.0).max(0);
-            lines.push(format!("Execution Time: {:.3} ms", micros as f64 / 1000.0));
+            millis = Some(micros as f64 / 1000.0);
         }
-        Ok(lines.into_iter().map(|line| vec![line.into()]).collect())
+        if self.is_json {
+            let notes = notes.into_iter().map(|(name, text)| (name, text.into()));
+            let notes = notes.chain(millis.map(|it| ("Execution Time", it.into())));
+            return Ok(vec![vec![description.json(self.verbose, notes.collect()).into()]]);
+        }
+        notes.extend(millis.map(|it| ("Execution Time", format!("{it:.3} ms"))));
+        let notes = notes.into_iter().map(|(name, text)| format!("{name}: {text}"));
+        Ok(description.lines().chain(notes).map(|line| vec![line.into()]).collect())
     }
 
     async fn run_subject(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {

@@ -769,7 +769,7 @@ impl Context<'_> {
         let columns = match &action {
             Action::Query(query) => Some(describe(&query.outputs)),
             Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),
-            Action::Explain(_) => Some(describe(&[Explain::output()])),
+            Action::Explain(explain) => Some(describe(&[explain.output()])),
             Action::Call(call) => {
                 call.as_invocation().and_then(|it| it.fields.as_ref()).map(|fields| {
                     let output = |it: &Field| Output {

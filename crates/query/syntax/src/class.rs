@@ -32,6 +32,13 @@ pub enum Class {
         name: String,
         arguments: Vec<String>,
     },
+    /// `preamble` is all that stands before EXECUTE.
+    ExplainExecute {
+        preamble: String,
+        is_json: bool,
+        name: String,
+        arguments: Vec<String>,
+    },
     /// None is `DEALLOCATE ALL`.
     Deallocate(Option<String>),
     DeclareCursor {

@@ -52,6 +52,7 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
         NodeEnum::ExecuteStmt(execute) => {
             Class::Execute { name: execute.name.clone(), arguments: first_list(text) }
         }
+        NodeEnum::ExplainStmt(explain) => explain_execute(explain, text).unwrap_or(Class::Run),
         NodeEnum::DeallocateStmt(deallocate) => Class::Deallocate(unless_all(&deallocate.name)),
         NodeEnum::DeclareCursorStmt(declare)
             if declare.options & (CURSOR_HOLD | CURSOR_SCROLL) != 0
@@ -205,6 +206,24 @@ fn first_list(text: &str) -> Vec<String> {
         item = Some((item.map_or(token.start, |(start, _)| start), token.end()));
     }
     items
+}
+
+fn explain_execute(explain: &ast::ExplainStmt, text: &str) -> Option<Class> {
+    let NodeEnum::ExecuteStmt(ast::ExecuteStmt { name, .. }) =
+        explain.query.as_ref()?.node.as_ref()?
+    else {
+        return None;
+    };
+    let keyword = Lexer::new(text).find(|token| token.is_word("execute"));
+    let (preamble, rest) = text.split_at(keyword.map_or(0, |token| token.start));
+    let is_json = Lexer::new(preamble)
+        .any(|it| it.text.trim_matches(['\'', '"']).eq_ignore_ascii_case("json"));
+    Some(Class::ExplainExecute {
+        preamble: preamble.to_owned(),
+        is_json,
+        name: name.to_owned(),
+        arguments: first_list(rest),
+    })
 }
 
 /// What follows the first `keyword`, which is a reserved one and so cannot be the statement's name.

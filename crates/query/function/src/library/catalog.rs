@@ -35,6 +35,16 @@ pub fn register(r: &mut Registry) {
         let row = |word: &str| Value::record([(Type::Text, word.into()), (Type::Char, "R".into())]);
         Ok(fallible_rows(RESERVED_WORDS.split(' ').map(row)))
     });
+    let line =
+        "aclexplode(_text) -> (grantor oid, grantee oid, privilege_type text, is_grantable bool)";
+    r.set(line, |_, a, context| {
+        let mut all = Vec::new();
+        for item in a[0].as_array().into_iter().flat_map(|it| &it.items) {
+            all.extend(context.grants_in(item.as_str().unwrap_or_default())?);
+        }
+        Ok(rows(all))
+    })
+    .stable();
     let line = "pg_get_publication_tables(text) -> (relid oid, attrs int2vector, qual text)";
     r.set(line, |_, a, context| {
         let all = context.published_tables(a[0].as_str().unwrap_or_default())?;

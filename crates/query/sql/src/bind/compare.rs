@@ -17,6 +17,16 @@ use crate::tree;
 /// Ordering rows takes a number of comparisons that grows with the square of their width.
 const ORDERED_FIELDS_MAX: usize = 100;
 
+/// The page of a literal such as `'(7,0)'::tid`. DuckDB reads a table in ranges between those.
+/// A `ctid` here is a key, and every row counts as lying in the first page. So each is in just one range.
+fn start_of_page(node: &Node) -> Option<u32> {
+    let Some(NodeEnum::TypeCast(cast)) = &node.node else { return None };
+    let Some(NodeEnum::AConst(constant)) = tree::inner(&cast.arg) else { return None };
+    let Some(rookery_syntax::ast::a_const::Val::Sval(text)) = &constant.val else { return None };
+    let page = text.sval.strip_prefix('(')?.strip_suffix(",0)")?.parse().ok();
+    page.filter(|_| cast.type_name.as_ref().is_some_and(|it| tree::names(&it.names) == ["tid"]))
+}
+
 /// A node that applies an operator which, in PostgreSQL, is in an extension's schema.
 pub struct ExtensionOperator {
     pub node: NodeEnum,
@@ -406,6 +416,18 @@ impl Binder<'_> {
     /// As in PostgreSQL, each comparison computes its operands anew, volatile ones too.
     fn between(&mut self, tested: &Node, bounds: &[Node], symmetric: bool) -> Result<Expr> {
         let [low, high] = bounds else { return tree::given(None) };
+        if let (Some(first), Some(end), false) =
+            (start_of_page(low), start_of_page(high), symmetric)
+            && super::output::name_of(tested) == "ctid"
+            && matches!(tested.node, Some(NodeEnum::ColumnRef(_)))
+        {
+            let row = self.bind(tested)?;
+            return self.operator(
+                if first == 0 && end > 0 { "=" } else { "<>" },
+                vec![row.clone(), row],
+                -1,
+            );
+        }
         let nodes = [tested, low, high];
         let mut bound = None;
         if !is_row(tested) || symmetric {

@@ -210,7 +210,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn system_rows(&mut self, table: &'static SystemTable) -> Result<(Relation, Item)> {
+    pub(super) fn system_rows(&mut self, table: &'static SystemTable) -> Result<(Relation, Item)> {
         let columns = table.columns.iter().map(|column| (column.name, column.ty));
         let mut select = match table.query() {
             Some(sql) => {
@@ -227,6 +227,9 @@ impl<'a> Binder<'a> {
         }
         let (relation, mut item) = self.derived(select)?;
         item.hidden = item.columns.split_off(table.columns.len());
+        // pgAdmin asks for it.
+        let xmin = Output { name: "xmin".to_owned(), expr: Expr::null(Type::Oid), origin: None };
+        item.hidden.extend((!table.is_view()).then_some(xmin));
         Ok((relation, item))
     }
 

@@ -56,6 +56,18 @@ impl Binder<'_> {
             && makes_records(name_of(first))
         {
             return self.records(name_of(first), call, range);
+        } else if let (Some(NodeEnum::FuncCall(call)), 1) = (&first.node, lists.len())
+            && let Some(view) = crate::system::view_of_function(&tree::names(&call.funcname))
+            && call.args.is_empty()
+            && !range.ordinality
+        {
+            let (relation, mut item) = self.system_rows(view)?;
+            // The view of extensions adds that to its function's.
+            item.columns.retain(|it| it.name != "installed_version");
+            return Ok((
+                relation,
+                Item { name: name_of(first).to_owned(), hidden: Vec::new(), ..item },
+            ));
         }
         let alias =
             range.alias.as_ref().filter(|_| lists.len() == 1).map(|alias| &*alias.aliasname);

@@ -1,4 +1,4 @@
-//! A plan as lines of text, for EXPLAIN.
+//! A plan as lines of text or as JSON, for EXPLAIN.
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use rookery_kv::{Access, Direction, KeyRange, Stretch};
 use rookery_value::Result;
+use serde_json::Value as Json;
 
 use super::{Frame, range};
 use crate::Context;
-use crate::expr::{Expr, Op};
+use crate::expr::{Expr, Op, Slot, SlotSet};
 use crate::plan::{Arrangement, Output, Pairing, Plan, Query, Scan, Span, Step};
 
 /// If `frame` has counted a run, each step also shows the rows that it gave in all, and a scan with a filter those that it read.
@@ -20,19 +21,87 @@ pub fn describe(
     costs: bool,
     (context, frame): (&mut Context<'_>, &Frame),
 ) -> Description {
-    let lines = title.into_iter().map(str::to_owned).collect();
-    let mut printer = Printer { lines, scans: Vec::new(), costs, context, frame };
-    plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some())));
+    let mut printer = Printer { nodes: Vec::new(), scans: Vec::new(), costs, context, frame };
+    if let Some(title) = title {
+        let (operation, table) = title.split_once(" on ").unwrap_or_default();
+        let fields =
+            [("Node Type", "ModifyTable"), ("Operation", operation), ("Relation Name", table)];
+        printer.node(0, title, fields.map(|it| (it.0, it.1.into())).into());
+    }
+    plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some()), "Outer"));
     outputs.iter().for_each(|output| printer.subqueries(&output.expr, 1));
-    Description { lines: printer.lines, scans: printer.scans }
+    // A tool finds a column of the result by its name.
+    let mut names = BTreeSet::new();
+    let name = |(at, output): (usize, &Output)| match names.insert(output.name.clone()) {
+        true => (output.name.clone(), output.expr.as_slot()),
+        false => (format!("{} #{}", output.name, at + 1), output.expr.as_slot()),
+    };
+    let outputs = outputs.iter().enumerate().map(name).collect();
+    Description { nodes: printer.nodes, scans: printer.scans, outputs }
 }
 
 pub struct Description {
-    pub lines: Vec<String>,
+    /// Each before those beneath it.
+    nodes: Vec<Node>,
     scans: Vec<Arc<Scan>>,
+    outputs: Vec<(String, Option<Slot>)>,
+}
+
+type Fields = Vec<(&'static str, Json)>;
+
+struct Node {
+    depth: usize,
+    text: String,
+    /// Under PostgreSQL's names, where it has the like.
+    fields: Fields,
+    /// Those that it reads from a table.
+    slots: SlotSet,
+}
+
+fn write_fields(fields: &Fields, indent: usize, out: &mut String) {
+    for (at, (name, value)) in fields.iter().enumerate() {
+        _ = write!(out, "{}\n{:indent$}\"{name}\": {value}", if at > 0 { "," } else { "" }, "");
+    }
 }
 
 impl Description {
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        self.nodes.iter().map(|Node { depth, text, .. }| match depth {
+            0 => text.clone(),
+            _ => format!("{:indent$}->  {text}", "", indent = depth * 6 - 4),
+        })
+    }
+
+    pub fn json(&self, verbose: bool, notes: Fields) -> String {
+        let mut out = "[\n  {\n    \"Plan\": ".to_owned();
+        self.write_tree(&self.nodes, verbose, &mut out);
+        out.extend(notes.first().map(|_| ','));
+        write_fields(&notes, 4, &mut out);
+        out + "\n  }\n]"
+    }
+
+    /// A step's *output* is the columns of the result that come from it. sqlx learns from that which an outer join can make null.
+    fn write_tree(&self, nodes: &[Node], verbose: bool, out: &mut String) {
+        let (top, beneath) = nodes.split_first().expect("a plan has a step");
+        let (mut fields, indent) = (top.fields.clone(), 6 + 4 * top.depth);
+        let is_own = |slot| nodes.iter().any(|it| it.slots.contains(&slot));
+        let outputs = self.outputs.iter().filter(|it| top.depth == 0 || it.1.is_some_and(is_own));
+        fields.extend(verbose.then(|| ("Output", outputs.map(|it| &*it.0).collect())));
+        out.push('{');
+        write_fields(&fields, indent, out);
+        for (at, tree) in beneath.chunk_by(|_, next| next.depth > top.depth + 1).enumerate() {
+            _ = match at {
+                0 => write!(out, ",\n{:indent$}\"Plans\": [\n{:indent$}  ", "", ""),
+                _ => write!(out, ",\n{:indent$}  ", ""),
+            };
+            self.write_tree(tree, verbose, out);
+        }
+        if !beneath.is_empty() {
+            _ = write!(out, "\n{:indent$}]", "");
+        }
+        _ = write!(out, "\n{:1$}}}", "", indent - 2);
+    }
+
     /// The partitions that its scans might read, judged by the keys that are known beforehand.
     pub async fn partitions(
         &self,
@@ -60,23 +129,20 @@ impl Description {
 
 struct Printer<'a, 'c> {
     context: &'a mut Context<'c>,
-    lines: Vec<String>,
+    nodes: Vec<Node>,
     scans: Vec<Arc<Scan>>,
     costs: bool,
     frame: &'a Frame,
 }
 
 impl Printer<'_, '_> {
-    fn line(&mut self, depth: usize, text: &str) {
-        self.lines.push(match depth {
-            0 => text.to_owned(),
-            _ => format!("{:indent$}->  {text}", "", indent = depth * 6 - 4),
-        });
+    fn node(&mut self, depth: usize, text: &str, fields: Fields) {
+        self.nodes.push(Node { depth, text: text.to_owned(), fields, slots: SlotSet::new() });
     }
 
-    fn plan(&mut self, plan: &Plan, depth: usize) {
+    fn plan(&mut self, plan: &Plan, depth: usize, role: &str) {
         if let Step::ReadAhead(over) = &plan.step {
-            return self.plan(&over.input, depth);
+            return self.plan(&over.input, depth, role);
         }
         let (mut title, mut inputs, exprs) = parts(&plan.step);
         if let Step::Subtables(subtables) = &plan.step {
@@ -98,10 +164,10 @@ impl Printer<'_, '_> {
                 subtables.arms.len()
             );
         }
-        if let Step::Scan(scan) = &plan.step {
-            self.scans.push(scan.clone());
-        }
+        let (mut fields, step) = (kind(&plan.step, &title), std::ptr::from_ref(plan).addr());
+        fields.extend((depth > 0).then(|| ("Parent Relationship", role.into())));
         if self.costs {
+            fields.push(("Plan Rows", (plan.rows.round() as u64).into()));
             let _ = write!(title, "  (rows={:.0})", plan.rows);
         }
         if let Some(counts) = &self.frame.counts {
@@ -110,20 +176,43 @@ impl Printer<'_, '_> {
             {
                 let rows = counts.get(&Arc::as_ptr(scan).addr()).unwrap_or(&0);
                 let _ = write!(title, " (rows read={rows})");
+                fields.push(("Rows Read", (*rows).into()));
             }
-            let rows = counts.get(&std::ptr::from_ref(plan).addr()).unwrap_or(&0);
+            let rows = counts.get(&step).unwrap_or(&0);
             let _ = write!(title, " (actual rows={rows})");
+            // Both are sums over all the times that it ran.
+            fields.extend([("Actual Rows", (*rows).into()), ("Actual Loops", 1.into())]);
+            let micros = self.frame.times.as_ref().and_then(|it| it.get(&step));
+            fields.extend(
+                micros.map(|&it| ("Actual Total Time", (it.max(0) as f64 / 1000.0).into())),
+            );
         }
-        self.line(depth, &title);
-        inputs.iter().for_each(|input| self.plan(input, depth + 1));
+        self.node(depth, &title, fields);
+        if let (Step::Scan(scan), Some(node)) = (&plan.step, self.nodes.last_mut()) {
+            node.slots = scan.row.slots();
+            self.scans.push(scan.clone());
+        }
+        for (at, input) in inputs.iter().enumerate() {
+            let role = match plan.step {
+                Step::Append(_) | Step::Subtables(_) => "Member",
+                _ if at == 0 => "Outer",
+                _ => "Inner",
+            };
+            self.plan(input, depth + 1, role);
+        }
         exprs.iter().for_each(|expr| self.subqueries(expr, depth + 1));
     }
 
     fn subqueries(&mut self, expr: &Expr, depth: usize) {
         match expr.as_apply() {
             Some((Op::Subquery(subquery), _)) => {
-                self.line(depth, if subquery.free.is_empty() { "InitPlan" } else { "SubPlan" });
-                self.plan(&subquery.plan, depth + 1);
+                let role = if subquery.free.is_empty() { "InitPlan" } else { "SubPlan" };
+                self.node(
+                    depth,
+                    role,
+                    ["Node Type", "Parent Relationship"].map(|it| (it, role.into())).into(),
+                );
+                self.plan(&subquery.plan, depth + 1, "Outer");
             }
             Some((_, operands)) if !expr.is_pure() => {
                 operands.iter().for_each(|operand| self.subqueries(operand, depth));
@@ -131,6 +220,29 @@ impl Printer<'_, '_> {
             _ => {}
         }
     }
+}
+
+/// What a step is, and what it works on.
+fn kind(step: &Step, title: &str) -> Fields {
+    let plain = [" using ", " on ", " Backward"]
+        .iter()
+        .fold(title, |it, end| it.split(end).next().unwrap_or(it));
+    let mut fields = vec![("Node Type", plain)];
+    match step {
+        Step::Scan(scan) => {
+            let table = &scan.row.table;
+            fields.extend([("Relation Name", &*table.name), ("Alias", &*table.name)]);
+            fields.extend(scan.path.index.map(|at| ("Index Name", &*table.indexes[at].name)));
+        }
+        Step::Join(_) => {
+            let pairing = title.split(' ').nth(2).unwrap_or("Inner");
+            fields = vec![("Node Type", "Nested Loop"), ("Join Type", pairing)];
+        }
+        Step::FullJoin(_) => fields = vec![("Node Type", "Hash Join"), ("Join Type", "Full")],
+        _ => {}
+    }
+    fields.extend((plain != title).then_some(("Description", title)));
+    fields.into_iter().map(|(name, value)| (name, value.into())).collect()
 }
 
 /// A step's title, its inputs, and the expressions of it that often hold subqueries.

@@ -58,7 +58,9 @@ pub struct Frame {
     /// Never repeats within a run.
     rounds: i64,
     /// For EXPLAIN ANALYZE: the rows that each step has given.
-    pub(super) counts: Option<FxHashMap<usize, u64>>,
+    pub(super) counts: Option<Box<FxHashMap<usize, u64>>>,
+    /// And the microseconds that each has taken, with its inputs.
+    pub(super) times: Option<Box<FxHashMap<usize, i64>>>,
     /// Whether a subquery that begins now is a plain read, and the statement around it is not.
     pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
@@ -127,6 +129,7 @@ impl Frame {
             row_steps: shape.nodes.max(ROW_STEPS_MIN),
             rounds: 0,
             counts: None,
+            times: None,
             next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
             has_writes: !shape.writes.is_empty(),
@@ -189,8 +192,17 @@ impl Frame {
     }
 
     /// Makes the steps count their rows, for [`super::describe`].
-    pub fn start_counting(&mut self) {
-        self.counts = Some(FxHashMap::default());
+    pub fn start_counting(&mut self, is_timed: bool) {
+        self.counts = Some(Box::default());
+        self.times = is_timed.then(Box::default);
+    }
+
+    /// Call it with -1 as a step begins to work, and with 1 as it ceases.
+    #[inline]
+    pub(super) fn clock(&mut self, step: usize, sign: i64, context: &mut Context<'_>) {
+        if let Some(times) = &mut self.times {
+            *times.entry(step).or_default() += sign * context.functions().wall_clock().0;
+        }
     }
 
     #[inline]

@@ -194,8 +194,10 @@ impl Cursor {
             return Ok(found);
         }
         frame.take_turns(context).await;
-        let found = self.operator.next(context, frame).await?;
-        Ok(self.note(found, frame))
+        frame.clock(self.step, -1, context);
+        let found = self.operator.next(context, frame).await;
+        frame.clock(self.step, 1, context);
+        Ok(self.note(found?, frame))
     }
 
     #[inline]
@@ -206,7 +208,22 @@ impl Cursor {
         if frame.is_turn_over(context) {
             return Ok(None);
         }
+        if frame.times.is_some() {
+            return self.ready_timed(context, frame);
+        }
         Ok(self.operator.ready(context, frame)?.map(|found| self.note(found, frame)))
+    }
+
+    #[cold]
+    fn ready_timed(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<bool>> {
+        frame.clock(self.step, -1, context);
+        let found = self.operator.ready(context, frame);
+        frame.clock(self.step, 1, context);
+        Ok(found?.map(|found| self.note(found, frame)))
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! What describes roles, grants and policies.
 
 use rookery_function::quote_identifier;
-use rookery_value::{Result, Timestamp, Type, Value};
+use rookery_value::{Error, Result, SqlState, Timestamp, Type, Value};
 
 use super::class::Class;
 use super::information_schema::{path_of, yes};
@@ -16,6 +16,9 @@ use crate::tree;
 /// A row of `pg_default_acl` has no oid of its own, and is numbered from here.
 const FIRST_DEFAULT_ACL: u32 = 3 << 30;
 
+/// Nobody may read it, but tools name it.
+pub const PG_AUTHID: Oid = Oid(1260);
+
 pub fn tables() -> Vec<SystemTable> {
     let of_tables =
         "grantor name, grantee name, table_catalog name, table_schema name, table_name name,
@@ -25,6 +28,10 @@ pub fn tables() -> Vec<SystemTable> {
             "rolname name, rolsuper bool = f, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
              rolreplication bool, rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz,
              rolbypassrls bool, rolconfig _text, oid oid", pg_roles),
+        SystemTable::new(PG_AUTHID.0, "pg_authid",
+            "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
+             rolreplication bool, rolbypassrls bool, rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz",
+            super::Body::Live(|_, _| Box::pin(async { Err(crate::role::denied("permission denied for table pg_authid")) }))),
         whole(1261, "pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool", |context, sheet| {
             for (&member, role) in &context.catalog().roles().by_oid {
                 role.member_of.iter().for_each(|(&group, &is_admin)| sheet.push(values![group, member, Roles::OWNER, is_admin]));
@@ -112,6 +119,30 @@ pub fn shown(context: &Context<'_>, acl: &Acl) -> Value {
         .into()
     });
     Value::array(Type::Text, items.collect())
+}
+
+/// The rows of `aclexplode` for an item that [`shown`] has written.
+pub(crate) fn explode(context: &Context<'_>, item: &str) -> Result<Vec<Value>> {
+    let mut is_quoted = false;
+    let parts = item.split(|it| {
+        is_quoted ^= it == '"';
+        !is_quoted && matches!(it, '=' | '/')
+    });
+    let [grantee, letters, grantor] = Vec::from_iter(parts)[..] else {
+        let message = format!("invalid input syntax for type aclitem: \"{item}\"");
+        return Err(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message));
+    };
+    let role = |name: &str| match name.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        _ if name.is_empty() => Ok(Roles::PUBLIC),
+        inner => context.role_named(&inner.unwrap_or(name).replace("\"\"", "\"")),
+    };
+    let (grantor, grantee) = (role(grantor)?, role(grantee)?);
+    let row = |(_, letter, name): (_, char, &str)| {
+        let is_grantable = letters.contains(&format!("{letter}*"));
+        let types = [Type::Oid, Type::Oid, Type::Text, Type::Bool];
+        Value::record(types.into_iter().zip(values![grantor, grantee, name, is_grantable]))
+    };
+    privilege::each(!0).filter(|it| letters.contains(it.1)).map(row).collect()
 }
 
 /// That of an object, which is null for the default.

@@ -10,10 +10,11 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 11] = [
+const OF_ABSENT_OBJECTS: [&str; 12] = [
     "pg_get_ruledef(oid, bool = false) -> text",
     "pg_get_statisticsobjdef(oid) -> text",
     "pg_get_statisticsobjdef_columns(oid) -> text",
+    "pg_get_statisticsobjdef_expressions(oid) -> _text",
     "pg_statistics_obj_is_visible(oid) -> bool",
     "pg_operator_is_visible(oid) -> bool",
     "pg_opfamily_is_visible(oid) -> bool",
@@ -33,6 +34,7 @@ pub fn functions() -> Vec<Effect> {
         of_what_is_built_in(),
         privilege::functions(),
         super::access::functions(),
+        super::administration::functions(),
         types::functions(),
         super::routine::functions(),
         super::trigger::functions(),

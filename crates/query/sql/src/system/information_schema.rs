@@ -305,7 +305,7 @@ fn views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 }
 
 /// Of a view whose rows can be written: whether each column can.
-fn writable_columns(context: &Context<'_>, class: Class<'_>) -> Vec<bool> {
+pub(super) fn writable_columns(context: &Context<'_>, class: Class<'_>) -> Vec<bool> {
     let Class::Own(Relation::View(view)) = class else { return Vec::new() };
     Binder::new(context.names(), &[]).writable_columns(view).unwrap_or_default()
 }

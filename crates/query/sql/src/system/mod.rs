@@ -6,6 +6,8 @@
 //! each(2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", pg_attrdef)
 //! ```
 //!
+//! A view that is a query over others goes in `views.txt`, and a table without rows in `empty.txt`.
+//!
 //! A column that is declared with `= value` is the same in every row, and the rows leave it out.
 //!
 //! A statement that reads what a change of the schema could alter relies on the catalog's head
@@ -18,6 +20,7 @@
 //! [`Catalog`]: crate::catalog::Catalog
 
 mod access;
+mod administration;
 mod body;
 mod builtin;
 mod by_name;
@@ -52,6 +55,7 @@ use futures::future::BoxFuture;
 use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
+pub(crate) use access::explode;
 pub use class::{Class, Names, is_system_schema, split_name};
 pub(crate) use derived::Derived;
 pub use extension_function::{oid_of_extension_function, oid_of_operator_function};
@@ -75,10 +79,13 @@ const FIRST_VIEW: Oid = Oid(12000);
 
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
-    pg_authid pg_available_extension_versions pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
-    pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_parameter_acl \
-    pg_prepared_statements pg_replication_origin* pg_rules pg_shadow \
-    pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
+    pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_hba_file_rules pg_ident_file_mappings \
+    pg_largeobject pg_prepared_statements pg_replication_origin_status pg_shadow pg_shmem_allocations pg_stat* pg_timezone_*";
+/// Functions without arguments that give the rows of a view.
+const VIEW_FUNCTIONS: [(&str, &str); 2] = [
+    ("pg_show_all_settings", "pg_settings"),
+    ("pg_available_extensions", "pg_available_extensions"),
+];
 
 static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
     let lists = [
@@ -96,7 +103,8 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         monitoring::tables,
         replication::tables,
     ];
-    let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
+    let mut tables: Vec<_> =
+        lists.iter().flat_map(|list| list()).chain(empty_tables()).chain(views()).collect();
     tables.sort_by_key(|table| table.oid);
     assert!(tables.is_sorted_by(|a, b| a.oid < b.oid), "two system tables have one oid");
     tables
@@ -161,9 +169,6 @@ fn query(oid: u32, name: &'static str, columns: &'static str, sql: &'static str)
 
 /// The error for a name that was not found, if it is unsupported and not misspelt.
 pub fn refusal(schema: &str, name: &str) -> Option<Error> {
-    if (schema, name) == ("pg_catalog", "pg_authid") {
-        return Some(crate::role::denied("permission denied for table pg_authid"));
-    }
     is_absent(schema, name).then(|| Error::unsupported(format!("the system table {name}")))
 }
 
@@ -185,7 +190,40 @@ fn empty_tables() -> impl Iterator<Item = SystemTable> {
     })
 }
 
+/// Each one's query is given the declared types, and its null columns.
+fn views() -> impl Iterator<Item = SystemTable> {
+    include_str!("views.txt").split("\n\n").skip(1).map(|paragraph| {
+        let (heading, rest) = paragraph.split_once('\n').expect(paragraph);
+        let (oid, name) = heading.split_once(' ').expect(heading);
+        let (columns, sql) = rest.split_at(rest.find("\nSELECT").expect(heading));
+        let view = query(oid.parse().expect(heading), name, columns, "");
+        let (mut outputs, mut given) = (Vec::new(), Vec::new());
+        for SystemColumn { name, ty, constant } in &view.columns {
+            given.extend(constant.is_none().then(|| format!("\"{name}\"")));
+            let value = given.last().filter(|_| constant.is_none()).map_or("NULL", |it| it);
+            outputs.push(format!("{value}::\"{}\"", ty.name()));
+        }
+        let names = format!("({})", given.join(", ")).replace("()", "");
+        let sql = format!("SELECT {} FROM ({sql}) it {names}", outputs.join(", "));
+        SystemTable { body: Body::Query(sql.leak()), ..view }
+    })
+}
+
+fn table_named(name: &str) -> Option<&'static SystemTable> {
+    TABLES.iter().find(|it| it.name == name)
+}
+
+/// The view whose rows a call of this function gives.
+pub fn view_of_function(path: &[&str]) -> Option<&'static SystemTable> {
+    let (["pg_catalog", name] | [name]) = path else { return None };
+    table_named(VIEW_FUNCTIONS.iter().find(|it| it.0 == *name)?.1)
+}
+
 impl SystemTable {
+    pub fn is_view(&self) -> bool {
+        self.oid >= FIRST_VIEW
+    }
+
     fn new(oid: u32, name: &'static str, columns: &'static str, body: Body) -> SystemTable {
         let column = |declaration: &'static str| {
             let words: Vec<_> = declaration.split_whitespace().collect();

@@ -96,7 +96,11 @@ fn answer(
             || catalog.entry(it).is_some()
             || catalog.extension_function(it).is_some()
     };
-    let held = object.map(|it| if is_own(it) { held(it) } else { [SELECT | USAGE | EXECUTE, 0] });
+    let held = object.map(|it| match it {
+        super::access::PG_AUTHID => [0, 0],
+        _ if is_own(it) => held(it),
+        _ => [SELECT | USAGE | EXECUTE, 0],
+    });
     let mut is_held = false;
     for wanted in text(wanted).split(',').map(str::trim) {
         let upper = wanted.to_ascii_uppercase();

@@ -168,3 +168,20 @@ fn a_new_cluster_keeps_a_columns_options_at_once() {
     let options = "SELECT attoptions FROM pg_attribute WHERE attrelid = 't'::regclass";
     assert_eq!(sql(&url, options), "{n_distinct=5}");
 }
+
+#[test]
+fn every_system_table_can_be_read_and_has_the_columns_that_it_declares() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    load(&url, &script("schema.sql"));
+    let mut client = connect(&url).unwrap();
+    let declared = "SELECT c.oid::regclass::text, array_agg(atttypid ORDER BY attnum)
+        FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE c.oid < 16384 AND has_table_privilege(c.oid, 'SELECT') GROUP BY 1";
+    for row in client.query(declared, &[]).unwrap() {
+        let name: String = row.get(0);
+        let query = client.prepare(&format!("TABLE {name}")).expect(&name);
+        let types = Vec::from_iter(query.columns().iter().map(|it| it.type_().oid()));
+        assert_eq!(types, row.get::<_, Vec<u32>>(1), "{name}");
+        client.execute(&query, &[]).expect(&name);
+    }
+}

@@ -169,7 +169,10 @@ impl Session {
                 Ok(None)
             }
             Class::Execute { name, arguments } => {
-                Box::pin(self.execute_prepared(name, arguments, wanted, last)).await
+                Box::pin(self.execute_prepared(name, None, arguments, wanted, last)).await
+            }
+            Class::ExplainExecute { preamble, name, arguments, .. } => {
+                Box::pin(self.execute_prepared(name, Some(preamble), arguments, wanted, last)).await
             }
             _ => {
                 Box::pin(self.run_here(class, query, wanted, last)).await?;

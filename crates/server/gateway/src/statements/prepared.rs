@@ -248,6 +248,11 @@ impl Session {
             Class::Execute { name, .. } => {
                 self.statements.get(name).ok().and_then(|found| of(found))
             }
+            Class::ExplainExecute { is_json, .. } => {
+                let (name, typmod) = ("QUERY PLAN".to_owned(), rookery_value::Typmod::NONE);
+                let ty = if *is_json { Type::Json } else { Type::Text };
+                Some(vec![Column { name, ty, typmod, table: 0, attribute: 0 }])
+            }
             Class::Fetch { cursor, returns_rows: true, .. } => {
                 self.portals.get(cursor).ok().and_then(|portal| of(&portal.prepared))
             }
@@ -295,13 +300,20 @@ impl Session {
     pub async fn execute_prepared(
         &mut self,
         name: &str,
+        explain: Option<&str>,
         arguments: &[String],
         wanted: Wanted,
         last: bool,
     ) -> Result<Option<PortalId>> {
-        let prepared = self.statements.get(name)?.clone();
+        let mut prepared = self.statements.get(name)?.clone();
         if !is_remote(&prepared.class) {
             return Err(Error::unsupported("EXECUTE of a session command"));
+        } else if let Some(preamble) = explain {
+            let declared =
+                self.learn(&prepared).await?.parameters.iter().copied().map(Some).collect();
+            let whole =
+                Excerpt { text: format!("{preamble} {}", prepared.text), characters_before: 0 };
+            prepared = self.prepare_excerpt(&whole, declared).await.map_err(unlocate)?;
         }
         let types = &self.learn(&prepared).await?.parameters;
         if !types.is_empty() && types.len() != arguments.len() {

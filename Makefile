@@ -22,10 +22,17 @@ lint: prerequisites
 test: prerequisites
 	$(MAKE) --jobs 2 --output-sync --old-file prerequisites lint test-programs
 	tests/known-issues/run --check-list
-	cargo test --profile quick --workspace --no-fail-fast
+	$(MAKE) --jobs 2 --output-sync --keep-going test-real test-simulated
 
 test-programs:
 	cargo build --profile quick --workspace --all-targets
+
+test-real:
+	cargo test --profile quick --workspace --exclude rookery-sim --no-fail-fast
+
+test-simulated:
+	@# These read no clock, so they take the cores that the others leave. With the command's package, nothing is built again.
+	nice -n 19 cargo test --profile quick --package rookery-sim --package rookery-cli --lib --bins --test seeds --no-fail-fast
 
 # What a release must pass as well: the tests from end to end, on the binary that is shipped.
 test-shipped: build

@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spreading a split tenant's name](spreading-a-name.md)
 - [Connections that stay behind](retiring-connections.md)
 - [One port for all the nodes of a local cluster](one-port-for-all.md)
+- [What an auditor asks for: allowed addresses, a log, encrypted backups](what-an-auditor-asks.md)
 - [Whom to trust, when nobody hands out certificates](whom-to-trust.md)
 
 ## The control plane

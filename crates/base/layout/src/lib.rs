@@ -44,7 +44,7 @@ impl fmt::Display for TenantId {
 }
 
 /// Tells a tenant from all others, even from one that was given the same id by mistake.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TenantNonce(pub [u8; 8]);
 
 /// One Raft group and the rows that it owns. Ids are never reused.

@@ -25,7 +25,7 @@ pub use class::{
 };
 pub use classify::set as classify_set;
 pub use lift::{Literal, LiteralKind};
-pub use normalize::{COMPARED_BYTES_MAX, Normalized, normalize};
+pub use normalize::{COMPARED_BYTES_MAX, Normalized, as_logged_ddl, normalize};
 pub use script::{Piece, parse_script, split, unquoted_body};
 pub use statement::{Statement, parse};
 

@@ -60,6 +60,24 @@ pub fn normalize(text: &str) -> Normalized {
     Normalized { text: normal.trim_start().to_owned(), id: hasher.finish() as i64 }
 }
 
+/// A statement that changes the schema or privileges, or may, without what could be a password or a row:
+/// its strings, its functions' bodies and its comments. Any other gives `None`, for the price of its first word.
+pub fn as_logged_ddl(text: &str) -> Option<String> {
+    const VERBS: [&str; 9] =
+        ["create", "alter", "drop", "grant", "revoke", "truncate", "comment", "reassign", "do"];
+    let first = Lexer::new(text).next()?;
+    VERBS.iter().any(|it| first.is_word(it)).then_some(())?;
+    let (mut logged, mut end) = (String::new(), first.start);
+    let tokens = Lexer::new(text.trim_end_matches(';'));
+    for token in tokens.take_while(|it| it.start < first.start + COMPARED_BYTES_MAX) {
+        logged.extend((token.start > end).then_some(' '));
+        let is_string = token.kind != Kind::Number && is_constant(token);
+        logged.push_str(if is_string { "'...'" } else { token.text });
+        end = token.end();
+    }
+    Some(logged)
+}
+
 fn is_constant(token: Token) -> bool {
     let is_rare_string = matches!(token.text.as_bytes(), [b'\'' | b'$' | b'e' | b'E', _, ..]);
     matches!(token.kind, Kind::Number | Kind::String) || token.kind == Kind::Other && is_rare_string
@@ -68,6 +86,15 @@ fn is_constant(token: Token) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn logged_ddl_has_no_string_however_that_is_spelt() {
+        let text =
+            "/* a */ ALTER ROLE \"r\" PASSWORD 'a'\n'b' -- c\n E'd\\'' U&'e' $f$g$f$ LIMIT 5";
+        let expected = "ALTER ROLE \"r\" PASSWORD '...' '...' U&'...' '...' LIMIT 5";
+        assert_eq!(as_logged_ddl(text).unwrap(), expected);
+        assert_eq!(as_logged_ddl("SELECT 'create'"), None);
+    }
 
     #[test]
     fn constants_become_parameters_and_only_what_is_left_tells_statements_apart() {

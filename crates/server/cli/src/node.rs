@@ -109,9 +109,15 @@ pub struct Options {
     // a balancer have its address, and wait in line with one that guesses passwords. That gain was
     // not measured. Turn it on for a balancer that hides its clients' addresses. See
     // journal/limits-that-lock-nobody-out.md.
-    /// The IP addresses of load balancers that name their clients by the PROXY protocol, version 2
+    /// The addresses or ranges of load balancers that name their clients by the PROXY protocol, version 2
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
-    proxies: Vec<IpAddr>,
+    proxies: Vec<rookery_control::api::AddressRange>,
+    // Off by default, since only the host can keep a key safe, and backups are lost with it. Whoever
+    // gets at the place then reads no row. Turn it on for any real fleet. See
+    // journal/what-an-auditor-asks.md.
+    /// Encrypt backups and the archive with the first key in this file, which has one on each line. Give every node the same
+    #[arg(long, value_name = "FILE", env = "ROOKERY_BACKUP_KEY_FILE")]
+    backup_key_file: Option<PathBuf>,
     // Off by default, since it only slows the node. It lets one machine stand in for a cloud's
     // disks: with fsync=2ms, a small write to the log took 2.13 to 2.18 ms. Turn it on for
     // benchmarks and tests. See journal/simulated-disk.md.
@@ -210,6 +216,7 @@ impl Options {
             }),
             certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
             proxies: self.proxies,
+            backup_key_file: self.backup_key_file,
             data_dir: self.data_dir,
             are_all_stopped: self.all_stopped,
             name: self.name,

@@ -82,6 +82,7 @@ pub struct Session {
     /// Statements that wait to go to the leader along with the next.
     pub queued: Pipeline<'static>,
     pub recorder: Recorder,
+    pub visitor: Box<crate::monitoring::events::Visitor>,
     /// How many the last statement returned or changed.
     pub rows: u64,
     /// That of the last statement that the leader has completed.
@@ -105,8 +106,17 @@ impl Session {
         tcp: TcpTuner,
         admission: Admission,
     ) -> Session {
-        let Admission { tenant, settings, unsettled, seat, share, verifier, pool, replicates } =
-            admission;
+        let Admission {
+            tenant,
+            settings,
+            unsettled,
+            seat,
+            share,
+            verifier,
+            pool,
+            replicates,
+            visitor,
+        } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
@@ -142,6 +152,7 @@ impl Session {
             tcp,
             seat,
             share,
+            visitor,
         }
     }
 

@@ -5,13 +5,13 @@
 //! that elsewhere. Other lines survive the process, and perhaps not a loss of power.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use rookery_control::api::{AuditEntry, AuditQuery};
+
+use crate::rotated_files::RotatedFiles;
 
 /// A kind's file that has grown to this replaces its one older file.
 const FILE_BYTES_MAX: u64 = 4 << 20;
@@ -60,21 +60,8 @@ impl Audit {
 
     fn append(&self, kind: &str, entry: &AuditEntry) -> io::Result<()> {
         let directory = self.directory.lock();
-        let [older, newer] = names(kind).map(|name| directory.join(name));
-        fs::create_dir_all(&*directory)?;
-        if fs::metadata(&newer).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
-            fs::rename(&newer, older)?;
-        }
         let line = serde_json::to_string(entry)? + "\n";
-        let mut file = File::options().append(true).create(true).mode(0o600).open(newer)?;
-        if file.metadata()?.len() == 0 {
-            directory
-                .ancestors()
-                .take(2)
-                .filter(|it| it.is_dir())
-                .try_for_each(|it| File::open(it)?.sync_all())?;
-        }
-        file.write_all(line.as_bytes())?;
+        let file = RotatedFiles::new(&directory, kind, FILE_BYTES_MAX).append(&line, true)?;
         drop(directory);
         if [STRANGERS, REFUSALS, READS].contains(&kind) { Ok(()) } else { file.sync_data() }
     }
@@ -87,11 +74,7 @@ impl Audit {
                 .chain(query.reads.then_some(READS));
         let mut entries = BTreeMap::new();
         for kind in kinds {
-            let files = {
-                let directory = self.directory.lock();
-                names(kind).map(|name| fs::read(directory.join(name)).unwrap_or_default())
-            };
-            let text = String::from_utf8_lossy(&files.concat()).into_owned();
+            let text = RotatedFiles::new(&self.directory.lock(), kind, FILE_BYTES_MAX).read();
             let lines =
                 text.lines().filter(|it| it.contains(query.matching.as_deref().unwrap_or("")));
             // A change has a line for its beginning, and as a rule a later one for its end.
@@ -111,12 +94,10 @@ impl Audit {
     }
 }
 
-fn names(kind: &str) -> [String; 2] {
-    [format!("{kind}.older.jsonl"), format!("{kind}.jsonl")]
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn unfinished() -> AuditEntry {
@@ -139,7 +120,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let audit = Audit::new(directory.path().into());
         let is_flushed = |kind| {
-            std::os::unix::fs::symlink("/dev/null", directory.path().join(&names(kind)[1]))
+            std::os::unix::fs::symlink("/dev/null", directory.path().join(format!("{kind}.jsonl")))
                 .unwrap();
             audit.append(kind, &unfinished()).is_err()
         };

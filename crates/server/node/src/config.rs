@@ -40,7 +40,9 @@ pub struct Config {
     pub certificate: Option<CertificateFiles>,
     pub plaintext: Plaintext,
     /// The load balancers that are believed when they say whose connection they pass on.
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<rookery_control::api::AddressRange>,
+    /// Without one, backups and the archive are not encrypted.
+    pub backup_key_file: Option<PathBuf>,
     /// The default simulates nothing.
     pub disk: DiskSpec,
     /// Simulated, on every connection. Give all nodes the same.

@@ -41,6 +41,7 @@ struct Sources {
 
 impl Credentials {
     pub fn load(config: &Config, directory: Arc<DataDir>) -> Result<Credentials> {
+        config.backup_key_file.as_deref().map(crate::backups::read_keys).transpose()?;
         let sources = Sources {
             secret_file: config.secret_file.clone(),
             certificate: config.certificate.clone(),

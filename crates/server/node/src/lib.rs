@@ -6,11 +6,12 @@
 #![allow(clippy::disallowed_methods, reason = "it supplies the world to the protocol code (R7)")]
 
 mod audit;
-mod backup_store;
+mod backups;
 mod config;
 mod crash;
 mod credentials;
 mod cutter;
+mod database_logs;
 mod disk;
 mod env;
 mod gauges;
@@ -20,6 +21,7 @@ mod memory;
 mod network;
 mod node;
 mod process;
+mod rotated_files;
 mod server;
 mod sockets;
 mod threads;

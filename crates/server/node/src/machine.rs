@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rookery_admission::{Gauges, LogUse, Shares};
 use rookery_cluster::Cluster;
-use rookery_control::api::{AuditEntry, AuditQuery};
-use rookery_control::{FormerFiles, Machine};
+use rookery_control::api::{AuditEntry, AuditQuery, DatabaseEvent, DatabaseLogQuery};
+use rookery_control::{FormerFiles, LoginKey, Machine};
 use rookery_packer::{Capacity, CpuUse, DiskLearner, SavedDiskModel, Written};
 use rookery_runtime::format::{self, Format, Formats};
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe, Scrubber};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audit::Audit;
+use crate::database_logs::DatabaseLogs;
 use crate::disk::data_dir::DataDir;
 use crate::threads::cpu::CpuMeter;
 
@@ -37,6 +38,7 @@ pub struct RealMachine {
     gauge: DiskGauge,
     scrubber: Arc<Scrubber>,
     audit: Audit,
+    pub database_logs: Arc<DatabaseLogs>,
     learner: Mutex<(DiskLearner, Instant)>,
     unlearned: Mutex<Unlearned>,
     pub shares: OnceLock<Weak<Shares>>,
@@ -72,6 +74,7 @@ impl RealMachine {
     ) -> Arc<RealMachine> {
         let learner = Mutex::new((DiskLearner::default(), Instant::now()));
         let audit = Audit::new(data_dir.path().join("audit"));
+        let database_logs = Arc::new(DatabaseLogs::new(data_dir.path().join("audit/databases")));
         let machine = Arc::new(RealMachine {
             cpu: CpuMeter::new(cores),
             cache_bytes,
@@ -81,11 +84,13 @@ impl RealMachine {
             gauge,
             scrubber: scrubber.clone(),
             audit,
+            database_logs,
             learner,
             unlearned: Mutex::default(),
             shares: OnceLock::new(),
         });
-        let student = machine.clone();
+        let (student, logs) = (machine.clone(), machine.database_logs.clone());
+        std::thread::spawn(move || logs.keep_writing());
         std::thread::spawn(move || {
             student.probe_disk();
             student.keep_lessons()
@@ -152,6 +157,18 @@ impl Machine for RealMachine {
 
     fn audited(&self, query: &AuditQuery) -> Vec<AuditEntry> {
         self.audit.latest(query)
+    }
+
+    fn log_for_database(&self, login: LoginKey, event: &DatabaseEvent) {
+        rookery_budget::uncharged(|| self.database_logs.add(login, event));
+    }
+
+    fn database_log(&self, login: LoginKey, query: &DatabaseLogQuery) -> Vec<DatabaseEvent> {
+        self.database_logs.latest(login, query)
+    }
+
+    fn erase_database_log(&self, login: LoginKey) {
+        self.database_logs.erase(login);
     }
 
     fn formats(&self) -> Formats {

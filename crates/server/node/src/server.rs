@@ -23,8 +23,9 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use crate::backup_store::ObjectVault;
+use crate::backups::{Encrypted, ObjectVault};
 use crate::credentials::Credentials;
+use crate::database_logs::DatabaseLogs;
 use crate::disk::cluster_identity::ClusterIdentity;
 use crate::disk::damage;
 use crate::disk::data_dir::{DataDir, Fate, Opened};
@@ -78,6 +79,7 @@ struct Server {
     name_server: Option<NameServer>,
     shared: Option<SharedPorts>,
     scrubber: Arc<Scrubber>,
+    database_logs: Arc<DatabaseLogs>,
     /// Of a simulated disk.
     disk_bytes: Option<u64>,
     seeds: usize,
@@ -102,8 +104,7 @@ impl Server {
         let scrubber = Arc::new(scrubber);
         let (log, origin) = crate::disk::proof::check(&directory, id, log, files)?;
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
-        let (keyring, certificates) =
-            (credentials.keyring.clone(), credentials.certificates.clone());
+        let (keyring, tls) = (credentials.keyring.clone(), credentials.certificates.clone());
 
         let info = announce(&config, id, listening, &own);
 
@@ -131,19 +132,18 @@ impl Server {
             loaded_replicas_max: (resources.memory_bytes / MEMORY_BYTES_PER_LOADED_REPLICA)
                 .min(LOADED_REPLICAS_MAX) as usize,
             resources,
-            tls: Some(certificates.clone()),
+            tls: Some(tls.clone()),
         };
         let node = Node::assemble(parts)
             .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
-        gauges::add(&node, gauged);
+        gauges::add(&node, gauged.clone());
         memory_limit::start(&node.shares, store.clone()).context("cannot start threads")?;
         huge_pages::start(node.cluster.latencies().clone(), memory_bytes)
             .context("cannot start threads")?;
         let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;
         network.connect(node_port.open()?, addresses);
         let name_server = start_name_server(&config, &node, dns_sockets)?;
-        let api = Api::new(&node, certificates);
-        let Config { plaintext, proxies, .. } = config;
+        let (api, plaintext, proxies) = (Api::new(&node, tls), config.plaintext, config.proxies);
         let reception = Acceptor { node: Arc::new(node), api, plaintext, proxies, latency };
         Ok(Server {
             reception: Arc::new(reception),
@@ -154,6 +154,7 @@ impl Server {
             name_server,
             shared: config.shared,
             scrubber,
+            database_logs: gauged.database_logs.clone(),
             disk_bytes,
             seeds: config.join.len(),
         })
@@ -169,6 +170,7 @@ impl Server {
             name_server,
             shared,
             scrubber,
+            database_logs,
             disk_bytes,
             seeds,
         } = self;
@@ -221,6 +223,7 @@ impl Server {
         tracing::info!("finishing transactions and handing over, in order to stop");
         let retirement = async {
             node.retire().await;
+            _ = spawn_blocking(move || database_logs.write()).await;
             // Only so that the next start has less of the log to apply.
             node.cluster.env().offload(move || store.flush()).await
         };
@@ -313,8 +316,12 @@ fn settings(
         public_address,
         names,
         absent_seeds: Box::new(move || network.absent_seeds()),
+        backup_store: Arc::new(Encrypted {
+            store: ObjectVault::default(),
+            key_file: config.backup_key_file.clone(),
+            machine: machine.clone(),
+        }),
         machine,
-        backup_store: Arc::new(ObjectVault::default()),
         site,
         is_test_bed: config.is_test_bed,
         cell_nodes: config.cell_nodes,

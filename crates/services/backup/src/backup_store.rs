@@ -29,10 +29,15 @@ pub trait BackupStore: Send + Sync + 'static {
         range: Range<u64>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
-    /// Like [`BackupStore::put`], of a file in the same place. Its bytes do not pass through this node.
+    /// Like [`BackupStore::put`], of a file in the same place. Its bytes pass through this node only to be encrypted.
     fn copy<'a>(&'a self, from: &'a Address, to: &'a Address) -> BoxFuture<'a, Result<()>>;
 
     fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>>;
+
+    /// Whether a file that is listed with this size can hold so many bytes.
+    fn is_size_of(&self, listed_bytes: u64, held_bytes: u64) -> bool {
+        listed_bytes == held_bytes
+    }
 
     /// That there is none is no error.
     fn remove<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<()>>;
@@ -45,7 +50,7 @@ pub trait BackupStore: Send + Sync + 'static {
 #[derive(Default)]
 pub struct Listing {
     pub folders: Vec<String>,
-    /// With their sizes in bytes.
+    /// With the bytes that they take, which are more than they hold if they are encrypted.
     pub files: BTreeMap<String, u64>,
 }
 

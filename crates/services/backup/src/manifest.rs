@@ -104,7 +104,7 @@ impl Manifest {
         for (number, chunk) in manifest.chunks.iter().enumerate() {
             let name = Chunk::name(number);
             match files.get(&name) {
-                Some(&bytes) if bytes == chunk.bytes => {}
+                Some(&bytes) if backup_store.is_size_of(bytes, chunk.bytes) => {}
                 Some(_) => return Err(damaged(folder, format!("{name} has the wrong size"))),
                 None => return Err(damaged(folder, format!("{name} is missing"))),
             }

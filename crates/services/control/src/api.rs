@@ -1,6 +1,8 @@
 //! What customers and operators send and get back. The field names are those of the JSON.
 
 mod access;
+mod addresses;
+mod database_log;
 mod set_aside;
 mod watching;
 
@@ -8,6 +10,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 pub use access::*;
+pub use addresses::*;
+pub use database_log::*;
 pub use rookery_layout::Declaration;
 pub use rookery_packer::{Bounds, Capacity, Load};
 pub use rookery_partitioner::{Crossing, Figures, Rival, Sketch, TableNote};

@@ -52,6 +52,7 @@ pub use error::{Error, Result};
 pub use names::{ANSWERS_KEPT_MAX, NAME_LIFETIME, NameAnswer, NameSettings, Names, Reception};
 pub use node::machine::{Commons, Machine};
 pub use node::tenants::{Edition, Tenant, Tenants};
+pub use record::LoginKey;
 pub use recovery::damage::Prospect;
 pub use recovery::former_files::FormerFiles;
 pub use strikes::Strikes;
@@ -91,6 +92,7 @@ pub struct Control {
     /// By customer, for those that have called in the last two seconds.
     calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
     gauges: Mutex<Vec<Gauge>>,
+    log_reading: tokio::sync::Mutex<()>,
     pub strikes: Arc<Strikes>,
     pub names: Option<Arc<Names>>,
     public_address: String,
@@ -158,6 +160,7 @@ impl Control {
             calls_paid_until: Mutex::default(),
             urls_require_tls: settings.urls_require_tls,
             gauges: Mutex::default(),
+            log_reading: Default::default(),
             public_address: settings.public_address,
         });
         let (agent, tenants) = (control.agent.clone(), control.tenants());

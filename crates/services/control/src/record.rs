@@ -13,7 +13,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{RetirePolicy, Totals};
+use crate::api::{AddressRange, RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
 use crate::directory::{Destination, NameOwnership};
 
@@ -564,12 +564,15 @@ pub enum Subject {
     RetirePolicy(TenantId),
     Branches,
     Succession,
+    /// From format 13.
+    AllowedAddresses(LoginKey),
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"b", b"c", b"f", b"k", b"o", b"q", b"r", b"s"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] =
+        &[b"a", b"b", b"c", b"f", b"k", b"o", b"q", b"r", b"s"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -584,6 +587,9 @@ impl Subject {
                 [Subject::token_prefix(customer.as_deref()), id.0.to_be_bytes().into()].concat()
             }
             Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
+            Subject::AllowedAddresses((tenant, nonce)) => {
+                [&b"a"[..], &tenant.0.to_be_bytes(), &nonce.0].concat()
+            }
             Subject::Branches => b"b".to_vec(),
             Subject::FleetSettings => b"f".to_vec(),
             Subject::Succession => b"o".to_vec(),
@@ -606,15 +612,23 @@ impl Subject {
 pub enum Change {
     Tenant(TenantRecord),
     Member(Member),
-    Removed { subject: Subject, at: UnixMicros },
+    Removed {
+        subject: Subject,
+        at: UnixMicros,
+    },
     Token(TokenRecord),
     Cell(CellRecord),
     FleetSettings(FleetSettings),
-    Quota { customer: Option<Arc<str>>, limit: Totals },
+    Quota {
+        customer: Option<Arc<str>>,
+        limit: Totals,
+    },
     Suspension(TenantId),
     RetirePolicy(TenantId, RetirePolicy),
     Branches(Branches),
     Succession(Succession),
+    /// From format 13. No list is empty.
+    AllowedAddresses(LoginKey, Arc<[AddressRange]>),
 }
 
 impl Change {
@@ -631,6 +645,7 @@ impl Change {
             Change::Quota { customer, .. } => Subject::Quota(customer.clone()),
             Change::Suspension(tenant) => Subject::Suspension(*tenant),
             Change::RetirePolicy(tenant, _) => Subject::RetirePolicy(*tenant),
+            Change::AllowedAddresses(login, _) => Subject::AllowedAddresses(*login),
         }
     }
 }

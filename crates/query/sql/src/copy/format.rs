@@ -118,12 +118,11 @@ impl Format {
             "force_not_null" => self.force_not_null = chosen(option, columns)?,
             "force_null" => self.force_null = chosen(option, columns)?,
             "encoding" => {
-                let encoding = text()?.to_ascii_lowercase().replace(['-', '_'], "");
-                if !matches!(&*encoding, "utf8" | "unicode") {
-                    return Err(Error::unsupported("COPY in an encoding other than UTF8"));
-                }
+                let name = text()?;
+                let unsupported = || Error::unsupported(format!("COPY in the encoding \"{name}\""));
+                let encoding = Encoding::named(&name).ok_or_else(unsupported)?;
                 // Binary fields are in the session's all the same.
-                self.encoding = Some(Encoding::Utf8).filter(|_| self.kind != Kind::Binary);
+                self.encoding = Some(encoding).filter(|_| self.kind != Kind::Binary);
             }
             _ => {
                 let message = format!("option \"{name}\" not recognized");

@@ -27,6 +27,8 @@ const PIECES_MAX: usize = 8;
 const PIECE_BYTES: usize = 64 << 10;
 const PIECE_VALUES_BYTES_MAX: usize = 1 << 20;
 
+const UTF8_MARK: &[u8] = "\u{feff}".as_bytes();
+
 pub struct Load {
     writer: TableWriter,
     target: TableRow,
@@ -49,6 +51,8 @@ pub struct CopyIn {
     bulk: Bulk,
     lines: u64,
     rows: u64,
+    /// Its first bytes, for an error to name the cause by.
+    start: Vec<u8>,
 }
 
 impl Load {
@@ -93,7 +97,16 @@ impl Load {
     ) -> Result<Box<CopyIn>> {
         self.writer.begin(context, INSERT).await?;
         let (load, (reader, buffers, bulk)) = (self.clone(), Default::default());
-        Ok(Box::new(CopyIn { load, frame, reader, buffers, bulk, lines: 0, rows: 0 }))
+        Ok(Box::new(CopyIn {
+            load,
+            frame,
+            reader,
+            buffers,
+            bulk,
+            lines: 0,
+            rows: 0,
+            start: Vec::new(),
+        }))
     }
 
     fn in_line(&self, mut error: Error, line: u64) -> Error {
@@ -126,6 +139,7 @@ impl CopyIn {
 
     /// A chunk may end anywhere, even within a character.
     pub async fn feed(&mut self, context: &mut Context<'_>, chunk: &[u8]) -> Result<()> {
+        self.start.extend(chunk.iter().take(UTF8_MARK.len() - self.start.len()));
         self.reader.push(chunk)?;
         self.load_records(context, false).await
     }
@@ -139,7 +153,25 @@ impl CopyIn {
     async fn load_records(&mut self, context: &mut Context<'_>, is_last: bool) -> Result<()> {
         let loaded = self.parse_and_load(context, is_last).await;
         // Also after an error, since an earlier line's comes first.
-        self.insert_batch(context).await.and(loaded)
+        self.insert_batch(context).await.and(loaded).map_err(|error| self.with_cause(error))
+    }
+
+    /// What spreadsheets do to a file, and its error would not show.
+    fn with_cause(&self, error: Error) -> Error {
+        let is_undecoded = error.state == SqlState::CHARACTER_NOT_IN_REPERTOIRE;
+        let hint = match &self.start[..] {
+            _ if self.is_binary() || error.hint.is_some() => return error,
+            [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "The data is in UTF-16. Save it as UTF-8.",
+            UTF8_MARK if self.lines <= 1 => {
+                "The data begins with a byte order mark, which counts as part of its first field. \
+                 Save it without one, or skip the first line with HEADER."
+            }
+            _ if is_undecoded => {
+                "If a spreadsheet saved the data, name its encoding, as with ENCODING 'WIN1252'."
+            }
+            _ => return error,
+        };
+        error.with_hint(hint)
     }
 
     async fn parse_and_load(&mut self, context: &mut Context<'_>, is_last: bool) -> Result<()> {

@@ -1,7 +1,9 @@
 //! `rookery db`: the commands of customers, and splitting and moving by hand.
 
+mod addresses;
 pub mod dropped;
 mod explanation;
+mod log;
 mod moves;
 mod sessions;
 mod usage;
@@ -89,6 +91,10 @@ pub enum Command {
         #[arg(long, value_name = "auto|off|always", value_parser = parse_policy)]
         retire: RetirePolicy,
     },
+    /// Show a database's latest logins, failed logins and DDL
+    Log(log::Options),
+    /// Show or change the addresses from which a database takes logins
+    Addresses(addresses::Options),
     /// End a database's sessions on every node, and refuse new ones. Its rows stay
     Suspend { name: String },
     /// Let a suspended database's clients in again
@@ -231,6 +237,8 @@ impl Command {
                 change_passwords(client, &name, retire, &form)
             }
             Command::Sessions { name } => sessions::show(client, &name),
+            Command::Log(options) => options.run(client),
+            Command::Addresses(options) => options.run(client),
             Command::Connections { name, retire } => change_connections(client, &name, retire),
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
             Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),

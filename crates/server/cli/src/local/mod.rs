@@ -33,7 +33,7 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
         #[command(flatten)]
-        options: ShapeOptions,
+        options: Box<ShapeOptions>,
     },
     /// Show the cluster's addresses, its token and its nodes
     Status {
@@ -74,7 +74,7 @@ pub struct ShapeOptions {
     /// The port of all databases. The API and the nodes take those above it [default: 6543]
     #[arg(long)]
     port: Option<u16>,
-    // This, `dns_zone`, `disk` and `rtt` are off by default. They become options of each node, and
+    // This, `dns_zone`, the key, `disk` and `rtt` are off by default. They become options of each node, and
     // `node::Options` says what each gains, when to turn it on, and where the journal has it.
     /// Deal the nodes out over this many zones
     #[arg(long, value_name = "COUNT")]
@@ -85,6 +85,9 @@ pub struct ShapeOptions {
     /// Give each database a host in this DNS zone, and each node a loopback address of its own
     #[arg(long, value_name = "ZONE", value_parser = crate::node::parse_dns_zone)]
     dns_zone: Option<String>,
+    /// Encrypt backups and the archive with the first key in this file
+    #[arg(long, value_name = "FILE")]
+    backup_key_file: Option<PathBuf>,
     /// Simulate each node's disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
@@ -107,7 +110,9 @@ pub struct ShapeOptions {
 
 impl ShapeOptions {
     fn over(self, base: Shape) -> Result<Shape> {
+        let backup_key_file = self.backup_key_file.map(std::path::absolute).transpose()?;
         let shape = Shape {
+            backup_key_file: backup_key_file.or(base.backup_key_file),
             nodes: self.nodes.unwrap_or(base.nodes),
             port: self.port.unwrap_or(base.port),
             zones: self.zones.or(base.zones),
@@ -133,7 +138,7 @@ impl Command {
                 fs::create_dir_all(&dir)
                     .with_context(|| format!("cannot make {}", dir.display()))?;
                 let up = if Home::exists(&dir) { restart } else { create };
-                alone(&dir, || up(&dir, options))?
+                alone(&dir, || up(&dir, *options))?
             }
             Command::Start { dir, node } => alone(&dir, || start(Home::open(&dir)?, node))?,
             Command::Add { dir, nodes } => alone(&dir, || add(Home::open(&dir)?, nodes.get()))?,

@@ -135,6 +135,10 @@ impl Home {
             ("--dns-zone", shape.dns_zone.clone()),
             ("--dns-listen", own.dns.map(|dns| dns.to_string())),
             ("--sql-advertise", own.dns.map(|_| own.sql.ip().to_string())),
+            (
+                "--backup-key-file",
+                shape.backup_key_file.as_ref().map(|it| it.display().to_string()),
+            ),
             ("--disk", shape.disk.clone()),
             ("--rtt", shape.round_trip.map(|time| format!("{}ns", time.as_nanos()))),
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),

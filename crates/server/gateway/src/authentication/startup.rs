@@ -15,6 +15,7 @@ use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
 use rookery_backend::logins::{self, RoleLogin};
 use rookery_backend::settings::Settings;
 use rookery_budget::prefetch::Recording;
+use rookery_control::api::EventKind;
 use rookery_control::{Reception, Tenant};
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
@@ -22,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::Gateway;
 use crate::authentication::initial_settings::{Requested, find_login};
 use crate::authentication::scram::{self, Refusal, Verifier};
+use crate::monitoring::events::Visitor;
 use crate::registry::Registration;
 use crate::retirement::Membership;
 use crate::wire::client::{Client, violation};
@@ -46,6 +48,7 @@ pub struct Admission {
     pub pool: Option<Membership>,
     /// It is a replication connection.
     pub replicates: bool,
+    pub visitor: Box<Visitor>,
 }
 
 /// `None` if the connection is over, because it was refused or was only a cancel request.
@@ -64,11 +67,18 @@ pub async fn host(
     Some((client, admission?))
 }
 
-/// Puts the client under TLS, and returns the host that it named.
-async fn shake_hands(client: &mut Client, certificate: &Certificate) -> Option<Option<String>> {
+/// Puts the client under TLS, and returns the host that it named. One that began with its handshake must have named
+/// the protocol there, so that no client of another is led here.
+async fn shake_hands(
+    client: &mut Client,
+    certificate: &Certificate,
+    is_direct: bool,
+) -> Option<Option<String>> {
     let (tls, mut made) = (TlsAcceptor::from(certificate.sql_server.clone()), Recording::default());
-    let mut handshake = tls.accept(client.take_stream()?);
+    let mut handshake =
+        tls.accept(if is_direct { client.rewind() } else { client.take_stream()? });
     let stream = poll_fn(|context| made.during(|| handshake.poll_unpin(context))).await.ok()?;
+    (!is_direct || stream.get_ref().1.alpn_protocol().is_some()).then_some(())?;
     let server_name = stream.get_ref().1.server_name().map(String::from);
     *client = Client::secured(Box::new(stream), &made);
     Some(server_name)
@@ -86,7 +96,13 @@ struct Unauthenticated<'a> {
 
 impl Unauthenticated<'_> {
     async fn admit(mut self, client: &mut Client) -> Option<Admission> {
-        let (gateway, mut asked_tls, mut asked_gss) = (self.gateway, false, false);
+        let (gateway, is_direct) = (self.gateway, client.begins_with_tls().await);
+        let (mut asked_tls, mut asked_gss) = (is_direct, is_direct);
+        if is_direct {
+            self.take_turn(Purpose::Handshake).await;
+            let certificate = self.tls.insert(gateway.tls.as_ref()?.borrow().clone());
+            self.server_name = Box::pin(shake_hands(client, certificate, true)).await?;
+        }
         let refusal = loop {
             let mut packet = match client.opening().await {
                 Ok(packet) => packet,
@@ -95,16 +111,14 @@ impl Unauthenticated<'_> {
                     break Some(error);
                 }
             };
-            self.visit.declare(self.purpose(&packet));
-            self.visit.take_turn().await;
-            gateway.env.defer().await;
+            self.take_turn(self.purpose(&packet)).await;
             match (&packet[..]).get_u32() {
                 SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
                     self.tls = gateway.tls.as_ref().map(|latest| latest.borrow().clone());
                     client.output.put_u8(if self.tls.is_some() { b'S' } else { b'N' });
                     client.flush().await.ok()?;
                     if let Some(certificate) = &self.tls {
-                        self.server_name = shake_hands(client, certificate).await?;
+                        self.server_name = shake_hands(client, certificate, false).await?;
                     }
                 }
                 GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
@@ -128,6 +142,12 @@ impl Unauthenticated<'_> {
         };
         client.part(&*gateway.env, refusal).await;
         None
+    }
+
+    async fn take_turn(&self, purpose: Purpose) {
+        self.visit.declare(purpose);
+        self.visit.take_turn().await;
+        self.gateway.env.defer().await;
     }
 
     fn purpose(&self, packet: &BytesMut) -> Purpose {
@@ -157,12 +177,41 @@ impl Unauthenticated<'_> {
         let database = database.unwrap_or_else(|| user.clone());
         let _arriving = Box::pin(self.pass_on_or_take(&database)).await?;
         let tenant = find(gateway, &database, &user).await?;
+        let mut visitor = Visitor::new(&tenant, self.origin.address);
+        let application = parameters.get("application_name").cloned().unwrap_or_default();
+        let outcome = Box::pin(self.log_in(client, (tenant, user), parameters, &mut visitor)).await;
+        match &outcome {
+            Ok(_) => visitor.log(gateway, EventKind::Login, &application),
+            // A client may leave when it is asked for a password, to ask its user.
+            Err(error) if error.state == SqlState::CONNECTION_FAILURE => {}
+            // Its message has the user's name.
+            Err(error) if error.state == SqlState::INVALID_PASSWORD => {
+                visitor.log(gateway, EventKind::FailedLogin, "password authentication failed");
+            }
+            Err(error) => visitor.log(gateway, EventKind::FailedLogin, &error.message),
+        }
+        outcome
+    }
+
+    async fn log_in(
+        &self,
+        client: &mut Client,
+        (tenant, user): (Tenant, String),
+        parameters: BTreeMap<String, String>,
+        visitor: &mut Visitor,
+    ) -> Result<Admission> {
+        let gateway = self.gateway;
+        self.check_address(&tenant)?;
         let is_owner = user == tenant.user && !tenant.is_suspended;
         let mut owners_login = Box::pin(maybe_done(async {
             if is_owner { find_login(gateway, &tenant, &user).await } else { Some(None) }
         }));
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
         let role = Box::pin(find_role(gateway, &tenant, &user)).await?;
+        // Any other name may be a password in the wrong place.
+        if role.is_some() || user == tenant.user {
+            visitor.user.clone_from(&user);
+        }
         let known = match &role {
             Some(role) => std::slice::from_ref(&role.verifier),
             None if user == tenant.user => &tenant.verifiers[..],
@@ -172,7 +221,7 @@ impl Unauthenticated<'_> {
         let verifier = beside(exchange, &mut owners_login).await?;
         role.as_ref().and_then(|it| it.refusal.clone()).map_or(Ok(()), Err)?;
         if tenant.is_suspended {
-            let message = format!("database \"{database}\" has been suspended");
+            let message = format!("database \"{}\" has been suspended", tenant.name);
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("Its rows are safe. Ask the operator to resume it."));
         }
@@ -203,7 +252,18 @@ impl Unauthenticated<'_> {
         let seat = seat.inspect_err(note)?;
         client.charge_to(share.budget().clone());
         let pool = if replicates { None } else { self.join_pool(&tenant, &seat)? };
-        Ok(Admission { tenant, settings, unsettled, seat, share, verifier, pool, replicates })
+        let visitor = Box::new(visitor.clone());
+        Ok(Admission {
+            tenant,
+            settings,
+            unsettled,
+            seat,
+            share,
+            verifier,
+            pool,
+            replicates,
+            visitor,
+        })
     }
 
     fn join_pool(&self, tenant: &Tenant, seat: &Registration) -> Result<Option<Membership>> {
@@ -218,6 +278,17 @@ impl Unauthenticated<'_> {
                 .with_hint("Connect again. Its name leads elsewhere within seconds."));
         }
         Ok(pool)
+    }
+
+    /// Before any password is asked for, as in PostgreSQL.
+    fn check_address(&self, tenant: &Tenant) -> Result<()> {
+        let (address, allowed) = (self.origin.address, tenant.allowed_addresses.as_deref());
+        if allowed.is_none_or(|ranges| ranges.iter().any(|it| it.contains(address))) {
+            return Ok(());
+        }
+        let message = format!("database \"{}\" takes no logins from {address}", tenant.name);
+        Err(Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+            .with_hint("Its customer can allow that address with `rookery db addresses`."))
     }
 
     async fn pass_on_or_take(&self, database: &str) -> Result<Reception> {

@@ -140,6 +140,11 @@ impl Session {
         if let Some(retirement) = &mut self.retirement {
             retirement.note_statement(class, text, as_written, self.settings.lasting());
         }
+        if *class == Class::Run
+            && let Some(statement) = rookery_syntax::as_logged_ddl(as_written)
+        {
+            self.visitor.log(&self.gateway, rookery_control::api::EventKind::Ddl, &statement);
+        }
         if *class != Class::Empty {
             self.recorder.record(text, as_written, took, self.rows);
         }

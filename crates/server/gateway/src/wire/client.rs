@@ -19,6 +19,7 @@ use rookery_value::{Error, Result, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::wire::message::Output;
+use crate::wire::rewound::Rewound;
 
 /// For a message that carries parameters or COPY data: the largest row, written in hex.
 const LARGE_BYTES_MAX: usize = 2 * rookery_kv::ROW_BYTES_MAX;
@@ -111,6 +112,19 @@ impl Client {
     pub fn take_stream(&mut self) -> Option<Box<dyn Stream>> {
         let stream = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
         self.input.is_empty().then_some(stream)
+    }
+
+    /// Waits for the first byte. No startup packet begins with that of a TLS handshake.
+    pub async fn begins_with_tls(&mut self) -> bool {
+        const HANDSHAKE_RECORD: u8 = 0x16;
+        while self.input.is_empty() && poll_fn(|context| self.poll_fill(context)).await.is_ok() {}
+        self.input.first() == Some(&HANDSHAKE_RECORD)
+    }
+
+    /// Gives up the stream, from which what has come is then read again.
+    pub fn rewind(&mut self) -> Box<dyn Stream> {
+        let rest = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        Box::new(Rewound { first: self.input.split().to_vec(), rest })
     }
 
     /// Reads one of the untagged packets that open a connection, without its length.

@@ -2,5 +2,6 @@
 
 pub mod client;
 pub mod message;
+mod rewound;
 pub mod tcp;
 pub mod transcoding;

@@ -16,6 +16,7 @@ use futures::future::{BoxFuture, poll_fn};
 use ppp::v2;
 use rookery_auth::{AddressScope, Origin};
 use rookery_budget::prefetch::{PrefetchList, Recording};
+use rookery_control::api::AddressRange;
 use rookery_runtime::panic::contain;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -42,7 +43,7 @@ pub struct Acceptor {
     pub node: Arc<Node>,
     pub api: Api,
     pub plaintext: Plaintext,
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<AddressRange>,
     pub latency: Latency,
 }
 
@@ -105,7 +106,7 @@ impl Acceptor {
     async fn origin(&self, stream: &mut TcpStream, plaintext: AddressScope) -> Option<Origin> {
         let here = stream.local_addr().ok()?.ip();
         let last_hop = plaintext.exempting(stream.peer_addr().ok()?.ip(), here);
-        if !self.proxies.contains(&last_hop.address) {
+        if !self.proxies.iter().any(|it| it.contains(last_hop.address)) {
             return Some(last_hop);
         }
         let client = timeout(PROXY_PATIENCE, proxied_client(stream)).await.ok()?.ok()?;

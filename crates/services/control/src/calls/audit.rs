@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::http::Method;
 use futures::stream::{FuturesUnordered, StreamExt};
+use serde::de::DeserializeOwned;
 
 use crate::Control;
 use crate::api::{AuditEntry, AuditLog, AuditQuery, NodeName};
@@ -72,13 +73,23 @@ impl Control {
 
     pub(crate) async fn audited_here(&self, query: AuditQuery) -> (Vec<AuditEntry>, Vec<String>) {
         let (entries_max, request) = (query.entries_max(), agent::Request::Audited(query));
+        let (entries, not_heard) = self.gather(&request, PATIENCE).await;
+        (latest(entries, entries_max), not_heard)
+    }
+
+    /// What all nodes of the cell answer, and the names of those that do not.
+    pub(super) async fn gather<T: DeserializeOwned>(
+        &self,
+        request: &agent::Request,
+        patience: Duration,
+    ) -> (Vec<T>, Vec<String>) {
         let (mut entries, mut not_heard) = (Vec::new(), self.agent.roster());
-        for (node, answer) in self.agent.ask_all::<Vec<AuditEntry>>(&request, PATIENCE).await {
+        for (node, answer) in self.agent.ask_all::<Vec<T>>(request, patience).await {
             let Ok(answer) = answer else { continue };
             not_heard.retain(|member| member.id != node.id);
             entries.extend(answer);
         }
-        (latest(entries, entries_max), not_heard.into_iter().map(|node| node.name).collect())
+        (entries, not_heard.into_iter().map(|node| node.name).collect())
     }
 }
 

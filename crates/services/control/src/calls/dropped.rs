@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rookery_layout::TenantId;
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, UnixMicros};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
@@ -104,7 +105,7 @@ impl Control {
         if let Some((source, hold)) = record.held() {
             self.backups.release_order(source, hold).await;
         }
-        self.agent.clear_settings(record.id).await;
+        self.agent.clear_settings(record).await;
     }
 
     /// Brings back the database of this name that was dropped last, or the one whose id is meant.
@@ -202,9 +203,29 @@ impl Control {
 }
 
 impl Agent {
+    /// Removes a purged tenant's allowed addresses and its log, once every cell has said that no other state has its login.
+    async fn clear_login(&self, purged: &TenantRecord) -> Result<()> {
+        // A restore that has failed may be ordered again, and brings its addresses only once.
+        if purged.is_restoring() || self.cluster.format() < Format::THIRTEEN {
+            return Ok(());
+        }
+        let (login, question) = (purged.login_key(), Request::HasLogin(purged.login_key()));
+        let ask = |cell| self.ask_directory::<bool>(cell, &question, PATIENCE);
+        if try_join_all(self.cells().into_iter().map(ask)).await?.contains(&true) {
+            return Ok(());
+        }
+        self.ask_all::<()>(&agent::Request::EraseDatabaseLog(login), REPORT_PATIENCE).await;
+        if !self.mirror.read().allowed_addresses.contains_key(&login) {
+            return Ok(());
+        }
+        self.ask_directory(self.root(), &Request::AllowAddresses(login, None), PATIENCE).await
+    }
+
     /// Removes what the root records of a tenant that has been purged. Its id is never used again, so a
     /// record that stays behind only takes room.
-    pub(crate) async fn clear_settings(&self, tenant: TenantId) {
+    pub(crate) async fn clear_settings(&self, purged: &TenantRecord) {
+        _ = self.clear_login(purged).await;
+        let tenant = purged.id;
         let is_suspended = self.mirror.read().suspended.contains(&tenant);
         let resume = is_suspended.then_some(Request::Suspend { tenant, is_suspended: false });
         let reset = (self.mirror.retire_policy(tenant) != RetirePolicy::Auto)

@@ -72,7 +72,9 @@ impl Control {
                 .await?;
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
             _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
-            self.restore_customers(&lists[lists.len() - 1].directory).await?;
+            let latest = &lists[lists.len() - 1];
+            self.restore_customers(&latest.directory).await?;
+            Box::pin(self.restore_addresses(latest)).await?;
         }
         let named = List::databases(lists);
         let count = named.len();
@@ -165,6 +167,17 @@ impl Control {
         for requests in requests.chunks(RECORDS_AT_ONCE) {
             let ask = |it| self.agent.ask_directory::<()>(self.agent.root(), it, CHANGE_PATIENCE);
             try_join_all(Vec::from_iter(requests.iter().map(ask))).await?;
+        }
+        Ok(())
+    }
+
+    /// Every cell has them before any of their databases is served.
+    async fn restore_addresses(&self, list: &List) -> Result<()> {
+        let requests = Vec::from_iter(list.address_changes().map(once));
+        for requests in requests.chunks(RECORDS_AT_ONCE) {
+            self.check_addresses_are_heeded()?;
+            let changes = requests.iter().map(|it| self.change_fleet_wide::<()>(it));
+            try_join_all(Vec::from_iter(changes)).await?;
         }
         Ok(())
     }

@@ -16,9 +16,9 @@ use prometheus_client::registry::Registry;
 use rookery_runtime::NodeId;
 use rookery_transaction::{Difference, Latencies};
 
-use crate::Control;
 use crate::api::{Fullness, NodePacking, Overview};
 use crate::directory::unpruned;
+use crate::{Control, Result, Scope};
 
 /// In seconds. Each is the edge of one of [`Latencies`]' own buckets, so none is counted wrongly.
 const LATENCY_BOUNDS: [f64; 12] = [
@@ -60,9 +60,25 @@ impl Control {
             let help = "Databases whose older backups cannot be removed";
             page.count("fleet_backups_unpruned", help, unpruned(&self.mirror).len());
         }
-        let mut encoded = String::new();
-        text::encode(&mut encoded, &page.0).expect("a string can be written to");
-        encoded
+        page.encode()
+    }
+
+    /// For its customer, in the same format.
+    #[rustfmt::skip]
+    pub async fn database_metrics(&self, scope: &Scope, name: &str) -> Result<String> {
+        let (it, label) = (self.show_database(scope, name).await?, ("database".into(), name.to_owned().into()));
+        let mut page = Page(Registry::with_prefix_and_labels("rookery_database", [label].into_iter()));
+        page.gauge("size_bytes", "How large it may grow", it.database.size_bytes as f64);
+        page.gauge("used_bytes", "How much of that it has used", it.used_bytes as f64);
+        page.gauge("tps", "The transactions a second that it can count on", it.database.tps.into());
+        page.count("partitions", "Its partitions", it.partitions.len());
+        page.count("moves_running", "Its moves and splits that are under way", it.database.moves_running as usize);
+        page.flag("suspended", "Whether an operator has shut its clients out", it.suspended);
+        page.0.register("commits", "Its transactions that have committed", ConstCounter::new(it.committed));
+        page.0.register("cross_partition_commits", "Those that needed several partitions", ConstCounter::new(it.committed_cross_partition));
+        page.0.register("lock_waits", "How often its statements have waited for a lock", ConstCounter::new(it.lock_waits));
+        page.0.register("lock_wait_seconds", "For how long", ConstCounter::new(it.lock_wait_micros as f64 / 1e6));
+        Ok(page.encode())
     }
 
     #[rustfmt::skip]
@@ -180,6 +196,12 @@ fn escaped(value: &str) -> String {
 struct Page(Registry);
 
 impl Page {
+    fn encode(self) -> String {
+        let mut encoded = String::new();
+        text::encode(&mut encoded, &self.0).expect("a string can be written to");
+        encoded
+    }
+
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
         self.0.register(name, help, ConstGauge::new(value));
     }

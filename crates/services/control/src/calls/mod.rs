@@ -6,9 +6,11 @@
 
 mod aborts;
 mod access;
+mod addresses;
 mod audit;
 mod backups;
 mod connections;
+mod database_log;
 mod databases;
 mod dropped;
 mod fleet_restore;

@@ -13,12 +13,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::CellAssignment;
-use crate::api::AuditQuery;
+use crate::api::{AuditQuery, DatabaseLogQuery};
 use crate::directory::{self, reply};
 use crate::http::ForwardedHttp;
 use crate::names::Label;
 use crate::node::agent::{Agent, Request};
 use crate::orders::Call;
+use crate::record::LoginKey;
 use crate::recovery::lost_disks::GivenUp;
 use crate::recovery::strays::Lists;
 use crate::{Control, Error, Result, Scope};
@@ -93,6 +94,8 @@ pub enum CellRequest {
     Risks(GivenUp),
     /// As `Forget`, but a node that knows of any has given nothing up.
     ForgetIfSafe(GivenUp),
+    /// `(Vec<DatabaseEvent>, Vec<String>)`: with the nodes that did not answer. From format 13 on.
+    DatabaseLog(LoginKey, DatabaseLogQuery),
 }
 
 pub struct Runner(Arc<Control>);
@@ -120,6 +123,9 @@ impl Service for Runner {
                 Ok(CellRequest::List(scope)) => reply(control.list_here(&scope).await),
                 Ok(CellRequest::Spread) => reply(control.spread_here().await),
                 Ok(CellRequest::Audit(query)) => reply(Ok(control.audited_here(query).await)),
+                Ok(CellRequest::DatabaseLog(login, query)) => {
+                    reply(Ok(control.database_log_here(login, query).await))
+                }
                 Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
                 Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
                 Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),

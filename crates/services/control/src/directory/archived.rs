@@ -115,6 +115,7 @@ fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List
         directory: ArchivedDirectory { tenants, tokens, quotas, ..Default::default() },
         edition: edition.unwrap_or_default(),
         sequel: Sequel { cursor, ended, suspended, retire_policies, ..Default::default() },
+        allowed_addresses: Vec::from_iter(state.allowed_addresses.clone()),
     }
 }
 

@@ -5,8 +5,9 @@
 //! BEHIND-2. Each leader looks once, before it writes a list. Old disks always begin a term.
 //! BEHIND-3. No order waits for that. Until then, a record's first change in a term leaves what it replaces in an
 //!           *undo* row. What has been changed since the disks came back stays so.
-//! BEHIND-4. All else becomes what `fleet restore` would make it: tokens, quotas, suspensions, passwords, sizes and
-//!           rates. A tenant that it would not bring back is stopped (WITNESS-2), and nothing is erased.
+//! BEHIND-4. All else becomes what `fleet restore` would make it: tokens, quotas, suspensions, passwords, allowed
+//!           addresses, sizes and rates.
+//!           A tenant that it would not bring back is stopped (WITNESS-2), and nothing is erased.
 
 use std::collections::BTreeMap;
 
@@ -52,7 +53,12 @@ impl Subject {
     pub(super) fn is_listed(&self) -> bool {
         use Subject::*;
         match self {
-            Tenant(_) | Token { .. } | Quota(_) | Suspension(_) | RetirePolicy(_) => true,
+            Tenant(_)
+            | Token { .. }
+            | Quota(_)
+            | Suspension(_)
+            | RetirePolicy(_)
+            | AllowedAddresses(_) => true,
             Member(_) | Cell(_) | FleetSettings | Branches | Succession => false,
         }
     }

@@ -452,7 +452,7 @@ impl DirectoryLeader {
             format!("database {name:?}, with the id {id}, is purged a day after it was dropped");
         tracing::warn!("{details}");
         self.agent().note_in_audit_log("PURGE", &format!("dropped/{name}"), details).await;
-        self.agent().clear_settings(id).await;
+        self.agent().clear_settings(seen).await;
         Ok(())
     }
 }

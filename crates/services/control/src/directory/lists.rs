@@ -25,7 +25,7 @@ use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use super::root_sync::Edition;
-use crate::api::{RetirePolicy, Totals};
+use crate::api::{AddressRange, RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
 use crate::record::{Change, LoginKey, TokenRecord, Version};
 
@@ -61,6 +61,8 @@ pub struct List {
     /// How far its copies of the fleet's records reach. A cell that is cut off may save old ones late.
     pub edition: Edition,
     pub(super) sequel: Sequel,
+    /// The whole fleet's. From format 13.
+    pub allowed_addresses: Vec<(LoginKey, Arc<[AddressRange]>)>,
 }
 
 /// What release 0.2.0 does not write, and passes over at a list's end. Before format 12 every version in it is zero.
@@ -106,6 +108,10 @@ pub(super) fn version_after(highest: u64, term: u64) -> u64 {
 
 impl List {
     pub fn decode(bytes: &[u8]) -> Result<List, FormatError> {
+        if Format::of(bytes)? >= Format::THIRTEEN {
+            let (directory, edition, sequel, allowed_addresses) = format::decode(bytes)?;
+            return Ok(List { directory, edition, sequel, allowed_addresses });
+        }
         // Of the lists of earlier releases, only those of several cells have an edition.
         let (directory, edition, sequel) = match format::decode(bytes) {
             Err(_) if Format::of(bytes)? < Format::TWELVE => match format::decode(bytes) {
@@ -114,11 +120,15 @@ impl List {
             },
             whole => whole?,
         };
-        Ok(List { directory, edition, sequel })
+        Ok(List { directory, edition, sequel, allowed_addresses: Vec::new() })
     }
 
     pub(super) fn encode(&self, in_force: Format) -> Vec<u8> {
-        let List { directory, edition, sequel } = self;
+        let List { directory, edition, sequel, allowed_addresses } = self;
+        if !allowed_addresses.is_empty() {
+            let all = (directory, edition, sequel, allowed_addresses);
+            return format::encode_in(Format::THIRTEEN, &all);
+        }
         let format = if in_force >= Format::TWELVE { Format::TWELVE } else { Format::SIX };
         format::encode_in(format, &(directory, edition, sequel))
     }
@@ -127,7 +137,7 @@ impl List {
     pub(super) fn digest(&self) -> [u8; 32] {
         let ArchivedDirectory { tenants, tokens, quotas, .. } = &self.directory;
         let Sequel { carried, ended, suspended, retire_policies, .. } = &self.sequel;
-        let words = (carried, ended, suspended, retire_policies);
+        let words = (carried, ended, suspended, retire_policies, &self.allowed_addresses);
         hash(&format::encode(&(tenants, tokens, quotas, self.edition, words)))
     }
 
@@ -140,6 +150,12 @@ impl List {
             )
             .chain(sequel.suspended.iter().copied().map(Change::Suspension))
             .chain(sequel.retire_policies.iter().map(|(&id, &it)| Change::RetirePolicy(id, it)))
+            .chain(self.address_changes())
+    }
+
+    pub fn address_changes(&self) -> impl Iterator<Item = Change> {
+        let all = self.allowed_addresses.iter().cloned();
+        all.map(|(login, ranges)| Change::AllowedAddresses(login, ranges))
     }
 
     pub(super) fn ids(&self) -> BTreeSet<TenantId> {

@@ -79,7 +79,7 @@ use crate::node::agent::Agent;
 use crate::orders::Order;
 use crate::placement::Fleet;
 use crate::record::{
-    Author, Member, Provenance, SettingsChange, TenantRecord, TokenRecord, Version,
+    Author, LoginKey, Member, Provenance, SettingsChange, TenantRecord, TokenRecord, Version,
 };
 use crate::{Error, Result};
 use authority::Authority;
@@ -277,6 +277,10 @@ pub enum Request {
     Fates(Vec<Stranger>),
     /// [`PowerPlan`]. From format 12 on.
     Power,
+    /// `()`. From format 13 on, like the next.
+    AllowAddresses(LoginKey, Option<Vec<crate::api::AddressRange>>),
+    /// `bool`: whether some tenant of the cell has it, even one that is dropped or changing cells.
+    HasLogin(LoginKey),
 }
 
 impl Request {
@@ -303,6 +307,7 @@ impl Request {
             | Request::SetQuota(_)
             | Request::Suspend { .. }
             | Request::SetRetirePolicy { .. }
+            | Request::AllowAddresses(..)
             | Request::Vouch { .. }
             | Request::GiveUpCell(_)
             | Request::Succeed(_)
@@ -336,6 +341,7 @@ impl Request {
             | Request::Root(_)
             | Request::Loads
             | Request::Power
+            | Request::HasLogin(_)
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }
@@ -359,6 +365,7 @@ impl Request {
                 | Request::Suspend { .. }
                 | Request::Suspension(_)
                 | Request::SetRetirePolicy { .. }
+                | Request::AllowAddresses(..)
                 | Request::GiveUpCell(_)
         )
     }
@@ -568,6 +575,7 @@ impl Service {
             Vouch { name, id } => reply(controller.vouch(&name, id).await),
             Plan => reply(controller.autopilot().fleet_plan().await),
             Loads => reply(Ok(controller.autopilot().loads())),
+            HasLogin(login) => reply(controller.has_login(login).await),
             Power => reply(Ok(controller.autopilot().power())),
             Watch(question) => controller.monitoring().answer_watcher(question).await,
             AddPassword { name, id, verifier } => {
@@ -623,6 +631,7 @@ impl Service {
             SetRetirePolicy { tenant, policy } => {
                 reply(controller.set_retire_policy(tenant, policy).await)
             }
+            AllowAddresses(login, ranges) => reply(controller.allow_addresses(login, ranges).await),
             GiveUpCell(cell) => reply(controller.as_root().give_up_cell(cell).await),
             Archive(request) => controller.answer_as_archivist(request).await,
             other => unreachable!("{other:?} is not for the root"),

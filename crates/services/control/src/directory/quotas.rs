@@ -9,10 +9,10 @@ use rookery_transaction::Suspension;
 
 use super::DirectoryLeader;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
-use crate::api::{RetirePolicy, SetQuota, Totals};
+use crate::api::{AddressRange, RetirePolicy, SetQuota, Totals};
 use crate::calls::QuotaCheck;
 use crate::node::node_sync::PATIENCE;
-use crate::record::{CUSTOMER_QUOTA_DEFAULT, Change, Subject};
+use crate::record::{CUSTOMER_QUOTA_DEFAULT, Change, LoginKey, Subject};
 use crate::{Error, Result};
 
 /// It has no rows. A customer's name is locked here while what it has is added up and added to.
@@ -74,6 +74,26 @@ impl DirectoryLeader {
             _ => Change::RetirePolicy(tenant, policy),
         };
         Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
+    }
+
+    pub(super) async fn allow_addresses(
+        &self,
+        login: LoginKey,
+        ranges: Option<Vec<AddressRange>>,
+    ) -> Result<()> {
+        let (subject, at) = (Subject::AllowedAddresses(login), self.cluster().env().wall_clock());
+        let change = match ranges {
+            Some(ranges) => Change::AllowedAddresses(login, ranges.into()),
+            None => Change::Removed { subject, at },
+        };
+        Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
+    }
+
+    pub(super) async fn has_login(&self, login: LoginKey) -> Result<bool> {
+        let mirror = &self.agent().mirror;
+        mirror.catch_up(PATIENCE).await?;
+        let state = mirror.read();
+        Ok(state.tenants.values().chain(state.passages.values()).any(|it| it.login_key() == login))
     }
 
     /// Refuses to give the database `name` a size and rate that take its customer past its quota,

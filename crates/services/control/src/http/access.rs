@@ -32,6 +32,10 @@ const FOR_CUSTOMERS: &[(&str, &str)] = &[
     ("POST", "/v1/databases/{name}/passwords"),
     ("DELETE", "/v1/databases/{name}/passwords"),
     ("PUT", "/v1/databases/{name}/connections"),
+    ("GET", "/v1/databases/{name}/addresses"),
+    ("PUT", "/v1/databases/{name}/addresses"),
+    ("GET", "/v1/databases/{name}/log"),
+    ("GET", "/v1/databases/{name}/metrics"),
     ("GET", "/v1/databases/{name}/activity"),
     ("GET", "/v1/databases/{name}/sessions"),
     ("GET", "/v1/databases/{name}/aborts"),
@@ -69,6 +73,7 @@ const AUDITED_FIELDS: &[&str] = &[
     "adopted",
     "force",
     "retire",
+    "allowed",
 ];
 /// All that the token for metrics opens.
 const FOR_METRICS: [&str; 2] = ["/metrics", "/v1/node"];

@@ -8,6 +8,7 @@ mod body;
 mod openapi;
 mod precondition;
 mod relay;
+mod request_key;
 mod routes;
 
 use std::sync::Arc;

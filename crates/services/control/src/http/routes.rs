@@ -5,13 +5,14 @@ use std::sync::Arc;
 use aide::axum::ApiRouter;
 use aide::axum::routing::{delete_with, get_with, patch_with, post_with, put_with};
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::header;
 use axum::response::{IntoResponse, NoContent, Response};
 use axum::{Extension, Json};
 
 use super::body::Body;
 use super::openapi::does;
 use super::precondition::IfMatch;
+use super::request_key::RequestKey;
 use super::{LAYOUT_BYTES_MAX, Shared};
 use crate::api::*;
 use crate::orders::MEANT;
@@ -104,6 +105,8 @@ fn watching() -> Routes {
         .api_route("/v1/databases/{name}/activity", get_with(activity, does("Show a database's rate and latency over time")))
         .api_route("/v1/databases/{name}/aborts", get_with(aborts, does("Say why a database's transactions had to be retried")))
         .api_route("/v1/databases/{name}/sessions", get_with(sessions, does("Show a database's sessions on all nodes, without waking it")))
+        .api_route("/v1/databases/{name}/log", get_with(database_log, does("Show a database's latest logins, failed logins and DDL")))
+        .api_route("/v1/databases/{name}/metrics", get_with(database_metrics, |it| it.with(does("Show a database's metrics")).response::<200, String>()))
         .api_route("/metrics", get_with(metrics, |it| it.with(does("Show metrics")).response::<200, String>()))
 }
 
@@ -113,6 +116,8 @@ fn access() -> Routes {
         .api_route("/v1/databases/{name}/passwords", post_with(add_password, does("Add a password, beside the present ones")))
         .api_route("/v1/databases/{name}/passwords", delete_with(retire_passwords, does("Retire all passwords but the latest")))
         .api_route("/v1/databases/{name}/connections", put_with(change_connections, does("Say whether a database's connections are retired when its leader moves")))
+        .api_route("/v1/databases/{name}/addresses", get_with(allowed_addresses, does("Show the addresses from which a database takes logins")))
+        .api_route("/v1/databases/{name}/addresses", put_with(allow_addresses, does("Replace the addresses from which a database takes logins")))
         .api_route("/v1/databases/{name}/suspension", put_with(suspend, does("End a database's sessions, and refuse new ones")))
         .api_route("/v1/databases/{name}/suspension", delete_with(resume, does("Let a suspended database's clients in again")))
         .api_route("/v1/quota", get_with(own_quota, does("Show the caller's quota, or the default")))
@@ -131,11 +136,10 @@ async fn list(State(control): Shared, Extension(scope): Within) -> Answer<Vec<Da
 async fn create(
     State(control): Shared,
     Extension(scope): Within,
-    headers: HeaderMap,
+    key: RequestKey,
     Body(order): Body<CreateDatabase>,
 ) -> Answer<CreatedDatabase> {
-    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.create_database(&scope, order, request_key).await.map(Json)
+    control.create_database(&scope, order, key.bytes()).await.map(Json)
 }
 
 async fn show(
@@ -198,6 +202,23 @@ async fn change_connections(
     Body(order): Body<ChangeConnections>,
 ) -> Answer<Propagated<Database>> {
     control.set_retire_policy(&scope, &name, order.retire).await.map(Json)
+}
+
+async fn allowed_addresses(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<AllowedAddresses> {
+    control.allowed_addresses(&scope, &name).await.map(Json)
+}
+
+async fn allow_addresses(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+    Body(order): Body<AllowedAddresses>,
+) -> Answer<Propagated<AllowedAddresses>> {
+    control.allow_addresses(&scope, &name, order).await.map(Json)
 }
 
 async fn suspend(State(control): Shared, Path(name): Name) -> Answer<Propagated<Database>> {
@@ -303,11 +324,10 @@ async fn backups_at(State(control): Shared, Path(place): Name) -> Answer<Vec<Bac
 async fn restore(
     State(control): Shared,
     Extension(scope): Within,
-    headers: HeaderMap,
+    key: RequestKey,
     Body(order): Body<RestoreDatabaseAt>,
 ) -> Answer<CreatedDatabase> {
-    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.restore_database_at(&scope, order, request_key).await.map(Json)
+    control.restore_database_at(&scope, order, key.bytes()).await.map(Json)
 }
 
 async fn rewind(
@@ -315,11 +335,10 @@ async fn rewind(
     Extension(scope): Within,
     Path(name): Name,
     _: IfMatch,
-    headers: HeaderMap,
+    key: RequestKey,
     Body(order): Body<RewindDatabase>,
 ) -> Answer<Database> {
-    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.rewind_database(&scope, &name, order, request_key).await.map(Json)
+    control.rewind_database(&scope, &name, order, key.bytes()).await.map(Json)
 }
 
 async fn restore_fleet(
@@ -422,11 +441,10 @@ async fn list_set_aside(State(control): Shared) -> Answer<SetAside> {
 async fn restore_set_aside(
     State(control): Shared,
     Query(consent): Query<Consent>,
-    headers: HeaderMap,
+    key: RequestKey,
     Body(order): Body<RestoreSetAside>,
 ) -> Answer<RestoredSetAside> {
-    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    control.restore_set_aside(order, consent, request_key).await.map(Json)
+    control.restore_set_aside(order, consent, key.bytes()).await.map(Json)
 }
 
 async fn remove_set_aside(
@@ -491,6 +509,24 @@ async fn sessions(
     Path(name): Name,
 ) -> Answer<DatabaseSessions> {
     control.sessions(&scope, &name).await.map(Json)
+}
+
+async fn database_log(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+    Query(query): Query<DatabaseLogQuery>,
+) -> Answer<DatabaseLog> {
+    control.database_log(&scope, &name, query).await.map(Json)
+}
+
+async fn database_metrics(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Response {
+    let page = control.database_metrics(&scope, &name).await;
+    page.map(|it| ([(header::CONTENT_TYPE, OPENMETRICS)], it)).into_response()
 }
 
 async fn metrics(State(control): Shared) -> Response {

@@ -17,7 +17,7 @@ use rookery_runtime::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{AuditEntry, AuditQuery, Consent};
+use crate::api::{AuditEntry, AuditQuery, Consent, DatabaseLogQuery};
 use crate::bootstrap::Bootstrapper;
 use crate::cells::Joining;
 use crate::clock::CellClock;
@@ -31,6 +31,7 @@ use crate::node::node_sync::PATIENCE;
 use crate::node::probes::Probes;
 use crate::orders::Calls;
 use crate::placement::{Health, REPLICAS};
+use crate::record::LoginKey;
 use crate::record::Version;
 use crate::recovery::damage::Damage;
 use crate::recovery::lost_disks::GivenUp;
@@ -105,6 +106,10 @@ pub enum Request {
     Census(Bulletin),
     /// `()`. The asker finds a peer slow, so the autopilot should not wait for its next round. From format 13 on.
     Alarm,
+    /// `Vec<DatabaseEvent>`. From format 13 on, like the next.
+    DatabaseLog(LoginKey, DatabaseLogQuery),
+    /// `()`
+    EraseDatabaseLog(LoginKey),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -231,17 +236,15 @@ impl Service for Agent {
                 Ok(Request::Prospect { name, disk, age }) => {
                     reply(Ok(self.prospect(&name, disk, age).await))
                 }
-                Ok(Request::Audited(query)) => {
-                    let machine = self.machine.clone();
-                    reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
-                }
+                Ok(Request::Audited(query)) => self.at_machine(move |it| it.audited(&query)).await,
                 Ok(Request::AuditCopy(entry)) => {
-                    let machine = self.machine.clone();
-                    reply(Ok(self
-                        .cluster
-                        .env()
-                        .offload(move || machine.audit_copy(&entry).is_ok())
-                        .await))
+                    self.at_machine(move |it| it.audit_copy(&entry).is_ok()).await
+                }
+                Ok(Request::DatabaseLog(login, query)) => {
+                    self.at_machine(move |it| it.database_log(login, &query)).await
+                }
+                Ok(Request::EraseDatabaseLog(login)) => {
+                    self.at_machine(move |it| it.erase_database_log(login)).await
                 }
                 Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
             }
@@ -298,6 +301,15 @@ impl Agent {
             forgetting,
             judging: Default::default(),
         }))
+    }
+
+    /// Answers with what `work` gives, which may block.
+    async fn at_machine<T: Serialize + Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Machine) -> T + Send + 'static,
+    ) -> Bytes {
+        let machine = self.machine.clone();
+        reply(Ok(self.cluster.env().offload(move || work(&*machine)).await))
     }
 
     /// Asks every linked node of this cell at once, this one too.

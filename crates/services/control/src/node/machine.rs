@@ -14,10 +14,11 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{AuditEntry, AuditQuery};
+use crate::api::{AuditEntry, AuditQuery, DatabaseEvent, DatabaseLogQuery};
 use crate::connections::{Entered, LastingPool};
 use crate::directory::Eviction;
 use crate::node::agent::Agent;
+use crate::record::LoginKey;
 use crate::record::TenantRecord;
 use crate::recovery::former_files::FormerFiles;
 
@@ -100,6 +101,15 @@ pub trait Machine: Send + Sync + 'static {
     fn audited(&self, _query: &AuditQuery) -> Vec<AuditEntry> {
         Vec::new()
     }
+
+    /// Adds to a database's log, if it keeps those. It does not block, unlike the next two.
+    fn log_for_database(&self, _login: LoginKey, _event: &DatabaseEvent) {}
+
+    fn database_log(&self, _login: LoginKey, _query: &DatabaseLogQuery) -> Vec<DatabaseEvent> {
+        Vec::new()
+    }
+
+    fn erase_database_log(&self, _login: LoginKey) {}
 }
 
 /// Lets the mirrors of one process keep one copy of a record between them, and not a hundred.

@@ -22,15 +22,15 @@ use rookery_runtime::format::{Format, FormatError, Formats};
 use rookery_runtime::{CellId, Moment, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::api::{RetirePolicy, Totals};
+use crate::api::{AddressRange, RetirePolicy, Totals};
 use crate::directory::{self, NEWS_WAIT, Page, Request, Terms};
 use crate::names::Label;
 use crate::node::agent;
 use crate::node::local_state::{Keyspace, LocalState, Writes};
 use crate::node::nested_lock::NestedLock;
 use crate::record::{
-    CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, FleetSettings, Member, Subject, Succession,
-    TenantRecord, TokenRecord, Version,
+    CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, FleetSettings, LoginKey, Member, Subject,
+    Succession, TenantRecord, TokenRecord, Version,
 };
 use crate::{Error, Machine, Result};
 
@@ -108,6 +108,8 @@ pub struct State {
     pub suspended: BTreeSet<TenantId>,
     /// Likewise, and only those that are not the default.
     pub retire_policies: BTreeMap<TenantId, RetirePolicy>,
+    /// Likewise.
+    pub allowed_addresses: BTreeMap<LoginKey, Arc<[AddressRange]>>,
     cursor: Version,
 }
 
@@ -234,6 +236,12 @@ impl State {
             Change::Removed { subject: Subject::RetirePolicy(tenant), .. } => {
                 self.retire_policies.remove(&tenant);
                 None
+            }
+            Change::AllowedAddresses(login, ranges) => {
+                return drop(self.allowed_addresses.insert(login, ranges));
+            }
+            Change::Removed { subject: Subject::AllowedAddresses(login), .. } => {
+                return drop(self.allowed_addresses.remove(&login));
             }
             Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
             Change::Removed { subject: Subject::Member(id), .. } => {
@@ -375,12 +383,15 @@ impl Mirror {
         let quotas = quotas.map(|(customer, limit)| Change::Quota { customer, limit });
         let limits = quotas.chain(state.suspended.iter().copied().map(Change::Suspension));
         let policies = state.retire_policies.iter().map(|(&id, &it)| Change::RetirePolicy(id, it));
+        let addresses = state.allowed_addresses.clone().into_iter();
+        let addresses = addresses.map(|(login, ranges)| Change::AllowedAddresses(login, ranges));
         let all = members
             .chain(fleet_settings)
             .chain(tenants)
             .chain(tokens)
             .chain(limits)
-            .chain(policies);
+            .chain(policies)
+            .chain(addresses);
         Some((all.collect(), state.cursor))
     }
 

@@ -13,12 +13,13 @@ use rookery_coordinator::Coordinator;
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
-use crate::api::RetirePolicy;
+use crate::api::{AddressRange, DatabaseEvent, RetirePolicy};
 use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Sighting;
 use crate::directory::rewinding_name;
 use crate::node::agent::Agent;
 use crate::node::whose::Whose;
+use crate::record::LoginKey;
 use crate::record::TenantRecord;
 use crate::revocations::Withdrawer;
 use crate::{Error, Result};
@@ -41,11 +42,14 @@ pub struct Tenant {
     /// Where to look for each partition. Only hints.
     pub replicas: BTreeMap<PartitionId, Vec<NodeId>>,
     pub user: String,
+    pub login: LoginKey,
     /// One for each valid password, all with one salt, as PostgreSQL writes them:
     /// `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
     pub verifiers: Vec<String>,
     pub is_suspended: bool,
     pub retire_policy: RetirePolicy,
+    /// Unless it takes logins from anywhere.
+    pub allowed_addresses: Option<Arc<[AddressRange]>>,
 }
 
 /// How long what a session knows of its tenant is good for.
@@ -78,6 +82,10 @@ struct RemoteTenants {
 impl Tenants {
     pub(crate) fn new(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Tenants {
         Tenants { agent, coordinator, abroad: Mutex::default(), reviewed: Mutex::default() }
+    }
+
+    pub fn log(&self, login: LoginKey, event: &DatabaseEvent) {
+        self.agent.machine.log_for_database(login, event);
     }
 
     /// The tenant called `name`, if `user` is its owner, or may be one of its roles. Only a miss asks a directory.
@@ -324,13 +332,17 @@ impl Tenants {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
         let verifiers = record.former_passwords().chain([&record.verifier]);
         (!record.is_dropped()).then_some(())?;
+        let allowed_addresses =
+            self.agent.mirror.read().allowed_addresses.get(&record.login_key()).cloned();
         (!record.is_restoring()).then(|| Tenant {
             name: record.name.to_string(),
             account: record.account(),
             home: record.home().id,
             replicas: record.partitions.iter().map(|it| (it.id, it.holders().collect())).collect(),
             user: record.user(),
+            login: record.login_key(),
             verifiers: verifiers.map(ToString::to_string).collect(),
+            allowed_addresses,
             retire_policy: self.agent.mirror.retire_policy(record.id),
             is_suspended: self.agent.mirror.read().suspended.contains(&record.id)
                 || record.lacks_archived_commits(),

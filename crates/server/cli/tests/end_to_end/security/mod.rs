@@ -1,5 +1,6 @@
 //! The claims of `docs/security.md`, each attacked from outside.
 
+mod auditors;
 mod customers;
 mod eavesdroppers;
 mod offenders;

@@ -96,7 +96,7 @@ fn a_statement_is_cancelled_only_with_its_own_sessions_key() {
     assert!(victim.hear().ends_with("SELECT 1 | ready I"));
 }
 
-fn files_in(directory: &Path) -> Vec<PathBuf> {
+pub fn files_in(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

@@ -22,15 +22,10 @@ Many changes need no pass at all. A wider integer or a renamed label is put righ
 - Each clause of an `ALTER TABLE` was saved before the next, so only the first ran beside the writers. They are now saved together,
   unless a column is added after a clause that computes values.
 
+**A new foreign key** is enforced by nobody during the pass, so a parent that was found can go. To lock each parent's key would have been simplest. But whoever then deletes one waits
+while it holds its table, which the change needs last: a deadlock. So the parent has a log too, and the children of each key that it loses are looked for.
+
 **What is still slow.** An index takes about five times as long as in PostgreSQL. Each entry goes through the log, and through the memtables and
 compactions of three replicas, in steps that wait for each other. Ingesting a file would spare most of that ([why not yet](large-transactions.md)).
 
-## Summaries of a busy table
-`CREATE TABLE AS`, `INSERT ... SELECT` and `REFRESH MATERIALIZED VIEW` still lock what they read. Reading a snapshot instead is not serializable.
-The summary then comes before the orders that commit during it, so a reader that sees one of those orders and not yet the summary closes a cycle.
-
-- That reader could wait for the summary, or be aborted. But it may already hold what the summary needs, and a reader is promised no abort.
-- The summary could commit in the past, at its snapshot. That needs every view to be taken by timestamp, and nobody to have read its target since.
-- A new table is no exception, since any listing of the catalog sees its absence. Only a temporary one has no other readers.
-
-None of these was modelled or built.
+Statements that only read a busy table are in [summaries.md](summaries.md).

@@ -552,7 +552,7 @@ Every other score was as in [compatibility.md](../docs/compatibility.md). One `D
 
 That teardown closes a connection with a temporary table, and on another asks the catalog for that table and then drops the view. If the closed session is cleaned up between those two, the drop gets 40001.
 That this is what happened is inferred from the suite's code. With the order forced, it does so every time, whole and split, on 371472b and f7406d8 too. It is a
-[known issue](../tests/known-issues/sessions/end_of_a_session_aborts_a_reader_of_the_catalog.py). One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.
+known issue, since mended. One more run of that suite on a split tenant scored 1,519, at 992a1f4a and at f7406d8.
 
 ## The check at d6e1c5da
 The same black-box check, against [the same list](promises-at-371472b.md), was run once at full length, with new seeds, by someone who wrote none of the code.

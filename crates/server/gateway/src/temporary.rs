@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rookery_backend::protocol::{Arguments, Query, Work};
+use rookery_backend::settings::Settings;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::Class;
 use rookery_value::{Result, SqlState};
@@ -14,6 +15,8 @@ use crate::statements::command::Wanted;
 
 /// How long a session that is over keeps trying to drop them.
 const CLEANING_LIMIT: Duration = Duration::from_secs(60);
+/// For so long it gives up a lock sooner than a reader of the catalog would give way, after which that could not write.
+const TACT_LIMIT: Duration = Duration::from_secs(20);
 const CLEANING_PAUSE: Duration = Duration::from_millis(100);
 
 impl Session {
@@ -54,7 +57,9 @@ impl Session {
     /// Once the client has gone, and its transaction with it.
     pub async fn clean_up(&mut self) {
         (self.has_parted, self.block) = (true, Default::default());
-        self.settings = Layers::new(Default::default());
+        let tactful = <Settings>::default().with("lock_timeout", Some("1ms"));
+        self.settings = Layers::new(tactful.unwrap_or_default());
+        let insists_at = self.gateway.env.now() + TACT_LIMIT;
         self.seat.signal.forget_cancel();
         self.statement_deadline = Some(self.gateway.env.now() + CLEANING_LIMIT);
         while let Err(error) = self.discard_temporary(true).await {
@@ -63,6 +68,9 @@ impl Session {
                 return;
             }
             self.gateway.env.sleep(CLEANING_PAUSE).await;
+            if self.gateway.env.now() >= insists_at {
+                self.settings = Layers::new(Settings::default());
+            }
         }
     }
 }

@@ -45,6 +45,7 @@ mod session;
 pub mod settings;
 mod step;
 pub mod stream;
+mod summaries;
 mod supervision;
 pub mod survey;
 mod trace;

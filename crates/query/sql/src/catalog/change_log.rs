@@ -9,7 +9,7 @@ pub struct ChangeLog {
     pub open: IndexId,
     /// The one before it, which nobody writes any more.
     pub closed: Option<IndexId>,
-    /// The columns whose former values are noted too.
+    /// The columns whose former values are noted too. From format 13, if there are any, an update of none of them is not noted.
     pub recorded: ColumnSet,
 }
 

@@ -236,7 +236,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.catalog.forget_unpublished();
         self.derive_companions(&before).await?;
         let everything = before.entries().chain(self.catalog.entries()).map(Entry::oid);
-        let changed: BTreeSet<Oid> =
+        let mut changed: BTreeSet<Oid> =
             everything.filter(|&oid| before.entry(oid) != self.catalog.entry(oid)).collect();
         if changed.is_empty() && self.jobs.is_empty() {
             // That there was nothing to do is something that it has read.
@@ -246,7 +246,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.authorize(&before, &changed)?;
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));
-        let discarded = Box::pin(self.pass_online(&changed)).await?;
+        let discarded = Box::pin(self.pass_online(&mut changed)).await?;
         Box::pin(self.heed_capture(&changed)).await?;
         self.secure(&changed).await?;
         self.has_written = true;
@@ -483,11 +483,7 @@ pub async fn write_head(context: &mut Context<'_>, has_narrowed: bool) -> Result
     write(context, &mut catalog, Oid::HEAD).await
 }
 
-pub(super) async fn write(
-    context: &mut Context<'_>,
-    catalog: &mut Catalog,
-    oid: Oid,
-) -> Result<()> {
+pub async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Result<()> {
     let (kv, key) = (&mut *context.kv, oid.key());
     let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
     let new = catalog.encode(oid);

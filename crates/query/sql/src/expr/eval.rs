@@ -145,7 +145,7 @@ impl Op {
     /// For the ops that need all their operands.
     pub(super) fn apply(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
         let steps = match self {
-            Op::InSorted { .. } | Op::Subscript | Op::IsNull | Op::IsNotNull => 0,
+            Op::InSorted { .. } | Op::Subscript | Op::Field(_) | Op::IsNull | Op::IsNotNull => 0,
             _ => values.iter().map(Effort::steps_over).sum(),
         };
         spend(steps, context)?;

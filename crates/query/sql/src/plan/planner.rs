@@ -46,6 +46,7 @@ pub struct Planner<'a> {
     pub reads_catalog: bool,
     /// Whether one asks it for all about some relations.
     pub describes_relations: bool,
+    pub dearest_scan: f64,
     /// The rows of the tables that a plan searches with SKIP LOCKED.
     pub searched: BTreeSet<IndexId>,
     caches: u32,
@@ -102,6 +103,7 @@ impl<'a> Planner<'a> {
             effort,
             reads_catalog: false,
             describes_relations: false,
+            dearest_scan: 0.0,
             searched,
             caches,
         }

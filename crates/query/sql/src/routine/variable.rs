@@ -13,6 +13,9 @@ use crate::domain::Checked;
 use crate::expr::{Collation, Expr, Kind, Op, Yield};
 use crate::system::{Field, is_named};
 
+/// A field that nests nothing and is no larger cannot take its row far past a row's limits, so the other fields are not measured again.
+const SLIGHT_FIELD_BYTES_MAX: usize = 1 << 10;
+
 /// A value with its type.
 #[derive(Clone)]
 pub struct Datum {
@@ -196,8 +199,13 @@ impl Context<'_> {
                 let value =
                     self.replaced(name, Datum { typmod, ..Datum::new(value, ty) }, rest, new)?;
                 self.check_domain(&value, domain, &checked)?;
+                let is_slight = !matches!(value, Value::Array(_) | Value::Record(..))
+                    && value.memory_bytes() <= SLIGHT_FIELD_BYTES_MAX;
                 Arc::make_mut(&mut fields)[at].1 = value;
-                Value::named_record(fields.iter().cloned(), names)
+                match is_slight {
+                    true => Ok(Value::Record(fields, names)),
+                    false => Value::named_record(fields.iter().cloned(), names),
+                }
             }
             [Key::Item(key), rest @ ..] => {
                 self.with_item((name, "_pg_assign"), whole, key.clone(), rest, new)

@@ -3,6 +3,7 @@
 //! Each has a key of its own, so writers never meet there, and nothing that the log is kept for can fail a write.
 
 use rookery_kv::{ColumnId, ColumnSet, Stretch, cells};
+use rookery_runtime::format::Format;
 use rookery_value::Result;
 
 use super::TableWriter;
@@ -45,6 +46,10 @@ impl TableWriter {
         written: ColumnSet,
     ) -> Result<()> {
         let has_moved = row_key != old.key;
+        let is_minded = self.recorded().is_empty() || self.recorded().overlaps(written);
+        if !(has_moved || is_minded) && context.session.format() >= Format::THIRTEEN {
+            return Ok(());
+        }
         if has_moved {
             self.log_change(context, LoggedChange { row_key, former: None }).await?;
         }

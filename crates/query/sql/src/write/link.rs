@@ -246,6 +246,34 @@ impl Link {
         Some(table.index(index)?.entries)
     }
 
+    /// Whether an index finds a parent's children.
+    pub fn finds_children(&self) -> bool {
+        !self.to_children[0].parts.is_empty()
+    }
+
+    /// The key in these former cells of a parent's row, if no row has it now. It takes no lock.
+    pub async fn lost_key(&self, context: &mut Context<'_>, former: &[u8]) -> Result<Option<Key>> {
+        let mut values = vec![Value::Null; self.parent.columns.len()];
+        row::decode(&self.parent, former, self.parent_columns, &mut values)?;
+        let key = Key::from_iter(self.pairs.iter().map(|&(_, at)| values[at].clone()));
+        if key.iter().any(Value::is_null) {
+            return Ok(None);
+        }
+        let Read { index, key: entry, sees, .. } = self.read_of_parent(context, &key, false);
+        let holder = context.kv.get(index, &entry, Access::UNLOCKED, sees).await.sql()?;
+        Ok(holder.is_none().then_some(key))
+    }
+
+    /// Fails if `key` has children and no parent.
+    pub async fn refuse_orphans(&self, context: &mut Context<'_>, key: &[Value]) -> Result<()> {
+        if self.has_children(context, key).await?
+            && !self.parent_exists(context, key, Doubt::IsSettled, &mut Vec::new()).await?
+        {
+            return Err(self.orphan_error(context, key));
+        }
+        Ok(())
+    }
+
     fn read_of_parent(&self, context: &Context<'_>, parent: &[Value], expects_row: bool) -> Read {
         let mut key = Vec::new();
         self.to_parent.encode(parent, &mut key);

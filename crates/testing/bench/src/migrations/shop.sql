@@ -45,6 +45,9 @@ BEGIN;
 ALTER TABLE orders VALIDATE CONSTRAINT known;
 COMMIT
 
+-- ADD FOREIGN KEY, valid at once
+ALTER TABLE orders ADD CONSTRAINT known_too FOREIGN KEY (customer) REFERENCES customer
+
 -- ADD COLUMN REFERENCES
 ALTER TABLE orders ADD referrer int REFERENCES customer
 

@@ -15,12 +15,13 @@
 //!           of a large table first take turns at its *claim*, which no writer asks for, and so nobody queues behind them.
 //! ONLINE-4. A log whose claim is free is left over, and whoever next uses the table has it removed in the background.
 //! ONLINE-5. No wait for a large table's lock is long, since all its writers would queue behind it. It is given up and tried again.
+//! ONLINE-6. Nobody enforces a foreign key that is being added. So its parent has a log too, which tells of the keys that it loses.
 
 mod locking;
 mod logging;
 mod replay;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Wait};
 use rookery_runtime::format::Format;
@@ -30,11 +31,12 @@ use super::DdlContinuation;
 use super::editor::{Editor, table_in};
 use super::job::{Job, Pass, Task};
 use crate::Context;
-use crate::catalog::{ChangeLog, Index, Oid, Table, Timing};
+use crate::catalog::{Catalog, ChangeLog, ForeignKey, Index, Oid, Table, Timing};
 use crate::context::overtaken;
 use crate::error::KvResult;
 use crate::write::TableWriter;
-use locking::{Attempts, PAUSE, claim};
+pub use locking::Attempts;
+use locking::{PAUSE, claim};
 pub use logging::LogStep;
 use replay::Replay;
 
@@ -66,6 +68,13 @@ async fn await_writers(context: &mut Context<'_>, rows: IndexId) -> Result<()> {
     context.kv.lock_range(rows, &KeyRange::ALL, Access::read(ColumnSet::UNMARKED)).await.sql()
 }
 
+fn is_enforced(table: &Table, key: &ForeignKey) -> bool {
+    table.foreign_keys.iter().any(|it| it.oid == key.oid)
+}
+
+/// The tables that a pass follows, each with its log. The first is its own, and the others are parents (ONLINE-6).
+type Logs<'b> = Vec<(&'b Table, ChangeLog)>;
+
 impl Editor<'_, '_> {
     /// Whether its rows are too many to hold its writers up for.
     pub(super) fn is_large(&self, table: &Table) -> bool {
@@ -89,7 +98,7 @@ impl Editor<'_, '_> {
     }
 
     /// The one table that all the jobs are about, as it was, if they can be done beside its writers.
-    fn online_table<'b>(&self, before: &'b crate::catalog::Catalog) -> Option<&'b Table> {
+    fn online_table<'b>(&self, before: &'b Catalog) -> Option<&'b Table> {
         let old = table_in(before, self.jobs.first()?.table)?;
         let new = table_in(&self.catalog, old.oid)?;
         let can_do = |(at, job): (usize, &Job)| match &job.task {
@@ -106,9 +115,10 @@ impl Editor<'_, '_> {
             Task::Check(oid) => {
                 new.checks.iter().any(|it| it.oid == *oid && !it.condition.calls_routine())
             }
-            // Its parents are not logged, so it must be enforced already.
             Task::ForeignKey(oid) => {
-                new.rows == old.rows && old.foreign_keys.iter().any(|it| it.oid == *oid)
+                let key = new.foreign_keys.iter().find(|it| it.oid == *oid);
+                new.rows == old.rows
+                    && key.is_some_and(|it| is_enforced(old, it) || self.can_log_parent(old, it))
             }
         };
         // CREATE INDEX CONCURRENTLY has found the table large, where it was then anchored.
@@ -125,80 +135,142 @@ impl Editor<'_, '_> {
         .then_some(old)
     }
 
+    /// ONLINE-6. The indexes by which it looks for parents and children must be complete.
+    fn can_log_parent(&self, child: &Table, key: &ForeignKey) -> bool {
+        let parent = table_in(&self.base, key.parent);
+        let mut indexes = parent.into_iter().flat_map(|it| &it.indexes);
+        let is_plain = |it: &Table| !it.is_partitioned() && it.parent().is_none();
+        key.parent != child.oid
+            && is_plain(child)
+            && parent.is_some_and(is_plain)
+            && !self.context.has_locked(key.parent)
+            && parent == table_in(&self.catalog, key.parent)
+            && indexes.any(|it| it.oid == key.parent_index && !it.needs_building())
+            && !self.jobs.iter().any(|job| matches!(job.task, Task::Build(_)))
+    }
+
     /// Does the jobs beside the table's writers, if it can. It then holds the table, and has discarded the stores that it gives.
-    pub(super) async fn pass_online(&mut self, changed: &BTreeSet<Oid>) -> Result<Vec<IndexId>> {
+    /// `changed` gains the parents whose logs must be ended.
+    pub(super) async fn pass_online(
+        &mut self,
+        changed: &mut BTreeSet<Oid>,
+    ) -> Result<Vec<IndexId>> {
         let before = self.base.clone();
         let Some(old) = self.online_table(&before) else { return Ok(Vec::new()) };
         let writer = TableWriter::new(&self.catalog, self.catalog.table(old.oid))?;
-        let recorded = Replay::recorded(&writer, &self.jobs);
         let held = self.held_for(changed);
         self.claim_large(&held).await?;
-        let Some(mut log) = self.open_log(old, recorded).await? else { return Ok(Vec::new()) };
+        let Some(logs) = self.open_logs(&before, &writer).await? else { return Ok(Vec::new()) };
         self.has_written = true;
         // They can be read until the commit, and no longer count against the tenant's size.
         let mut unused = old.stores();
         unused.retain(|store| !writer.table.stores().contains(store));
         unused.iter().for_each(|&store| self.context.kv.discard(store));
 
-        let jobs = std::mem::take(&mut self.jobs);
-        self.reserve_ids(1).await?;
-        let mut pass = Pass::beside(old, &writer, &jobs, log.open, self.catalog.new_index_id()?);
-        for job in &jobs {
-            job.run(self.context, &writer, &mut pass).await?;
+        let parents = Vec::from_iter(logs[1..].iter().map(|it| it.0.oid));
+        changed.extend(&parents);
+        let Err(error) = self.follow(logs, &writer, held).await else { return Ok(unused) };
+        // A small parent can be changed without its claim, and may have been given other stores.
+        let is_doubtful = crate::may_show_catalog(&error) && !parents.is_empty();
+        if is_doubtful && !self.are_unchanged(&parents).await? {
+            return Err(overtaken());
         }
-        let mut replay = Replay::new(self.context, &writer, &jobs, pass)?;
+        Err(error)
+    }
+
+    async fn follow(
+        &mut self,
+        mut logs: Logs<'_>,
+        writer: &TableWriter,
+        held: BTreeSet<Oid>,
+    ) -> Result<()> {
+        let ((old, first), jobs) = (logs[0], std::mem::take(&mut self.jobs));
+        self.reserve_ids(1).await?;
+        let mut pass = Pass::beside(old, writer, &jobs, first.open, self.catalog.new_index_id()?);
+        for job in &jobs {
+            job.run(self.context, writer, &mut pass).await?;
+        }
+        let mut replay = Replay::new(self.context, writer, &jobs, pass)?;
         let (mut earlier_changes, mut is_lockable) = (usize::MAX, false);
-        while !is_lockable {
-            self.reserve_ids(1).await?;
-            let open = self.catalog.new_index_id()?;
-            let next = ChangeLog { open, closed: Some(log.open), recorded };
-            if !self.set_log(old.oid, next, ATTEMPTS_PER_ROUND).await? {
-                break;
+        'rounds: while !is_lockable {
+            let mut changes = 0;
+            for (table, log) in &mut logs {
+                self.reserve_ids(1).await?;
+                let open = self.catalog.new_index_id()?;
+                let next = ChangeLog { open, closed: Some(log.open), ..*log };
+                if !self.set_log(table.oid, next, ATTEMPTS_PER_ROUND).await? {
+                    break 'rounds;
+                }
+                let closed = (table.oid, std::mem::replace(log, next).open);
+                changes += replay.log(self.context, closed, false).await?;
             }
-            let changes = replay.log(self.context, log.open).await?;
             replay.retry(self.context, false).await?;
             is_lockable = changes <= SHORT_ROUND_CHANGES
                 || changes as f64 > earlier_changes as f64 * (1.0 - ROUND_GAIN_MIN);
-            (log, earlier_changes) = (next, changes);
+            earlier_changes = changes;
         }
 
         self.lock_patiently(held).await?;
-        await_writers(self.context, old.rows).await?;
-        self.context.refresh().await?;
-        let last = table_in(self.context.catalog(), old.oid).and_then(|it| it.logging.0);
-        // A round that seemed to fail may have begun.
-        let last = last.filter(|it| it.stores().any(|it| it == log.open)).ok_or_else(overtaken)?;
-        for store in last.stores().skip_while(|&it| it != log.open) {
-            replay.log(self.context, store).await?;
+        for (table, _) in &logs {
+            await_writers(self.context, table.rows).await?;
         }
-        replay.finish(self.context).await.map(|()| unused)
+        self.context.refresh().await?;
+        for (table, log) in logs {
+            let last = table_in(self.context.catalog(), table.oid).and_then(|it| it.logging.0);
+            // A round that seemed to fail may have begun.
+            let last = last.filter(|it| it.stores().any(|it| it == log.open));
+            for store in last.ok_or_else(overtaken)?.stores().skip_while(|&it| it != log.open) {
+                replay.log(self.context, (table.oid, store), true).await?;
+            }
+        }
+        replay.finish(self.context).await
     }
 
-    /// `None` if the table's lock was not to be had.
-    async fn open_log(&mut self, old: &Table, recorded: ColumnSet) -> Result<Option<ChangeLog>> {
+    /// `None` if a table's lock was not to be had.
+    async fn open_logs<'b>(
+        &mut self,
+        before: &'b Catalog,
+        writer: &TableWriter,
+    ) -> Result<Option<Logs<'b>>> {
         let attempts = match (self.context.has_done_nothing(), self.context.in_block()) {
             (false, _) => ATTEMPTS_AFTER_OTHER_WORK,
             (true, true) => ATTEMPTS_IN_BLOCK,
             (true, false) => u32::MAX,
         };
-        claim(self.context, old.oid, Access::EXCLUSIVE, Wait::Yes).await?;
-        let parents = self.jobs.iter().filter_map(|job| match job.task {
-            Task::ForeignKey(oid) => old.foreign_keys.iter().find(|it| it.oid == oid),
-            _ => None,
-        });
-        let mut relied = Vec::from_iter(parents.map(|it| it.parent).filter(|&it| it != old.oid));
+        let old = &**before.table(writer.table.oid);
+        let (mut relied, mut parents) = (Vec::new(), BTreeMap::new());
+        for link in &writer.parents {
+            let ForeignKey { oid, parent, .. } = link.key;
+            match self.jobs.iter().any(|it| matches!(it.task, Task::ForeignKey(key) if key == oid))
+            {
+                true if is_enforced(old, &link.key) => relied.push(parent),
+                true => *parents.entry(parent).or_insert(ColumnSet::NONE) |= link.parent_columns,
+                false => {}
+            }
+        }
+        relied.retain(|it| *it != old.oid && !parents.contains_key(it));
+        let own = (old.oid, Replay::recorded(writer, &self.jobs));
+        let followed = Vec::from_iter([own].into_iter().chain(parents));
+        for &(table, _) in &followed {
+            claim(self.context, table, Access::EXCLUSIVE, Wait::Yes).await?;
+        }
         self.context.rely_on(&relied).await?;
-        self.reserve_ids(1).await?;
-        let log = ChangeLog { open: self.catalog.new_index_id()?, closed: None, recorded };
-        if !self.set_log(old.oid, log, attempts).await? {
-            return Ok(None);
+        let mut logs = Logs::new();
+        for (table, recorded) in followed {
+            self.reserve_ids(1).await?;
+            let log = ChangeLog { open: self.catalog.new_index_id()?, closed: None, recorded };
+            if !self.set_log(table, log, attempts).await? {
+                return Ok(None);
+            }
+            logs.push((before.table(table), log));
+            relied.push(table);
         }
+        self.are_unchanged(&relied).await?.then_some(Some(logs)).ok_or_else(overtaken)
+    }
+
+    async fn are_unchanged(&mut self, entries: &[Oid]) -> Result<bool> {
         self.context.refresh().await?;
-        relied.push(old.oid);
-        match relied.iter().all(|&it| self.base.entry(it) == self.context.catalog().entry(it)) {
-            true => Ok(Some(log)),
-            false => Err(overtaken()),
-        }
+        Ok(entries.iter().all(|&it| self.base.entry(it) == self.context.catalog().entry(it)))
     }
 
     /// Says whether that is known to have been done.

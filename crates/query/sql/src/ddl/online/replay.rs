@@ -9,7 +9,7 @@ use rookery_kv::{Access, ColumnSet, IndexId, Pair, Read, Sees, cells};
 use rookery_value::{Result, Value};
 
 use crate::Context;
-use crate::catalog::row;
+use crate::catalog::{Oid, row};
 use crate::ddl::job::{Conversion, Job, Pass, RowTest, Task, duplicated};
 use crate::ddl::reading::{ParentSearch, Rows, fetch};
 use crate::error::KvResult;
@@ -79,11 +79,30 @@ struct Entry<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// The columns by whose former values it finds the entries to remove. After a rewrite it has its own copy of each row.
+    /// The columns that the jobs read. By their former values it finds the entries to remove.
+    /// A rewrite has none, since it minds every change, and has its own copy of each row.
     pub fn recorded(writer: &TableWriter, jobs: &[Job]) -> ColumnSet {
-        let is_rewritten = jobs.iter().any(|it| matches!(it.task, Task::Rewrite { .. }));
-        let indexes = built_by(writer, jobs).into_iter().filter(|_| !is_rewritten);
-        indexes.fold(ColumnSet::NONE, |all, index| all | index.inputs)
+        if jobs.iter().any(|it| matches!(it.task, Task::Rewrite { .. })) {
+            return ColumnSet::NONE;
+        }
+        let table = &*writer.table;
+        let inputs = |job: &Job| -> ColumnSet {
+            match job.task {
+                Task::NotNull(column) => ColumnSet::of(column),
+                Task::Bound(ref test) => test.membership.inputs,
+                Task::Check(oid) => {
+                    let check = table.checks.iter().filter(|it| it.oid == oid);
+                    check.flat_map(|it| it.condition.columns.iter().copied()).collect()
+                }
+                Task::ForeignKey(oid) => {
+                    let key = table.foreign_keys.iter().filter(|it| it.oid == oid);
+                    key.flat_map(|it| it.columns.iter().copied()).collect()
+                }
+                Task::Rewrite { .. } | Task::Build(_) => ColumnSet::NONE,
+            }
+        };
+        let built = built_by(writer, jobs).into_iter().map(|index| index.inputs);
+        jobs.iter().map(inputs).chain(built).fold(ColumnSet::NONE, |all, it| all | it)
     }
 
     pub fn new(
@@ -108,8 +127,16 @@ impl<'a> Replay<'a> {
         Ok(Replay { writer, pass, conversion, indexes, tests, links, is_final: false })
     }
 
-    /// Gives the number of its entries. Nobody writes there any more.
-    pub async fn log(&mut self, context: &mut Context<'_>, log: IndexId) -> Result<usize> {
+    /// Gives the number of entries in a log of `table`'s, where nobody writes any more. `is_final` if all tables are locked.
+    pub async fn log(
+        &mut self,
+        context: &mut Context<'_>,
+        (table, log): (Oid, IndexId),
+        is_final: bool,
+    ) -> Result<usize> {
+        if table != self.writer.table.oid {
+            return self.log_of_parent(context, (table, log), is_final).await;
+        }
         let mut entries =
             Rows::of(&self.writer.table, log, ColumnSet::NONE, Access::read(ColumnSet::ALL));
         let mut count = 0;
@@ -128,6 +155,41 @@ impl<'a> Replay<'a> {
             }
             self.redo(context, keys, formers).await?;
         }
+    }
+
+    /// ONLINE-6.
+    async fn log_of_parent(
+        &mut self,
+        context: &mut Context<'_>,
+        (parent, log): (Oid, IndexId),
+        is_final: bool,
+    ) -> Result<usize> {
+        let table = &*self.writer.table;
+        let mut entries = Rows::of(table, log, ColumnSet::NONE, Access::read(ColumnSet::ALL));
+        let (mut count, mut bereaved) = (0, BTreeSet::new());
+        let links = Vec::from_iter(self.links.iter().filter(|it| it.key.parent == parent));
+        while let Some((_, entry)) = entries.next(context).await? {
+            count += 1;
+            let Some(former) = LoggedChange::of(&entry).former else { continue };
+            for link in &links {
+                match link.lost_key(context, former).await? {
+                    Some(key) if link.finds_children() => {
+                        link.refuse_orphans(context, &key).await?
+                    }
+                    Some(_) => _ = bereaved.insert(link.key.oid),
+                    None => {}
+                }
+            }
+        }
+        // Without an index, only another pass tells whether those keys have children.
+        for link in links.into_iter().filter(|it| bereaved.contains(&it.key.oid)) {
+            let job = Job { table: table.oid, task: Task::ForeignKey(link.key.oid) };
+            match is_final {
+                true => link.verify(context).await?,
+                false => job.run(context, self.writer, &mut self.pass).await?,
+            }
+        }
+        Ok(count)
     }
 
     /// ONLINE-2.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use rookery_control::api::{Cut, SplitDatabase};
-use rookery_kv::{IndexId, Transaction};
-use rookery_sql::catalog::Catalog;
+use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Transaction, Wait};
+use rookery_sql::catalog::{Catalog, Oid};
 
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
@@ -45,17 +45,17 @@ const MIGRATIONS: [&str; 12] = [
 const CONDITIONS: [&str; 4] =
     ["true", "code BETWEEN 0 AND 300", "a = 4 AND b <> 3", "tags @> '{2}'"];
 
-struct Shop {
-    fleet: Arc<Fleet>,
-    stack: SqlStack,
+pub(super) struct Shop {
+    pub fleet: Arc<Fleet>,
+    pub stack: SqlStack,
 }
 
 impl Shop {
-    fn session(&self) -> SqlSession {
+    pub fn session(&self) -> SqlSession {
         SqlSession::new(&self.fleet, &self.stack.listing, 0)
     }
 
-    async fn pause(&self, millis: u64) {
+    pub async fn pause(&self, millis: u64) {
         self.fleet.outside.sleep(Duration::from_millis(millis)).await;
     }
 
@@ -105,7 +105,7 @@ impl Shop {
         join(work, writers).await.0
     }
 
-    async fn catalog(&self) -> Option<Catalog> {
+    pub async fn catalog(&self) -> Option<Catalog> {
         let (machine, leader) = self.fleet.leader_of(self.stack.partitions(0)[0])?;
         let mut reader = leader.begin(None).ok()?;
         let read = self.fleet.on(machine, async move |_| reader.read_catalog().await.ok());
@@ -154,6 +154,31 @@ impl Shop {
         }
         sizes.retain(|&index, rows| index >= IndexId::FIRST_USER && *rows != 0);
         assert!(sizes.is_empty(), "{sizes:?} are left over, after {after}");
+    }
+
+    /// Shares the entry `held`, and these rows, for a second from just after the next change of `awaited`.
+    pub async fn hold_after(&self, awaited: Oid, held: Oid, rows: Option<IndexId>) {
+        let (machine, leader) = self.fleet.leader_of(self.stack.partitions(0)[0]).unwrap();
+        let (clock, access) = (self.fleet.outside.clone(), Access::read(ColumnSet::ALL));
+        let hold = async move |_| {
+            let [mut usher, mut holder] = [(); 2].map(|()| leader.begin(None).unwrap());
+            usher.intend_to_write().await.unwrap();
+            usher.lock(IndexId::CATALOG, &awaited.key(), access, Wait::Yes).await.unwrap();
+            let mut polls = 0..5000;
+            while leader.held_up_writers(usher.owner()).is_empty() {
+                assert!(polls.next().is_some(), "{awaited:?} is not changed");
+                clock.sleep(Duration::from_millis(1)).await;
+            }
+            holder.intend_to_write().await.unwrap();
+            if let Some(rows) = rows {
+                holder.lock_range(rows, &KeyRange::ALL, access).await.unwrap();
+            }
+            let key = held.key();
+            let queue = holder.lock(IndexId::CATALOG, &key, access, Wait::Yes);
+            join(queue, async { drop(usher) }).await.0.unwrap();
+            clock.sleep(Duration::from_secs(1)).await;
+        };
+        self.fleet.on(machine, hold).await;
     }
 
     /// Runs `statement`, and `meanwhile` once it has read the table and is kept from its next round by an open writer.
@@ -212,7 +237,7 @@ fn play(seed: u64, story: impl AsyncFn(&Shop) + Copy + Send + 'static, partition
     run::end(&fleet);
 }
 
-fn on_both(story: impl AsyncFn(&Shop) + Copy + Send + 'static) {
+pub(super) fn on_both(story: impl AsyncFn(&Shop) + Copy + Send + 'static) {
     [1, 3].into_iter().for_each(|partitions| play(partitions as u64, story, partitions));
 }
 
@@ -276,6 +301,60 @@ fn a_write_beside_a_migration_succeeds_and_decides_whether_that_does() {
             assert_eq!(shop.held_up(migration, both(meanwhile)).await, state, "{migration}");
             shop.audit(migration).await;
         }
+    });
+}
+
+#[test]
+fn a_foreign_key_is_added_beside_the_writers_of_both_its_tables() {
+    on_both(async |shop| {
+        const ADD: &str = "ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (a) REFERENCES kinds";
+        let run = async |script: &str| shop.session().run_script(script).await.unwrap();
+        let table = shop.catalog().await.unwrap().tables().find(|it| it.name == "t").unwrap().oid;
+        for index in ["SELECT", "CREATE INDEX ON t (a)"] {
+            run(index).await;
+            for (meanwhile, state) in [
+                ("DELETE FROM kinds WHERE id = 4", "23503"),
+                ("UPDATE kinds SET id = 44 WHERE id = 4", "23503"),
+                ("UPDATE t SET a = 44 WHERE id = 4", "23503"),
+                ("DELETE FROM kinds WHERE id = 4; INSERT INTO kinds VALUES (4)", "ok"),
+                ("DELETE FROM kinds WHERE id = 4; UPDATE t SET a = NULL WHERE a = 4", "ok"),
+            ] {
+                let migration = async {
+                    shop.pause(50).await;
+                    shop.session().state_after(ADD).await
+                };
+                let write = async {
+                    shop.pause(500).await;
+                    run(meanwhile).await;
+                    assert_eq!(shop.is_logging().await, Some(true), "{meanwhile} has waited");
+                };
+                let ended = join3(migration, write, shop.hold_after(table, table, None)).await.0;
+                assert_eq!(ended, state, "{meanwhile}");
+                run("ALTER TABLE t DROP CONSTRAINT IF EXISTS known; UPDATE kinds SET id = 4 WHERE id = 44;
+                    INSERT INTO kinds VALUES (4) ON CONFLICT DO NOTHING; UPDATE t SET a = 4 WHERE id % 10 = 4").await;
+                // ONLINE-4. A table's use is noted by one statement, and acted on at the next.
+                for _ in 0..4 {
+                    shop.pause(300).await;
+                    run("TABLE kinds").await;
+                }
+                shop.audit(meanwhile).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn the_end_of_a_session_waits_for_a_reader_of_the_catalog_that_may_yet_write() {
+    on_both(async |shop| {
+        const LOOK: &str = "SELECT relname FROM pg_class WHERE relname = 'staging'";
+        let (mut leaving, mut staying) = (shop.session(), shop.session());
+        leaving.run_script("CREATE TEMP TABLE staging ()").await.unwrap();
+        staying.run_script(&format!("BEGIN; {LOOK}")).await.unwrap();
+        leaving.state_after("SELECT pg_terminate_backend(pg_backend_pid())").await;
+        shop.pause(3000).await;
+        assert_eq!(staying.state_after("DROP TABLE twin; COMMIT").await, "ok");
+        shop.pause(3000).await;
+        assert!(staying.query(LOOK, false).await.unwrap().is_empty());
     });
 }
 

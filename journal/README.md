@@ -109,7 +109,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)
 - [Changing the schema side by side](changing-the-schema-side-by-side.md)
 - [Changing a busy table](changing-a-busy-table.md)
-- [Summaries of a busy table](summaries.md)
+- [Summaries of a busy table](summaries.md): built, and removed
 - [Functions and triggers](functions-and-triggers.md)
 - [Roles within a database](roles.md)
 - [Where a login gets its database's settings](stored-settings.md)

@@ -1,5 +1,11 @@
 # Summaries of a busy table
 
+**This design is not in the product.** It lets a transaction that only reads, such as `pg_dump`, get 40001, and we [promise](../docs/promises.md) that a conflict never aborts one.
+The commit "Run summaries and new foreign keys beside the writers" has its code, model and stories, and the next one removes them. What follows describes that commit.
+
+**An untried way to keep the promise.** A viewer whose view has a notice registers with the summary before its first answer. The summary's commit closes registration,
+waits a bounded time for those viewers, and otherwise begins again with locks. This has been neither modelled nor built.
+
 **The problem.** `CREATE TABLE AS`, `INSERT ... SELECT` and `REFRESH` are writers, so they kept their locks on what they read. A nightly report
 stopped a shop's orders for as long as it ran: 1.4 to 2.1 s at a million rows, against PostgreSQL's 5 to 60 ms.
 
@@ -15,7 +21,7 @@ The rules have a model (`sql/src/summary/model.rs`): a summary, a writer and two
 | that viewer gets 40001 instead | holds |
 | the same in a block, which goes on to write another table | fails. That table may have been read since the snapshot, by one who could not know |
 
-**Decision.** The fourth, for a statement that is its own transaction. The notice is a row of the catalog, so every kind of view has it or not as one,
+**What was built.** The fourth, for a statement that is its own transaction. The notice is a row of the catalog, so every kind of view has it or not as one,
 whole or split, and it outlasts a move. A failover leaves it over, and its next reader removes it.
 
 **It begins with locks all the same,** and begins again on a snapshot only once a writer has waited for it, which it asks every 5 ms. To take the snapshot
@@ -37,7 +43,8 @@ So each prefix is a state that a crash could have left, and the whole gives the 
 Each notice is two changes of the catalog, after which statements are planned again.
 
 **What failed first.** In a split database the orders still waited for a second. The first run was dropped while its first request to each partition was under way. It did not yet know
-their nodes, so it told them nothing, and its locks stayed until they were found neglected. Any cancelled statement did that. It now looks for those nodes.
+their nodes, so it told them nothing, and its locks stayed until they were found neglected. `Branch::end` then looked for those nodes.
+That was removed too, since nothing else was found to need it: without it, a statement that timed out, was cancelled or was terminated while it waited held the next writer up for 20 ms at most (36 tries, four partitions).
 
 ## Figures
 `make bench-migrations`: 1,000 orders a second, a whole database, one run each, without link-time optimisation. At 20 million rows the disk was shared and busy, the host stole 4 to 8%,

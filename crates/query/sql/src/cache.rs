@@ -109,10 +109,6 @@ impl Cache {
         self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
     }
 
-    pub(crate) fn knows_withdrawn(&self, summary: u64) -> bool {
-        self.newest.read().as_ref().is_some_and(|it| it.catalog.summaries.is_withdrawn(summary))
-    }
-
     pub(crate) fn statistics(&self, rows: IndexId) -> Option<Arc<Statistics>> {
         self.statistics.read().get(&rows).cloned()
     }

@@ -59,7 +59,6 @@ pub struct TransactionState {
     pub(crate) rechecks_children: bool,
     pub(crate) searches: Searches,
     pub(crate) snapshots: Snapshots,
-    pub summaries: crate::Summaries,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
     /// How many have, nested ones too.
@@ -269,25 +268,16 @@ impl Context<'_> {
         if !self.state.notifications.is_empty() && !self.kv.has_writes() {
             self.kv.id().await.sql()?;
         }
-        if let Some(has_narrowed) = self.state.private.as_ref().map(|it| it.has_narrowed) {
-            let names = self.changed_names();
-            Box::pin(self.lock_names(&names)).await?;
+        if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
+            let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
+            let has_narrowed = private.has_narrowed;
+            Box::pin(self.lock_changed_names(&committed, &edits)).await?;
             Box::pin(crate::ddl::write_head(self, has_narrowed)).await?;
-        }
-        if self.has_notice() {
-            Box::pin(self.remove_notice()).await?;
         }
         if self.state.has_searches() {
             Box::pin(self.validate_searches()).await?;
         }
         Ok(())
-    }
-
-    /// The names and descriptions that its commit must lock.
-    pub(crate) fn changed_names(&self) -> Vec<Name> {
-        let both = self.state.committed.as_ref().zip(self.state.private.as_ref());
-        both.map(|(committed, private)| self.names_changed_by(&committed.catalog, &private.edits))
-            .unwrap_or_default()
     }
 
     pub(crate) fn has_catalog(&self) -> bool {
@@ -367,17 +357,9 @@ impl Context<'_> {
         if self.state.nesting.never_waits {
             return Ok(());
         }
-        if !self.kv.needs_no_locks() {
-            self.lock_both(entries, reads).await?;
+        if self.kv.needs_no_locks() {
+            return self.refresh().await;
         }
-        self.refresh().await?;
-        if !self.catalog().summaries.running.is_empty() {
-            Box::pin(self.heed_notices(entries, reads)).await?;
-        }
-        Ok(())
-    }
-
-    async fn lock_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
         for &oid in entries {
             self.lock_entry(oid).await?;
         }
@@ -396,7 +378,7 @@ impl Context<'_> {
                 }
             }
         }
-        Ok(())
+        self.refresh().await
     }
 
     async fn lock_entry(&mut self, oid: Oid) -> Result<()> {
@@ -420,10 +402,6 @@ impl Context<'_> {
         self.state.private.is_none()
             && !self.state.has_written
             && !self.state.locked.iter().any(is_table)
-    }
-
-    pub(crate) fn has_changed_schema(&self) -> bool {
-        self.state.private.is_some()
     }
 
     fn holds_head(&self) -> bool {
@@ -468,7 +446,6 @@ impl Context<'_> {
     pub(crate) async fn take_turns(&mut self, steps: usize) {
         if self.is_turn_over(steps) {
             *self.session.effort() = Effort::default();
-            self.state.summaries.count_turn();
             self.kv.yield_now().await;
         }
     }
@@ -528,7 +505,7 @@ impl Context<'_> {
         private.generation = generation;
     }
 
-    pub(crate) fn is_temporary_relation(&self, relation: Oid) -> bool {
+    fn is_temporary_relation(&self, relation: Oid) -> bool {
         let relation = self.catalog().relation(relation);
         relation.is_some_and(|it| is_temporary(&self.catalog().schema(it.schema()).name))
     }

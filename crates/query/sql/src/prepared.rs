@@ -452,7 +452,10 @@ impl Context<'_> {
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
         prepared.bound.require_access(self)?;
-        self.report_doubts(prepared);
+        if let Some(first) = prepared.unverified.as_deref() {
+            self.cache.note_chore(first.clone());
+        }
+        prepared.warnings.iter().for_each(|it| self.session.notify(it.clone()));
         if !self.state.searches.is_empty() {
             Box::pin(self.validate_searches_before(|table| prepared.may_use(table))).await?;
         }
@@ -494,10 +497,7 @@ impl Context<'_> {
             Action::Query(query) => Outcome::Rows(Portal::running(columns(), query.clone(), frame)),
             Action::Write(write) => {
                 let mut returned = Vec::new();
-                let count = match write.is_summary() {
-                    true => Box::pin(write.summarize(self, &mut frame, &prepared.bound)).await?,
-                    false => write.run(self, &mut frame, &mut returned).await?,
-                };
+                let count = write.run(self, &mut frame, &mut returned).await?;
                 self.settle().await?;
                 match prepared.columns {
                     Some(_) => Outcome::Rows(Portal::ready(write.command(), columns(), returned)),
@@ -510,13 +510,6 @@ impl Context<'_> {
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
-    }
-
-    fn report_doubts(&mut self, prepared: &Prepared) {
-        if let Some(first) = prepared.unverified.as_deref() {
-            self.cache.note_chore(first.clone());
-        }
-        prepared.warnings.iter().for_each(|it| self.session.notify(it.clone()));
     }
 
     /// What a run would read first, for [`rookery_kv::Transaction::preload`]. It takes no lock, and has no effect.

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use rookery_kv::{self as kv, Access, IndexId, Spilled, Wait};
+use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::format::Format;
 use rookery_value::{Notice, Result, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Sessions;
 use crate::catalog::Oid;
-use crate::{AdvisoryLock, DdlContinuation, SnapshotReader};
+use crate::{AdvisoryLock, DdlContinuation};
 
 pub trait Session:
     rookery_function::Context + Sessions + crate::stream::Slots + Send + Sync
@@ -110,14 +109,6 @@ pub trait Session:
     fn run_apart(&self, step: DdlContinuation, failures: u32) -> BoxFuture<'static, Result<()>>;
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-
-    fn ticks(&self, period: Duration) -> BoxStream<'static, ()>;
-
-    /// At each tick, the locks that writers are waiting to have from this transaction.
-    fn held_up_writers(&self, period: Duration) -> BoxStream<'static, Vec<(IndexId, Access)>>;
-
-    /// It has every commit that was answered before.
-    fn open_snapshot(&self) -> BoxFuture<'_, Result<Box<dyn SnapshotReader>>>;
 
     /// Starts a job on another thread.
     fn offload(&self, job: Box<dyn FnOnce() + Send>);

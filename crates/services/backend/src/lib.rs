@@ -45,7 +45,6 @@ mod session;
 pub mod settings;
 mod step;
 pub mod stream;
-mod summaries;
 mod supervision;
 pub mod survey;
 mod trace;

@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::format;
@@ -411,25 +410,6 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.env.sleep(duration)
-    }
-
-    fn ticks(&self, period: Duration) -> BoxStream<'static, ()> {
-        self.advisory_locks.backend.ticks(period)
-    }
-
-    fn held_up_writers(
-        &self,
-        period: Duration,
-    ) -> BoxStream<'static, Vec<(kv::IndexId, kv::Access)>> {
-        let own = self.advisory_locks.transaction.clone().expect("a step attends its transaction");
-        self.advisory_locks.backend.held_up_writers(own, period)
-    }
-
-    fn open_snapshot(&self) -> BoxFuture<'_, Result<Box<dyn rookery_sql::SnapshotReader>>> {
-        let AdvisoryLocks { backend, leader, account, .. } = *self.advisory_locks;
-        Box::pin(async move {
-            backend.open_snapshot(leader, account).await.map_err(rookery_sql::kv_error)
-        })
     }
 
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {

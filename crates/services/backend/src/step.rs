@@ -65,8 +65,6 @@ struct Draft {
     freed: OptionFuture<futures::future::BoxFuture<'static, ()>>,
     /// The same for its session's advisory locks.
     freeing: Freeing,
-    /// For the step's next run. One that has failed is run again if it leaves another here.
-    summary_mode: Option<sql::SummaryMode>,
 }
 
 impl Draft {
@@ -82,7 +80,6 @@ impl Draft {
             is_committing: false,
             freed: None.into(),
             freeing: Freeing::default(),
-            summary_mode: Some(sql::SummaryMode::LocksAtFirst),
         }
     }
 
@@ -333,7 +330,7 @@ impl Backend {
         let mut consent = Consent::to(step, advisory_locks.caller.node);
         let mut open = tokio::select! {
             biased;
-            open = self.run_to_an_end(advisory_locks, step, draft) => open?,
+            open = self.run(advisory_locks, step, draft) => open?,
             never = consent.require_if_long(self) => match never {},
         };
         let (budget, writes, is_local) = (open.budget.clone(), open.kv.has_writes(), open.is_local);
@@ -458,30 +455,15 @@ impl Backend {
         }
     }
 
-    /// A summary may begin again, twice at most.
-    async fn run_to_an_end(
-        &self,
-        advisory_locks: &mut AdvisoryLocks<'_>,
-        step: &Step<'_>,
-        draft: &mut Draft,
-    ) -> Result<Box<Open>, Failure> {
-        loop {
-            match self.run(advisory_locks, step, draft).await {
-                Err(_) if draft.summary_mode.is_some() => draft.wire.clear(),
-                outcome => return outcome,
-            }
-        }
-    }
-
     /// Does the step's work, and drafts its reply.
     async fn run(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
-        Draft { reply, wire, began, freed, freeing, summary_mode, .. }: &mut Draft,
+        Draft { reply, wire, began, freed, freeing, .. }: &mut Draft,
     ) -> Result<Box<Open>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
-        let (begins, mode) = (step.transaction.is_none(), summary_mode.take());
+        let begins = step.transaction.is_none();
         holds_locks.then(|| advisory_locks.require_for(begins)).transpose()?;
         let mut open = match step.transaction {
             Some(transaction) => self.take(transaction, step)?,
@@ -489,7 +471,6 @@ impl Backend {
         };
         open.kv.set_size(advisory_locks.account.quota.size_bytes);
         let begins = begins && !open.kv.has_writes();
-        open.allow_summaries(mode, begins && step.replay_log.is_empty());
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = open.kv.await_end();
@@ -530,10 +511,14 @@ impl Backend {
             return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
         }
         match result {
-            Err(error) if ends_transaction(&error, begins) => {
-                *summary_mode = open.state.summaries.again;
-                Err(Box::pin(self.start_over((step, begins), open, error)).await)
+            Err(error) if begins && error.is(ErrorKind::ShortOfMemory) => {
+                Box::pin(self.make_room(step.id, open)).await?;
+                Err(error.into())
             }
+            // These are cured only by starting over. A gateway does that itself at the first step.
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error.into()),
+            // Starting over frees no advisory lock, so a deadlock through one would only come back.
+            Err(error) if begins && is_deadlock(&error) => Err(failure(error, holds_locks)),
             result => {
                 if result.is_err() {
                     open.abandon_statement(wire, finished_bytes);
@@ -549,24 +534,6 @@ impl Backend {
                 Ok(open)
             }
         }
-    }
-
-    /// For an error that [`ends_transaction`].
-    async fn start_over(
-        &self,
-        (step, begins): (&Step<'_>, bool),
-        open: Box<Open>,
-        error: Error,
-    ) -> Failure {
-        if open.state.summaries.again.is_some() {
-            self.roll_back(open).await;
-        } else if begins && error.is(ErrorKind::ShortOfMemory) {
-            return self.make_room(step.id, open).await.err().unwrap_or(error).into();
-        } else if error.state != SqlState::SERIALIZATION_FAILURE {
-            // Starting over frees no advisory lock, so a deadlock through one would only come back.
-            return failure(error, step.session.holds_locks);
-        }
-        error.into()
     }
 
     /// The gateway will try again. Without a pause, rival sorts would do nothing else.
@@ -710,12 +677,6 @@ impl Backend {
         self.pace.observe_transaction(now - open.began);
         Ok(())
     }
-}
-
-/// These are cured only by starting over. A gateway does that itself at the first step.
-fn ends_transaction(error: &Error, begins: bool) -> bool {
-    error.state == SqlState::SERIALIZATION_FAILURE
-        || begins && (error.is(ErrorKind::ShortOfMemory) || is_deadlock(error))
 }
 
 /// What becomes of a step that may have been interrupted. The outer error ends its transaction.

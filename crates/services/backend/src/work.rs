@@ -337,7 +337,6 @@ impl Worker<'_, '_, '_> {
         if self.begins && lone && prepared.is_pure_read() {
             self.open.begin_lone_query(prepared.id());
         }
-        self.open.note_whether_alone(self.begins && lone && !is_computed);
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }

@@ -130,7 +130,6 @@ impl Binder<'_> {
             arguments.extend(enumeration.map(|oid| Expr::constant(oid.into(), Type::Oid)));
             self.rely_on_catalog_if(choice.overload.depends_on_catalog);
             self.effects |= !choice.overload.is_pure();
-            self.nests.reach += 1;
             self.moves_sequences |= choice.overload.moves_sequence;
             self.volatiles += usize::from(!choice.overload.is_pure());
             return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));

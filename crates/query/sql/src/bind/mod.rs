@@ -160,8 +160,6 @@ struct Nests {
     has_triggers: bool,
     tables_read: BTreeSet<Oid>,
     tables_written: BTreeSet<Oid>,
-    /// Counts the tables that it reads, the tenant's functions that it calls, and other functions that have effects.
-    reach: usize,
 }
 
 /// What binding found out about a whole statement.
@@ -194,10 +192,6 @@ pub struct Bound {
     pub declines_to_wait: bool,
     /// Whether it calls a function that needs the transaction.
     pub effects: bool,
-    /// Whether a function that is not VOLATILE may call such a one.
-    pub reaches_effects: bool,
-    /// What one run of its costliest scan is expected to take, in rows.
-    pub dearest_scan: f64,
     /// Whether it locks rows, or calls a volatile function.
     pub is_volatile: bool,
     /// Whether it calls `nextval` or `setval`.
@@ -359,16 +353,6 @@ impl<'a> Binder<'a> {
 
     pub fn note_read(&mut self, table: Oid) {
         self.nests.tables_read.extend(self.catalog.tree_of(table));
-        self.nests.reach += 1;
-    }
-
-    /// It grows with whatever is bound that needs the transaction.
-    pub fn reach(&self) -> usize {
-        self.nests.reach
-    }
-
-    pub fn has_effects(&self) -> bool {
-        self.effects
     }
 
     /// NEST-1 and NEST-5, in `crate::routine`.
@@ -458,9 +442,7 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
-        let reaches_effects =
-            crate::routine::may_reach_effects(self.catalog, &self.nests.not_volatile);
-        if reaches_effects {
+        if crate::routine::may_reach_effects(self.catalog, &self.nests.not_volatile) {
             (self.effects, self.nests.may_write, self.nests.may_read) = (true, true, true);
         }
         self.shape.footprint = self.footprint();
@@ -497,8 +479,6 @@ impl<'a> Binder<'a> {
             writes: self.writes,
             declines_to_wait: self.declines_to_wait,
             effects: self.effects,
-            reaches_effects,
-            dearest_scan: self.planner.dearest_scan,
             is_volatile: self.volatiles > 0,
             moves_sequences: self.moves_sequences,
             default_sequences: self.default_sequences,

@@ -129,7 +129,6 @@ impl Binder<'_> {
         }
         let is_volatile = routine.volatility == Volatility::Volatile;
         self.effects |= is_volatile;
-        self.nests.reach += 1;
         self.volatiles += usize::from(is_volatile);
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;

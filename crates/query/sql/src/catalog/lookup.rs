@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rookery_value::{Error, Result, SqlState, Type};
-use serde::{Deserialize, Serialize};
 
 use super::{Catalog, InstalledExtension, Oid, Relation, Routine, unaliased};
 
@@ -19,7 +18,7 @@ pub(crate) const MISSED_NAMES_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 128;
 
 /// A name in a schema. The names of schemas themselves are in [`Oid::HEAD`].
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Name(Oid, String);
 
 /// Where lookups are recorded.
@@ -58,11 +57,6 @@ impl Name {
 
     pub fn all_descriptions() -> Name {
         Name::new(Oid(u32::MAX - 2), "")
-    }
-
-    /// The claim of a summary that has posted a notice.
-    pub fn summary(id: u64) -> Name {
-        Name::new(Oid(u32::MAX - 3), &id.to_string())
     }
 
     /// Its key in [`rookery_kv::IndexId::NAMES`].

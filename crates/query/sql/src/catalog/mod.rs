@@ -27,7 +27,6 @@ mod security;
 mod stale;
 mod stored_settings;
 mod stored_sql;
-mod summaries;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -60,7 +59,6 @@ pub use routine::{
 pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};
 pub use stored_settings::{SettingList, SettingScope};
 pub use stored_sql::{Form, StoredSql};
-pub use summaries::{SummaryNotice, SummaryNotices};
 pub use table::{
     Action, Check, Column, ColumnDefault, ComparedColumns, Constraint, Exclusion, ForeignKey,
     Formula, Index, IndexPart, InertClauses, KeyConstraint, Materialized, Method, OnCommit,
@@ -74,8 +72,6 @@ pub struct Oid(pub u32);
 impl Oid {
     /// The key of the head.
     pub const HEAD: Oid = Oid(0);
-    /// The key of the [`SummaryNotices`].
-    pub const SUMMARIES: Oid = Oid(3);
     pub const DEFAULT_COLLATION: Oid = Oid(100);
     pub const C_COLLATION: Oid = Oid(950);
     pub const PUBLIC: Oid = Oid(2200);
@@ -121,7 +117,6 @@ pub struct Catalog {
     /// How many transactions have changed the schema.
     changes: u64,
     narrowings: Narrowings,
-    pub summaries: SummaryNotices,
     /// The size of its rows.
     pub(crate) stored_bytes: usize,
     /// Spares all other tenants the search for one.
@@ -146,8 +141,6 @@ impl Catalog {
                     false => head = format::decode(bytes).map_err(damaged)?,
                 }
                 (catalog.changes, has_public) = (head.changes, head.has_public);
-            } else if *key == Oid::SUMMARIES.key() {
-                catalog.summaries = format::decode(cells::first(row)).map_err(damaged)?;
             } else {
                 catalog.put(record::decode(cells::first(row), &mut presumed).map_err(damaged)?);
             }
@@ -178,7 +171,6 @@ impl Catalog {
         let bytes = match oid {
             Oid::HEAD if self.narrowings.0.is_empty() => format::encode(&head),
             Oid::HEAD => format::encode_in(Format::ELEVEN, &(head, &self.narrowings)),
-            Oid::SUMMARIES => format::encode_in(Format::THIRTEEN, &self.summaries),
             _ => record::encode(self.entries.get(&oid)?),
         };
         Some(cells::single(&bytes))
@@ -196,7 +188,6 @@ impl Catalog {
             id_blocks: VecDeque::new(),
             changes: 0,
             narrowings: Narrowings::default(),
-            summaries: SummaryNotices::default(),
             stored_bytes: 0,
             may_have_stale_index: false,
             may_have_triggers: false,

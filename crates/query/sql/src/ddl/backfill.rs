@@ -70,7 +70,6 @@ pub enum DdlContinuation {
     },
     /// From format 13.
     Capture(super::CaptureStep),
-    Notice(crate::summary::NoticeStep),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -111,7 +110,6 @@ impl DdlContinuation {
         let patience: BoxFuture<()> = match self {
             DdlContinuation::Log(_)
             | DdlContinuation::Build { .. }
-            | DdlContinuation::Notice(_)
             | DdlContinuation::Capture(_) => Box::pin(pending()),
             _ => context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures),
         };
@@ -125,7 +123,6 @@ impl DdlContinuation {
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
                 DdlContinuation::Log(step) => step.run(context, failures).await,
                 DdlContinuation::Capture(step) => step.run(context).await,
-                DdlContinuation::Notice(step) => step.run(context, failures).await,
                 DdlContinuation::Build { index } => build(context, index).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,

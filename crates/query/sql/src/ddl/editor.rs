@@ -483,7 +483,11 @@ pub async fn write_head(context: &mut Context<'_>, has_narrowed: bool) -> Result
     write(context, &mut catalog, Oid::HEAD).await
 }
 
-pub async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Result<()> {
+pub(super) async fn write(
+    context: &mut Context<'_>,
+    catalog: &mut Catalog,
+    oid: Oid,
+) -> Result<()> {
     let (kv, key) = (&mut *context.kv, oid.key());
     let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
     let new = catalog.encode(oid);

@@ -68,12 +68,11 @@ pub use archive::{Leftover, leftover_schemas, remove_temporary, sequence_rules};
 pub use backfill::DdlContinuation;
 pub use dependency::needs_key;
 use editor::Editor;
-pub(crate) use editor::{lock as lock_entry, write as write_entry, write_head};
+pub use editor::write_head;
 pub use generated::compare_again;
 pub use index::rebuild_stale;
 pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
-pub(crate) use online::Attempts;
 pub use publication::CaptureStep;
 pub(crate) use verification::next_check;
 

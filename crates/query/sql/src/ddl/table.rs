@@ -8,7 +8,7 @@ use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitActi
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::constraint::{RULES_MAX, admit_one_more, too_many_rules};
-use super::editor::{Editor, table_in};
+use super::editor::Editor;
 use super::former_table::FormerTable;
 use super::storage_options::admit_storage_options;
 use super::{Arguments, column};
@@ -22,9 +22,9 @@ use crate::error::KvResult;
 use crate::execute::{Footprint, Frame};
 use crate::expr::Expr;
 use crate::plan::Query;
-use crate::summary::Writes;
 use crate::tree::{self, each};
-use crate::write::{Bulk, TRUNCATE, WRITE_STEPS};
+use crate::write::Buffers;
+use crate::write::TRUNCATE;
 
 // The bits of `TableLikeClause::options`, from PostgreSQL's parsenodes.h.
 const LIKE_COMMENTS: u32 = 1 << 0;
@@ -288,43 +288,20 @@ impl Editor<'_, '_> {
         bound.require_populated()?;
         bound.require_access(self.context)?;
         self.sources.extend(&bound.relations);
-        let is_shown_alike = table_in(&self.base, oid).is_some_and(|it| {
-            it.materialized.as_ref().is_some_and(|it| it.is_populated)
-                && it.valid_indexes().count() == it.indexes.len()
-        });
         self.save().await?;
         let context = &mut *self.context;
         let writer = context.generation().writer(oid)?;
-        let writes = if is_shown_alike { Writes::Contents } else { Writes::Definition };
-        let (mut source, watch) =
-            context.begin_summary(&writer.table, writes, (bound, !bound.effects)).await?;
         let former = former.map(|table| FormerTable::show(context, table));
         let (mut cursor, mut frame) =
             (query.plan.open(), Frame::new(&bound.shape, parameters).counted_in(context));
         bound.shape.begin(context, &mut frame).await?;
-        let (mut row, mut bulk, mut count) = (Vec::new(), Bulk::default(), 0_u64);
-        let filled = watch.over(async {
-            loop {
-                context.take_turns(WRITE_STEPS).await;
-                let reading = &mut context.reading(&mut source);
-                let has_row = cursor.next(reading, &mut frame).await?;
-                if has_row {
-                    row.clear();
-                    query.row(reading, &mut frame, &mut row).await?;
-                    bulk.push(context, (&writer, None), count, &row)?;
-                    count += 1;
-                }
-                // A function may look at the rows so far.
-                if bulk.is_full() || bound.effects || !has_row {
-                    bulk.insert(context, &writer).await.map_err(|(error, _)| error)?;
-                }
-                if !has_row {
-                    return Ok(());
-                }
-            }
-        });
-        let filled = filled.await;
-        context.end_summary(filled).await?;
+        let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
+        while cursor.next(context, &mut frame).await? {
+            row.clear();
+            query.row(context, &mut frame, &mut row).await?;
+            writer.insert(context, &row, &mut buffers).await?;
+            count += 1;
+        }
         former.map_or(Ok(()), |former| former.withdraw(context))?;
         context.settle().await?;
         Ok(count)

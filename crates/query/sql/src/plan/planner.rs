@@ -46,7 +46,6 @@ pub struct Planner<'a> {
     pub reads_catalog: bool,
     /// Whether one asks it for all about some relations.
     pub describes_relations: bool,
-    pub dearest_scan: f64,
     /// The rows of the tables that a plan searches with SKIP LOCKED.
     pub searched: BTreeSet<IndexId>,
     caches: u32,
@@ -103,7 +102,6 @@ impl<'a> Planner<'a> {
             effort,
             reads_catalog: false,
             describes_relations: false,
-            dearest_scan: 0.0,
             searched,
             caches,
         }

@@ -147,9 +147,8 @@ impl Planner<'_> {
         candidate: Candidate,
         demand: Demand,
     ) -> Planned {
-        let estimate = self.estimate_path(source, &candidate, &demand.conditions, demand.wish);
-        let rows = estimate.planned_rows();
-        self.dearest_scan = self.dearest_scan.max(estimate.cost);
+        let rows =
+            self.estimate_path(source, &candidate, &demand.conditions, demand.wish).planned_rows();
         let unfilled = source.row.table.indexes.iter().find(|index| index.lacks_terms());
         unfilled
             .zip(self.knowledge)

@@ -120,8 +120,12 @@ impl SystemTable {
 }
 
 impl Context<'_> {
-    /// Each name and each description that `edits` have made other than it is in `committed`, in order.
-    pub(crate) fn names_changed_by(&self, committed: &Catalog, edits: &BTreeSet<Oid>) -> Vec<Name> {
+    /// Locks each name and each description that `edits` have made other than it is in `committed`.
+    pub(crate) async fn lock_changed_names(
+        &mut self,
+        committed: &Catalog,
+        edits: &BTreeSet<Oid>,
+    ) -> Result<()> {
         let (old, new) = (holders(committed, edits), holders(self.catalog(), edits));
         let changed = old.symmetric_difference(&new).map(|it| Name::in_any_schema(it.0));
         // Owners and grants are covered too.
@@ -135,11 +139,7 @@ impl Context<'_> {
             let described = descriptions([committed, self.catalog()], edits);
             changed.extend(described.unwrap_or_else(|| vec![Name::all_descriptions()]));
         }
-        Vec::from_iter(changed)
-    }
-
-    pub(crate) async fn lock_names(&mut self, names: &[Name]) -> Result<()> {
-        for name in names {
+        for name in changed {
             self.kv.lock(IndexId::NAMES, &name.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
         }
         Ok(())

@@ -18,7 +18,6 @@ use crate::catalog::{ColumnDefault, Table, privilege};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Plan, TableRow};
-use crate::summary::SummarySource;
 use crate::tree::{self, each};
 
 /// A statement that has inserted this many rows is taken to be a load.
@@ -44,8 +43,6 @@ pub struct Insert {
     has_triggers: bool,
     checks: super::RowChecks,
     pub(super) returning: Vec<Output>,
-    /// It has a query without effects, and nothing else of it reads or returns anything: see `crate::summary`.
-    pub(super) is_plain: bool,
 }
 
 /// How far the statement has come through its query, or else its list of rows.
@@ -54,7 +51,6 @@ struct Source {
     taken: usize,
     /// That of the last row, if the table is partitioned.
     leaf: Option<Arc<TableWriter>>,
-    snapshot: SummarySource,
 }
 
 /// The columns that a statement gives values for.
@@ -76,7 +72,6 @@ impl Insert {
             None => (None, vec![Vec::new()]),
             Some(_) => listed.bind_source(binder, tree::select(&insert.select_stmt)?)?,
         };
-        let has_plain_query = query.is_some() && !binder.has_effects();
 
         let target = binder.add_target(&written);
         binder.show_xmax(&target);
@@ -90,7 +85,6 @@ impl Insert {
             columns.push((place, default));
         }
         let returning = bind_returning(binder, insert.returning_clause.as_ref())?;
-        let reach = binder.reach();
         let on_conflict = (insert.on_conflict_clause.as_deref())
             .map(|clause| {
                 OnConflict::bind(binder, &writer, (&written, &target), clause, &returning)
@@ -118,10 +112,7 @@ impl Insert {
         let of_domain =
             listed.positions.iter().enumerate().filter(is_of_domain).map(|it| *it.1).collect();
         let tree = binder.catalog().tree_of(written.table.oid);
-        let is_plain =
-            has_plain_query && binder.reach() == reach && returning.is_empty() && checks.is_empty();
         Ok(Insert {
-            is_plain,
             has_triggers: tree.iter().any(|&it| !binder.catalog().table(it).triggers.is_empty()),
             writer,
             of_domain,
@@ -140,11 +131,10 @@ impl Insert {
         context: &mut Context<'_>,
         frame: &mut Frame,
         tally: &mut Tally<'_>,
-        snapshot: SummarySource,
     ) -> Result<()> {
         let (mut buffers, mut progress) = (Buffers::default(), Progress::default());
         let mut source =
-            Source { cursor: self.query.as_ref().map(Plan::open), taken: 0, leaf: None, snapshot };
+            Source { cursor: self.query.as_ref().map(Plan::open), taken: 0, leaf: None };
         let is_lone = self.query.is_none() && self.rows.len() == 1;
         self.writer.begin(context, INSERT).await?;
         if let Some(event) = self.on_conflict.as_ref().and_then(OnConflict::event) {
@@ -288,19 +278,14 @@ impl Insert {
         source: &mut Source,
     ) -> Result<bool> {
         let row = match &mut source.cursor {
-            Some(cursor) => {
-                let reading = &mut context.reading(&mut source.snapshot);
-                cursor.next(reading, frame).await?.then(|| &self.rows[0])
-            }
+            Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),
             None => self.rows.get(source.taken),
         };
         let Some(row) = row else { return Ok(false) };
         source.taken += 1;
         for (position, (place, default)) in self.columns.iter().enumerate() {
-            let given = place.and_then(|place| row[place].as_ref());
-            let expr = given.unwrap_or(default);
-            let snapshot = if given.is_some() { &mut source.snapshot } else { &mut None };
-            let value = expr.value(&mut context.reading(snapshot), frame).await?;
+            let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
+            let value = expr.value(context, frame).await?;
             // A trigger may use the value before the row does.
             if matches!(value, Value::Uuid(_))
                 && !self.has_triggers

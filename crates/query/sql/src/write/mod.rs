@@ -51,12 +51,11 @@ pub use violation::{describe_key, on_table};
 pub use writer::{Buffers, TableWriter};
 
 use crate::Context;
-use crate::bind::{Binder, Bound, Clause};
+use crate::bind::{Binder, Clause};
 use crate::catalog::Table;
 use crate::execute::Frame;
 use crate::expr::SlotSet;
 use crate::plan::{Output, Plan, TableRow};
-use crate::summary::Writes;
 use insert::Insert;
 use merge::Merge;
 use modify::Modify;
@@ -123,29 +122,6 @@ impl Write {
         }
     }
 
-    /// Whether [`Write::summarize`] is for it.
-    pub fn is_summary(&self) -> bool {
-        matches!(&self.kind, Kind::Insert(insert) if insert.is_plain && insert.target.table.triggers.is_empty() && !insert.target.table.is_partitioned())
-            && self.afterwards.is_empty()
-    }
-
-    /// [`Write::run`], for one that may read a snapshot.
-    pub(crate) async fn summarize(
-        &self,
-        context: &mut Context<'_>,
-        frame: &mut Frame,
-        bound: &Bound,
-    ) -> Result<u64> {
-        let Kind::Insert(insert) = &self.kind else { unreachable!("only an INSERT is a summary") };
-        // It may have had to build an index first.
-        let is_plain = bound.shape.writes.is_empty() && !context.has_changed_schema();
-        let (source, watch) =
-            context.begin_summary(&insert.target.table, Writes::Rows, (bound, is_plain)).await?;
-        let mut tally = Tally { outputs: &[], returned: &mut Vec::new(), count: 0 };
-        let outcome = watch.over(insert.run(context, frame, &mut tally, source)).await;
-        context.end_summary(outcome).await.map(|()| tally.count)
-    }
-
     /// Gives the number of rows written. The caller settles the duties that it leaves.
     pub async fn run(
         &self,
@@ -155,7 +131,7 @@ impl Write {
     ) -> Result<u64> {
         let mut tally = Tally { outputs: self.outputs(), returned, count: 0 };
         match &self.kind {
-            Kind::Insert(insert) => insert.run(context, frame, &mut tally, None).await?,
+            Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
             Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
             Kind::Merge(merge) => Box::pin(merge.run(context, frame, &mut tally)).await?,
         }

@@ -519,8 +519,8 @@ impl Branches {
 
     /// Ends the transaction at one partition.
     pub fn dismiss(&mut self, partition: PartitionId) {
-        if let Some(member) = self.members.remove(&partition) {
-            member.end(&self.terms, partition);
+        if let Some(Branch { place: Place::At(node), .. }) = self.members.remove(&partition) {
+            self.terms.coordinator.notify(node, &Notice::End(partition, self.terms.owner));
         }
     }
 

@@ -20,7 +20,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rookery_kv::{Access, IndexId};
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
 use rookery_transaction::{GlobalTxnId, Leader, Reason, Wait};
@@ -90,25 +89,6 @@ impl Coordinator {
             (self.site(leader), Vec::from_iter(idle.iter().map(|&it| (it, active))));
         site.bonds.lock().extend(&pairs);
         AdvisoryWaitEdge(site, pairs)
-    }
-
-    /// [`Leader::held_up_writers`], at all the partitions that answer in time. From format 13.
-    pub async fn held_up_writers(
-        &self,
-        anchor: &Leader,
-        holder: GlobalTxnId,
-    ) -> Vec<(IndexId, Access)> {
-        let (mut others, request) = (anchor.layout().partitions(), Request::HeldUpWriters(holder));
-        others.retain(|it| *it != anchor.partition() || anchor.has_moved());
-        let ask = |it| self.env.timeout(GATHER_MAX, self.ask::<Vec<_>>(it, &request));
-        let answers = join_all(others.into_iter().map(ask)).await;
-        answers
-            .into_iter()
-            .flatten()
-            .flatten()
-            .flatten()
-            .chain(anchor.held_up_writers(holder))
-            .collect()
     }
 
     async fn tend_carried_edges(&self, site: &CoordinatorState) {

@@ -17,13 +17,12 @@ use rookery_transaction::{GlobalTxnId, LocalTransaction, Timestamp};
 
 use crate::route::watch::Watch;
 use crate::two_phase::op::{Answer, Mark, Op};
-use crate::two_phase::participant::{Join, Notice, Request, TimedWorked, Work, Worked};
+use crate::two_phase::participant::{Join, Request, TimedWorked, Work, Worked};
 use crate::two_phase::site::CoordinatorState;
 use crate::{Coordinator, SEARCH_MAX};
 
 /// An interruption may overtake its request, so it is repeated.
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(5);
-const ENDINGS_MAX: u32 = 100;
 
 /// What each member is told when it joins.
 pub(crate) struct Terms {
@@ -183,34 +182,6 @@ impl Branch {
             }
         }
         Ok(())
-    }
-
-    pub fn end(self, terms: &Terms, partition: PartitionId) {
-        let owner = terms.owner;
-        let end = Notice::End(partition, owner);
-        match (self.place, self.flight) {
-            (Place::At(node), _) => terms.coordinator.notify(node, &end),
-            // It was joining, so its node is not known. Left alone it would keep its locks until it is found neglected.
-            (Place::Unjoined, Some(mut flight)) => {
-                let coordinator = terms.coordinator.clone();
-                terms.coordinator.env.spawn(async move {
-                    for _ in 0..ENDINGS_MAX {
-                        if let Ok(landed) =
-                            coordinator.env.timeout(INTERRUPT_INTERVAL, &mut flight).await
-                        {
-                            return landed
-                                .into_iter()
-                                .for_each(|it| coordinator.notify(it.0, &end));
-                        }
-                        let request = Request::Interrupt(owner);
-                        let found = coordinator.locate::<()>(partition, &[], &request, SEARCH_MAX);
-                        let Ok((node, _)) = found.await else { return };
-                        coordinator.notify(node, &end);
-                    }
-                });
-            }
-            _ => {}
-        }
     }
 
     async fn land(&mut self) -> kv::Result<(Answer, TermAttestation)> {

@@ -118,7 +118,6 @@ pub(crate) enum Request {
     /// From format 13, to the home. The sender finds out itself whether this leader still leads, by the next if need be.
     UnconfirmedDraws(Vec<Draw>),
     ConfirmedTerm,
-    HeldUpWriters(GlobalTxnId),
 }
 
 impl Request {
@@ -268,7 +267,6 @@ impl Services {
             Request::IsWriter(owner) => reply(Ok(leader.is_writer(owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
-            Request::HeldUpWriters(holder) => reply(Ok(leader.held_up_writers(holder))),
             Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
             Request::SessionWaits(edges) => {
                 site.note_carried_edges(edges, coordinator.env.now());

@@ -27,16 +27,6 @@ pub struct ListedLock {
 }
 
 impl Leader {
-    /// Some of the locks that writers are waiting for, and that `holder` keeps them from.
-    pub fn held_up_writers(&self, holder: GlobalTxnId) -> Vec<(IndexId, Access)> {
-        let table = &self.shared().locks;
-        let held_up = table
-            .waiters
-            .iter()
-            .filter(|it| it.blocker.owner == holder && table.is_writer(it.owner));
-        held_up.take(WAITERS_EXPLAINED_MAX).map(|it| (it.claim.index, it.claim.access)).collect()
-    }
-
     /// At most `count_max`, those that are awaited first. `keyed` indexes are listed key by key.
     pub fn list_locks(&self, keyed: &[IndexId], count_max: usize) -> Vec<ListedLock> {
         let (shared, now, wall_clock) = (self.shared(), self.env.now(), self.env.wall_clock());

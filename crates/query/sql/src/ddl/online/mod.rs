@@ -35,8 +35,7 @@ use crate::catalog::{Catalog, ChangeLog, ForeignKey, Index, Oid, Table, Timing};
 use crate::context::overtaken;
 use crate::error::KvResult;
 use crate::write::TableWriter;
-pub use locking::Attempts;
-use locking::{PAUSE, claim};
+use locking::{Attempts, PAUSE, claim};
 pub use logging::LogStep;
 use replay::Replay;
 

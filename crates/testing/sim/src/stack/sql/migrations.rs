@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use rookery_control::api::{Cut, SplitDatabase};
-use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Transaction, Wait};
+use rookery_kv::{Access, ColumnSet, IndexId, Transaction, Wait};
 use rookery_sql::catalog::{Catalog, Oid};
 
 use super::{SqlSession, SqlStack, name};
@@ -45,17 +45,17 @@ const MIGRATIONS: [&str; 12] = [
 const CONDITIONS: [&str; 4] =
     ["true", "code BETWEEN 0 AND 300", "a = 4 AND b <> 3", "tags @> '{2}'"];
 
-pub(super) struct Shop {
-    pub fleet: Arc<Fleet>,
-    pub stack: SqlStack,
+struct Shop {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
 }
 
 impl Shop {
-    pub fn session(&self) -> SqlSession {
+    fn session(&self) -> SqlSession {
         SqlSession::new(&self.fleet, &self.stack.listing, 0)
     }
 
-    pub async fn pause(&self, millis: u64) {
+    async fn pause(&self, millis: u64) {
         self.fleet.outside.sleep(Duration::from_millis(millis)).await;
     }
 
@@ -105,7 +105,7 @@ impl Shop {
         join(work, writers).await.0
     }
 
-    pub async fn catalog(&self) -> Option<Catalog> {
+    async fn catalog(&self) -> Option<Catalog> {
         let (machine, leader) = self.fleet.leader_of(self.stack.partitions(0)[0])?;
         let mut reader = leader.begin(None).ok()?;
         let read = self.fleet.on(machine, async move |_| reader.read_catalog().await.ok());
@@ -156,24 +156,22 @@ impl Shop {
         assert!(sizes.is_empty(), "{sizes:?} are left over, after {after}");
     }
 
-    /// Shares the entry `held`, and these rows, for a second from just after the next change of `awaited`.
-    pub async fn hold_after(&self, awaited: Oid, held: Oid, rows: Option<IndexId>) {
+    /// Shares the table's entry for a second from just after its next change.
+    async fn hold_after_change(&self, table: Oid) {
         let (machine, leader) = self.fleet.leader_of(self.stack.partitions(0)[0]).unwrap();
         let (clock, access) = (self.fleet.outside.clone(), Access::read(ColumnSet::ALL));
         let hold = async move |_| {
             let [mut usher, mut holder] = [(); 2].map(|()| leader.begin(None).unwrap());
             usher.intend_to_write().await.unwrap();
-            usher.lock(IndexId::CATALOG, &awaited.key(), access, Wait::Yes).await.unwrap();
+            usher.lock(IndexId::CATALOG, &table.key(), access, Wait::Yes).await.unwrap();
             let mut polls = 0..5000;
-            while leader.held_up_writers(usher.owner()).is_empty() {
-                assert!(polls.next().is_some(), "{awaited:?} is not changed");
+            let owner = usher.owner();
+            while !leader.waits(Duration::ZERO).iter().any(|it| it.blocker == owner && it.writes) {
+                assert!(polls.next().is_some(), "{table:?} is not changed");
                 clock.sleep(Duration::from_millis(1)).await;
             }
             holder.intend_to_write().await.unwrap();
-            if let Some(rows) = rows {
-                holder.lock_range(rows, &KeyRange::ALL, access).await.unwrap();
-            }
-            let key = held.key();
+            let key = table.key();
             let queue = holder.lock(IndexId::CATALOG, &key, access, Wait::Yes);
             join(queue, async { drop(usher) }).await.0.unwrap();
             clock.sleep(Duration::from_secs(1)).await;
@@ -237,7 +235,7 @@ fn play(seed: u64, story: impl AsyncFn(&Shop) + Copy + Send + 'static, partition
     run::end(&fleet);
 }
 
-pub(super) fn on_both(story: impl AsyncFn(&Shop) + Copy + Send + 'static) {
+fn on_both(story: impl AsyncFn(&Shop) + Copy + Send + 'static) {
     [1, 3].into_iter().for_each(|partitions| play(partitions as u64, story, partitions));
 }
 
@@ -328,7 +326,7 @@ fn a_foreign_key_is_added_beside_the_writers_of_both_its_tables() {
                     run(meanwhile).await;
                     assert_eq!(shop.is_logging().await, Some(true), "{meanwhile} has waited");
                 };
-                let ended = join3(migration, write, shop.hold_after(table, table, None)).await.0;
+                let ended = join3(migration, write, shop.hold_after_change(table)).await.0;
                 assert_eq!(ended, state, "{meanwhile}");
                 run("ALTER TABLE t DROP CONSTRAINT IF EXISTS known; UPDATE kinds SET id = 4 WHERE id = 44;
                     INSERT INTO kinds VALUES (4) ON CONFLICT DO NOTHING; UPDATE t SET a = 4 WHERE id % 10 = 4").await;

@@ -69,8 +69,6 @@ mod steps;
 #[cfg(test)]
 mod stream;
 #[cfg(test)]
-mod summaries;
-#[cfg(test)]
 mod tenancy;
 #[cfg(test)]
 mod trips;

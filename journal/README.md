@@ -104,6 +104,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Morsels at partitions, and cascades in batches](morsels-at-partitions.md)
 - [Rewriting conditions](rewriting-conditions.md)
 - [Skip scans, and four smaller rules](more-access-paths.md)
+- [Partitioned tables: each subtable is a table](subtables.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)
 - [The catalog, and constraints in bounded memory](catalog-and-constraints.md)

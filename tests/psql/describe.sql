@@ -31,6 +31,16 @@
 \d review
 \d moods
 \dT+
+\d visit
+\d+ visit
+\d+ visit_2024
+\d visit_2024_1
+\d audit.visit_late
+\d click
+\d+ click_known
+\d visit_pkey
+\d visit_old_pkey
+\dPn
 select id, nothing_like_it from customer;
 \copy review (mood, earlier, origin) from stdin csv
 glad,"{sad,it's fine}",::1

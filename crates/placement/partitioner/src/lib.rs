@@ -20,6 +20,7 @@ mod deal;
 mod domains;
 mod evidence;
 mod explanation;
+pub mod folding;
 mod graph;
 mod judge;
 mod kin;

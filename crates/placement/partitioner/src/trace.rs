@@ -191,6 +191,34 @@ impl Recording {
 }
 
 impl Trace {
+    /// With the index and the cells that `rewrite` gives for those of each touch. A scan has no cells.
+    pub(crate) fn rewritten(
+        self,
+        rewrite: impl Fn(IndexId, Option<&[u8]>) -> (IndexId, Option<Vec<u8>>),
+    ) -> Trace {
+        let chunks = self.chunks.iter().map(|old| {
+            let mut chunk = Vec::new();
+            for sample in unpack::<Sample<'_>>(old) {
+                let mut touches = Vec::new();
+                for touch in sample.touches() {
+                    let (index, cells) =
+                        rewrite(touch.index, (touch.act != Act::Scan).then_some(touch.rest));
+                    pack(
+                        &Touch {
+                            index,
+                            rest: cells.as_deref().map_or(touch.rest, Bytes::new),
+                            ..touch
+                        },
+                        &mut touches,
+                    );
+                }
+                pack(&Sample { touches: Bytes::new(&touches), ..sample }, &mut chunk);
+            }
+            ByteBuf::from(chunk)
+        });
+        Trace { chunks: chunks.collect(), ..self }
+    }
+
     pub(crate) fn samples(&self) -> impl Iterator<Item = Sample<'_>> {
         self.chunks.iter().flat_map(|chunk| unpack(chunk))
     }

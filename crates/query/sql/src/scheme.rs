@@ -62,10 +62,33 @@ fn scheme(
             return refuse(format!("table {name} is listed twice"));
         }
     }
+    // A subtable goes as its nearest ancestor does, unless it is listed itself.
+    let mut listed = declaration
+        .tables
+        .iter()
+        .map(|(name, it)| Ok((resolver.table(name)?.oid, it)))
+        .collect::<Result<Vec<_>>>()?;
+    listed.sort_by_key(|it| std::cmp::Reverse(catalog.ancestors(it.0).count()));
+    for (oid, placement) in listed {
+        for subtable in catalog.descendants(oid) {
+            if !resolver.homes.contains_key(&subtable.oid) {
+                let home = resolver.home(subtable, placement)?;
+                resolver.homes.insert(subtable.oid, home);
+            }
+        }
+    }
     while resolver.inherit()? {}
     let mut scheme = Scheme::hashed(partitions);
     for (&oid, home) in &resolver.homes {
         let table = catalog.table(oid);
+        if let Home::WithParent(key) = home
+            && catalog.table(key.parent).is_partitioned()
+        {
+            let (child, parent) = (&table.name, &catalog.table(key.parent).name);
+            return refuse(format!(
+                "table {child} can be with the partitioned table {parent} only if it has the columns which that is placed by"
+            ));
+        }
         scheme.placements.insert(table.rows, resolver.place_rows(table, home));
         let entries =
             table.secondary().map(|it| (it.entries, resolver.place_entries(table, it, home)));

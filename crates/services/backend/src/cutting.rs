@@ -10,13 +10,15 @@ use rookery_cluster::{Cluster, RouteError};
 use rookery_coordinator::Report;
 use rookery_kv::{self as kv, Transaction};
 use rookery_layout::{Account, PartitionId};
+use rookery_partitioner::folding::Folding;
 use rookery_partitioner::schema::Schema;
-use rookery_partitioner::{self as cutter, Answer, Cut, Goal};
+use rookery_partitioner::{self as cutter, Answer, Cut, Goal, RowKey};
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
 use rookery_sql::kv_error;
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
 
 use crate::protocol::{Action, Request};
 use crate::{Backend, trace};
@@ -27,6 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const TRACE_BYTES_MAX: usize = 96 << 20;
 /// How many foreign keys are followed beyond the rows that were traced.
 const HOPS_MAX: usize = 3;
+const SUBTABLES_SEARCHED_MAX: usize = 16;
 const NOT_ANSWERING: &str = "the database is not answering; try again";
 
 /// Runs [`rookery_partitioner::answer`] wherever a crash of it is harmless. It may block.
@@ -85,7 +88,8 @@ impl Backend {
             error if error.is_leader_gone() => NOT_ANSWERING.into(),
             error => kv_error(error).message.clone(),
         })?;
-        let mut schema = trace::outline(&Catalog::decode(&rows).map_err(|it| it.message.clone())?);
+        let catalog = Catalog::decode(&rows).map_err(|it| it.message.clone())?;
+        let mut schema = trace::outline(&catalog);
         let report =
             self.coordinator.report(leader.partition(), &leader.voters(), SEARCH_MAX).await;
         let report = report.ok_or(NOT_ANSWERING)?;
@@ -97,8 +101,13 @@ impl Backend {
         let bytes_max = TRACE_BYTES_MAX / leaders.len();
         let fetch = |node| trace::fetch(&self.network, node, account.tenant, bytes_max);
         let traces = join_all(nodes.into_iter().map(fetch)).await;
+        let folding = Folding::new(schema, trace::kinships(&catalog), &report.layout.scheme);
+        let fold = move || {
+            (folding.schema(), traces.into_iter().map(|it| folding.trace(it)).collect(), folding)
+        };
+        let (schema, traces, folding): (_, _, Folding) = self.env.offload(fold).await;
         let (present, rows, may_want, with_metis) =
-            (report.layout.scheme.clone(), Vec::new(), true, true);
+            (folding.scheme(report.layout.scheme.clone()), Vec::new(), true, true);
         let summary = (goal != Goal::Review).then(|| self.traces.summary(account.tenant)).flatten();
         let summary =
             self.env.offload(|| summary.map(Arc::unwrap_or_clone).unwrap_or_default()).await;
@@ -113,11 +122,14 @@ impl Backend {
                     if let Some(summary) = cut.summary.take() {
                         self.traces.keep_summary(account.tenant, summary);
                     }
+                    match cut.is_new {
+                        true => folding.unfold(&mut cut.scheme),
+                        false => cut.scheme.placements = report.layout.scheme.placements.clone(),
+                    }
                     return Ok(*cut);
                 }
                 Ok(Answer::Wants(keys)) => {
-                    let rows = self.coordinator.glance(&report.layout, &keys).await;
-                    request.rows.extend(keys.into_iter().zip(rows.map_err(|_| NOT_ANSWERING)?));
+                    request.rows.extend(self.find_rows(&report, &folding, keys).await?);
                     hops += 1;
                     request.may_want = hops < HOPS_MAX;
                 }
@@ -129,6 +141,37 @@ impl Backend {
                 }
             }
         }
+    }
+}
+
+impl Backend {
+    /// A row that a model lacks may be in another subtable.
+    async fn find_rows(
+        &self,
+        report: &Report,
+        folding: &Folding,
+        keys: Vec<RowKey>,
+    ) -> Result<Vec<(RowKey, ByteBuf)>, String> {
+        let rows = self.coordinator.glance(&report.layout, &keys).await;
+        let mut found = Vec::from_iter(keys.into_iter().zip(rows.map_err(|_| NOT_ANSWERING)?));
+        for model in BTreeSet::from_iter(found.iter().map(|it| it.0.0)) {
+            for twin in folding.twins(model).into_iter().take(SUBTABLES_SEARCHED_MAX) {
+                let missing = Vec::from_iter(
+                    found.iter_mut().filter(|it| it.0.0 == model && it.1.is_empty()),
+                );
+                let keys = Vec::from_iter(missing.iter().map(|it| (twin, it.0.1.clone())));
+                let rows = self
+                    .coordinator
+                    .glance(&report.layout, &keys)
+                    .await
+                    .map_err(|_| NOT_ANSWERING)?;
+                missing
+                    .into_iter()
+                    .zip(rows)
+                    .for_each(|(it, row)| it.1 = folding.row(twin, &row).into());
+            }
+        }
+        Ok(found)
     }
 }
 

@@ -9,14 +9,14 @@ use serde_json::{Map, Value, json};
 use crate::wire::{Row, Wire};
 
 const COLUMNS: &str = "
-    select attrelid::regclass, quote_ident(attname), format_type(atttypid, null), concat(attgenerated, attidentity)
+    select attrelid::regclass, quote_ident(attname), format_type(atttypid, null), concat(attgenerated, attidentity, relkind)
     from pg_attribute join pg_class on pg_class.oid = attrelid
-    where relkind = 'r' and relpersistence <> 't' and attnum > 0 and not attisdropped
+    where relkind in ('r', 'p') and not relispartition and relname !~ '^subtable' and relpersistence <> 't' and attnum > 0 and not attisdropped
         and relnamespace = (select oid from pg_namespace where nspname = current_schema())
     order by relname, attnum";
 const CONSTRAINTS: &str = "
     select conrelid::regclass, conname, contype, pg_get_constraintdef(oid) from pg_constraint
-    where connamespace = (select oid from pg_namespace where nspname = current_schema())
+        where conparentid = 0 and connamespace = (select oid from pg_namespace where nspname = current_schema())
     order by conname, 1";
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -27,7 +27,8 @@ pub struct Schema {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Table {
     pub name: String,
-    pub columns: Vec<Column>,
+    pub is_partitioned: bool,
+ pub columns: Vec<Column>,
     pub constraints: Vec<String>,
     /// The columns of its primary key and of each unique constraint.
     pub keys: Vec<Vec<String>>,
@@ -56,7 +57,7 @@ impl Schema {
         let mut tables: Vec<Table> = Vec::new();
         for [table, name, ty, generated] in wire.rows(COLUMNS)?.into_iter().map(cells) {
             if tables.last().is_none_or(|last| last.name != table) {
-                tables.push(Table { name: table, ..Table::default() });
+                tables.push(Table { name: table, is_partitioned: generated.contains('p'), ..Table::default() });
             }
             let column = Column {
                 name,
@@ -99,7 +100,7 @@ impl Schema {
             let next = waiting.iter().position(|table| table.references.iter().all(is_placed));
             let table = waiting.remove(next.unwrap_or(0));
             let can_lead =
-                |it: &&Reference| tables.get(&it.parent).is_some_and(|it| it != "copied");
+                |it: &&Reference| tables.get(&it.parent).is_some_and(|it| it != "copied") && self.table(&it.parent).is_some_and(|it| !it.is_partitioned);
             let parents: Vec<_> = table.references.iter().filter(can_lead).collect();
             let placement = match (parents.choose(dice), dice.random_range(0..10)) {
                 (Some(parent), 0..6) => json!({ "with_parent": parent.name }),

@@ -148,14 +148,14 @@ fn code_of_other_roles() -> String {
         "SELECT proname::text, 'function ' || p.oid::regprocedure, {reason}
              FROM pg_proc p JOIN pg_roles r ON r.oid = proowner JOIN pg_namespace home ON home.oid = pronamespace
              WHERE prosecdef AND rolname <> session_user AND {IS_OWN_SCHEMA} AND EXISTS (SELECT FROM {RELATIONS}
-                 WHERE relkind = 'r' AND (NOT pg_has_role(r.oid, relowner, 'USAGE') OR {IS_POLICED_OTHERWISE}))
+                 WHERE relkind IN ('r', 'p') AND (NOT pg_has_role(r.oid, relowner, 'USAGE') OR {IS_POLICED_OTHERWISE}))
          UNION ALL SELECT v.relname::text, 'view ' || v.oid::regclass, {reason}
              FROM pg_class v JOIN pg_roles r ON r.oid = v.relowner JOIN pg_namespace home ON home.oid = v.relnamespace
              WHERE v.relkind IN ('v', 'm') AND rolname <> session_user AND {IS_OWN_SCHEMA}
                  AND NOT EXISTS (SELECT FROM pg_options_to_table(v.reloptions)
                      WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
                  AND EXISTS (SELECT FROM pg_rewrite w JOIN pg_depend ON (classid, objid, refclassid) = (w.tableoid, w.oid, v.tableoid)
-                     JOIN pg_class c ON c.oid = refobjid AND c.oid <> v.oid AND c.relkind IN ('r', 'v', 'm')
+                     JOIN pg_class c ON c.oid = refobjid AND c.oid <> v.oid AND c.relkind IN ('r', 'p', 'v', 'm')
                      WHERE ev_class = v.oid AND (NOT has_any_column_privilege(r.oid, c.oid, 'SELECT') OR {IS_POLICED_OTHERWISE}))"
     )
 }

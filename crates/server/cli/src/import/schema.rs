@@ -102,7 +102,7 @@ impl Object {
         let stage = match kind {
             // A table's rows are stored under its primary key.
             "CONSTRAINT" if sql.contains(" PRIMARY KEY (") => Stage::BeforeRows,
-            "CONSTRAINT" | "INDEX" => Stage::AfterRows,
+            "CONSTRAINT" | "INDEX" | "INDEX ATTACH" => Stage::AfterRows,
             "FK CONSTRAINT" | "CHECK CONSTRAINT" | "TRIGGER" | "ROW SECURITY" | "COMMENT" => {
                 Stage::Last
             }

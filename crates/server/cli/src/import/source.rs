@@ -171,7 +171,7 @@ impl Source<'_> {
             "SELECT 'table ' || {NAME} || ': it is unlogged, so it cannot be followed; use ALTER TABLE ... SET LOGGED'
                  FROM {RELATIONS} WHERE relkind = 'r' AND relpersistence = 'u'
              UNION ALL SELECT {NAME} || ': it belongs to ' || relowner::regrole || '; connect as a member of that role'
-                 FROM {RELATIONS} WHERE relkind IN ('r', 'S') AND NOT pg_has_role(relowner, 'USAGE')
+                 FROM {RELATIONS} WHERE relkind IN ('r', 'p', 'S') AND NOT pg_has_role(relowner, 'USAGE')
              UNION ALL SELECT 'table ' || {NAME} || ': its row security is forced; connect as a role with BYPASSRLS'
                  FROM {RELATIONS} WHERE relkind = 'r' AND relforcerowsecurity AND row_security_active(c.oid)
              UNION ALL SELECT 'table ' || {NAME} || ': its key has a generated column, and publication ' || pubname || ' lists its columns; take that list away'
@@ -183,6 +183,9 @@ impl Source<'_> {
                  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, pg_settings s
                  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND strpos(prosrc, chr(92)) > 0
                      AND s.name = 'standard_conforming_strings' AND s.reset_val = 'off'
+             UNION ALL SELECT 'table ' || {NAME} || ': it is partitioned by a hash of an enum, which no other server computes alike; use pg_dump --load-via-partition-root'
+                 FROM {RELATIONS} JOIN pg_partitioned_table ON partrelid = c.oid
+                 WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass o WHERE o.oid = ANY (partclass) AND opcname = 'enum_ops')
              UNION ALL SELECT 'large objects: there are ' || count(*) || '; keep them in bytea columns'
                  FROM pg_largeobject_metadata HAVING count(*) > 0"
         ))

@@ -67,6 +67,26 @@ fn a_layout_is_learnt_and_explained_and_new_rows_join_their_families() {
 }
 
 #[test]
+fn the_subtables_of_a_table_are_placed_as_one() {
+    let cluster = Cluster::start();
+    let url = cluster.create("app");
+    sql(&url, &SCHEMA.replace("z int);", "z int) partition by range (id);"));
+    // The last has its columns in another order, and no rows yet.
+    sql(&url, "create table b1 partition of b for values from (0) to (300);
+        create table b2 partition of b for values from (300) to (600) partition by hash (id);
+        create table b20 partition of b2 for values with (modulus 2, remainder 0);
+        create table b21 partition of b2 for values with (modulus 2, remainder 1);
+        create table b3 (z int, y int, id int not null);
+        alter table b attach partition b3 default");
+    work(&url, 0..590);
+    cluster.run("db split app --partitions 4 --by workload --wait");
+    work(&url, 590..780);
+    assert_eq!(placement(&cluster.json("db explain app"), "b"), "with its parent in a, through y");
+    assert_eq!(cluster.json("db show app")["committed_cross_partition"], 0);
+    assert_eq!(sql(&url, "select count(*), (select count(*) from b3) from b"), "780|181");
+}
+
+#[test]
 fn no_trace_no_keys_a_cycle_or_a_huge_transaction_give_a_safe_layout_and_the_reason() {
     let cluster = Cluster::start();
     let url = cluster.create("app");

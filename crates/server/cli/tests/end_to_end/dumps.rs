@@ -16,6 +16,8 @@ pub const ROWS: &str = r#"
     INSERT INTO purchase (line, customer_id, price) SELECT 1, id, id / 7.0 FROM customer;
     INSERT INTO audit.event SELECT '2024-02-29', id, line, 1 / price::float8 FROM purchase;
     INSERT INTO review SELECT id, 'glad', '{sad,glad}', 'x', '10.0.0.1/8', '{"a": 1}' FROM customer;
+    INSERT INTO visit (day, customer_id, page) SELECT date '2023-10-01' + id, id, email FROM customer;
+    INSERT INTO click SELECT id, day, 'Link' FROM visit;
     REFRESH MATERIALIZED VIEW moods"#;
 
 /// PostgreSQL's dump of a database, with the rows of each table in order.

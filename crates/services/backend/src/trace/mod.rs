@@ -28,7 +28,7 @@ use rookery_runtime::{
 use rookery_sql::catalog::Catalog;
 use serde_bytes::ByteBuf;
 
-pub(crate) use outline::outline;
+pub(crate) use outline::{kinships, outline};
 use sampling::{Period, Rates};
 pub(crate) use traced::Traced;
 

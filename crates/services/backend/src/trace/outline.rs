@@ -1,6 +1,9 @@
 //! The catalog, as the cutter sees it.
 
+use std::sync::Arc;
+
 use rookery_kv::{ColumnId, IndexId, IndexSize};
+use rookery_partitioner::folding::Kinship;
 use rookery_partitioner::schema::{Column, Index, Link, Schema, Table};
 use rookery_sql::catalog::{self, Catalog, ColumnDefault, Oid, row};
 use rookery_value::Type;
@@ -14,11 +17,50 @@ const LOOSE_STRINGS_MAX: usize = 3;
 /// Its sizes are all zero.
 pub(crate) fn outline(catalog: &Catalog) -> Schema {
     let numbers = catalog.tables().enumerate().map(|(at, table)| (table.oid, at)).collect();
-    Schema { tables: catalog.tables().map(|it| table(catalog, &numbers, it)).collect() }
+    let mut of_roots = FxHashMap::default();
+    let outlined = |own: &Arc<catalog::Table>| {
+        let root = catalog.table(catalog.root_of(own.oid));
+        let traced: &Vec<_> = of_roots.entry(root.oid).or_insert_with(|| key_like(catalog, root));
+        table(
+            catalog,
+            &numbers,
+            own,
+            &Vec::from_iter(traced.iter().map(|&id| own.namesake(root, id))),
+        )
+    };
+    Schema { tables: catalog.tables().map(outlined).collect() }
 }
 
-fn table(catalog: &Catalog, numbers: &FxHashMap<Oid, usize>, table: &catalog::Table) -> Table {
-    let columns = key_like(table);
+/// For each table of the outline.
+pub(crate) fn kinships(catalog: &Catalog) -> Vec<Option<Kinship>> {
+    let numbers: FxHashMap<_, _> =
+        catalog.tables().enumerate().map(|(at, table)| (table.oid, at)).collect();
+    let kinship = |table: &Arc<catalog::Table>| {
+        let (mut bounds, mut own) = (Vec::new(), table.oid);
+        for parent in catalog.ancestors(table.oid) {
+            bounds.extend(parent.partitioning.as_ref().and_then(|it| it.bound_of(own)));
+            own = parent.oid;
+        }
+        let is_related = table.is_partitioned() || table.parent().is_some();
+        let bounds = (!table.is_partitioned()).then(|| rookery_runtime::format::encode(&bounds));
+        is_related.then(|| Kinship { root: numbers[&own], bounds })
+    };
+    catalog.tables().map(kinship).collect()
+}
+
+fn table(
+    catalog: &Catalog,
+    numbers: &FxHashMap<Oid, usize>,
+    table: &catalog::Table,
+    traced: &[ColumnId],
+) -> Table {
+    let column = |it: &catalog::Column| {
+        let is_serial =
+            matches!(it.default, Some(ColumnDefault::Sequence(_) | ColumnDefault::Identity { .. }));
+        Column { id: it.id, name: it.name.clone(), ty: it.ty, is_serial }
+    };
+    let columns =
+        Vec::from_iter(table.columns.iter().filter(|it| traced.contains(&it.id)).map(column));
     let position = |id: ColumnId| columns.iter().position(|column| column.id == id);
     let index = |id: IndexId, parts: &[catalog::IndexPart]| {
         let parts = parts.iter().map_while(|it| Some((position(it.column()?)?, row::order(it))));
@@ -42,20 +84,20 @@ fn table(catalog: &Catalog, numbers: &FxHashMap<Oid, usize>, table: &catalog::Ta
     Table { name, columns, indexes, links }
 }
 
-fn key_like(table: &catalog::Table) -> Vec<Column> {
-    let indexed = table.indexes.iter().flat_map(|it| &it.parts).filter_map(|part| part.column());
-    let linked = table.foreign_keys.iter().flat_map(|key| key.columns.iter().copied());
-    let mut ids: Vec<_> = indexed.chain(linked).collect();
+/// All the subtables of a table have the same.
+fn key_like(catalog: &Catalog, table: &catalog::Table) -> Vec<ColumnId> {
+    let mut ids = Vec::new();
+    for own in catalog.tree_of(table.oid).into_iter().map(|it| catalog.table(it)) {
+        let indexed = own.indexes.iter().flat_map(|it| &it.parts).filter_map(|part| part.column());
+        let linked = own.foreign_keys.iter().flat_map(|key| key.columns.iter().copied());
+        ids.extend(indexed.chain(linked).map(|id| table.namesake(own, id)));
+    }
+    ids.sort_unstable();
+    ids.dedup();
     let loose = || table.columns.iter().filter(|column| !ids.contains(&column.id));
     let numbers = loose().filter(|it| it.ty.is_integer() || it.ty == Type::Uuid);
     let strings = loose().filter(|it| it.ty.is_string() && it.ty != Type::Bpchar);
     let loose = numbers.take(LOOSE_NUMBERS_MAX).chain(strings.take(LOOSE_STRINGS_MAX));
     ids.extend(loose.map(|column| column.id).collect::<Vec<_>>());
-    let kept = table.columns.iter().filter(|column| ids.contains(&column.id));
-    let column = |it: &catalog::Column| {
-        let is_serial =
-            matches!(it.default, Some(ColumnDefault::Sequence(_) | ColumnDefault::Identity { .. }));
-        Column { id: it.id, name: it.name.clone(), ty: it.ty, is_serial }
-    };
-    kept.map(column).collect()
+    ids
 }

@@ -23,12 +23,14 @@ pub struct Features {
     pub policies: bool,
     /// Queries of the very forms that the planner looks for.
     pub idioms: bool,
+    /// Partitioned tables.
+    pub subtables: bool,
 }
 
 impl Features {
     fn of(seed: u64) -> Features {
         let turn = seed % 6;
-        Features { collations: turn == 3 || turn == 5, policies: turn >= 4, idioms: turn >= 3 }
+        Features { collations: turn == 3 || turn == 5, policies: turn >= 4, idioms: turn >= 3, subtables: seed % 5 == 2 }
     }
 }
 
@@ -41,6 +43,8 @@ pub struct Author {
     pub views: Vec<(String, Vec<Kind>)>,
     /// Whether the statement is a write that names just one.
     pub writes_one_row: bool,
+    /// Each subtable that was asked for, with its parent and its bound.
+    pub subtables: Vec<[String; 3]>,
     names: usize,
     combinations: usize,
     subqueries_left: usize,
@@ -56,7 +60,7 @@ impl Author {
             schema,
             large_tables,
             views,
-            writes_one_row: false,
+            writes_one_row: false, subtables: Vec::new(),
             names: 0,
             combinations: 1,
             subqueries_left: 0,

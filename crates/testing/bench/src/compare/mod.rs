@@ -15,6 +15,7 @@ mod query;
 mod reference;
 mod script;
 mod sketch;
+mod subtable;
 mod verdict;
 mod write;
 

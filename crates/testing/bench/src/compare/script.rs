@@ -51,7 +51,12 @@ impl Writer<'_> {
         let (tables, has_large) = (2 + self.author.below(3), self.author.chance(0.1));
         while self.author.schema.tables.len() < tables {
             let known = self.author.schema.clone();
-            self.define(Author::create_table)?;
+            self.author.begin_statement(false);
+let mut statements = vec![self.author.create_table()];
+            if self.author.features.subtables && self.author.chance(0.7) {
+                statements = self.author.partition(statements.remove(0));
+            }
+            for sql in statements { self.define(|_| sql)?; }
             let mut tables = self.author.schema.tables.iter();
             let Some(table) = tables.find(|it| known.table(&it.name).is_none()).cloned() else {
                 continue;
@@ -112,6 +117,7 @@ impl Writer<'_> {
         let (sql, strictness) = match self.author.below(100) {
             90.. if self.author.features.idioms => (self.author.idiom(), Strictness::Ordered),
             0..4 => return self.define(Author::change_schema),
+            4..8 if !self.author.subtables.is_empty() => return self.define(Author::use_subtable),
             4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),
             50..55 => (self.author.locking_query(), Strictness::Ordered),
             55..60 => (self.author.law(), Strictness::Exact),

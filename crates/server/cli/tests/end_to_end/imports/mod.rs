@@ -23,7 +23,8 @@ const BUSY: &str = "
     CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.notes VALUES (NEW.id); RETURN NEW; END';
     CREATE TABLE notes (child int PRIMARY KEY);
     CREATE TRIGGER noted AFTER INSERT ON child FOR EACH ROW EXECUTE FUNCTION note()";
-const CHANGES: [&str; 7] = [
+const CHANGES: [&str; 8] = [
+    "INSERT INTO visit (day, page) VALUES ('2023-01-01', 'new'); UPDATE visit SET day = day + 300 WHERE page = 'new'; DELETE FROM visit WHERE day > '2027-01-01'",
     "INSERT INTO parent (n, large) SELECT 0, string_agg(md5(random()::text), chr(39) || chr(92) || chr(10)) FROM generate_series(1, 300)",
     "INSERT INTO child (parent) SELECT max(id) FROM parent; UPDATE parent SET n = n + 1 WHERE id % 3 = 0",
     "UPDATE parent SET id = DEFAULT WHERE id = (SELECT min(id) FROM parent); DELETE FROM parent WHERE n > 3",

@@ -115,13 +115,17 @@ impl Folding {
         let is_folded = |id: &IndexId| self.aliases.contains_key(id);
         scheme.placements.retain(|id, _| !is_folded(id));
         for placement in scheme.placements.values_mut() {
-            if let Placement::WithParent { parent, .. } | Placement::UnderParent { parent, .. } = placement
-                && let Some(&(_, Some(twin))) = self.aliases.get(parent) {
+            if let Placement::WithParent { parent, .. } | Placement::UnderParent { parent, .. } =
+                placement
+                && let Some(&(_, Some(twin))) = self.aliases.get(parent)
+            {
                 *parent = twin;
             }
         }
-        let is_astray = |it: &Placement| it.follows().is_some_and(|it| is_folded(&it))
-            || it.parent().is_some_and(|it| !scheme.placement(it).can_be_parent());
+        let is_astray = |it: &Placement| {
+            it.follows().is_some_and(|it| is_folded(&it))
+                || it.parent().is_some_and(|it| !scheme.placement(it).can_be_parent())
+        };
         let unplaced = scheme.placements.iter().filter(|it| is_astray(it.1));
         for id in Vec::from_iter(unplaced.map(|it| *it.0)) {
             self.unplace(&mut scheme, id);

@@ -18,6 +18,11 @@ pub trait Context {
     /// Keys are made of these bytes, so they must not repeat from one session to the next.
     fn fill_random(&mut self, bytes: &mut [u8]);
 
+    /// Where `uuidv7` keeps the time that it last used, at least for a statement.
+    fn latest_tick(&mut self) -> Option<&mut i64> {
+        None
+    }
+
     fn database(&self) -> &str;
 
     /// The name of the database's owner.

@@ -1,4 +1,4 @@
-//! PostgreSQL 15's operators, functions and aggregates, and the choice among their overloads.
+//! PostgreSQL 15's operators, functions and aggregates, some later ones, and the choice among their overloads.
 //!
 //! The binder gives [`resolve_operator`] or [`resolve_function`] a name and the types of the
 //! arguments, and gets a [`Call`]: the types to cast the arguments to, the type of the result, and
@@ -36,7 +36,7 @@ pub use library::{
 };
 pub use overload::{Choice, choose, choose_named, instantiate};
 pub use registry::{
-    Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures, signatures_named,
-    variadic_parameters,
+    Comparison, Kind, Volatility, is_aggregate, is_set_returning, prevailing_signatures,
+    signatures, signatures_named, variadic_parameters,
 };
 pub use signature::{Pattern, Signature};

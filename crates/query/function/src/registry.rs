@@ -123,9 +123,17 @@ impl AsRef<Signature> for Function {
 #[derive(Default)]
 pub(crate) struct Registry {
     by_name: FxHashMap<&'static str, Vec<Function>>,
+    /// That of the entries which are being added.
+    first_format: u8,
 }
 
 impl Registry {
+    pub fn since(&mut self, format: u8, register: fn(&mut Registry)) {
+        let former = std::mem::replace(&mut self.first_format, format);
+        register(self);
+        self.first_format = former;
+    }
+
     pub fn function(&mut self, line: impl Into<String>, body: ScalarBody) -> &mut Function {
         self.add(line, Body::Scalar(body))
     }
@@ -143,7 +151,13 @@ impl Registry {
         let signature = Signature::parse(line.into().leak());
         let overloads = self.by_name.entry(signature.name).or_default();
         let volatility = Volatility::Immutable;
-        overloads.push_mut(Function { signature, body, strict: true, volatility, first_format: 1 })
+        overloads.push_mut(Function {
+            signature,
+            body,
+            strict: true,
+            volatility,
+            first_format: self.first_format.max(1),
+        })
     }
 }
 
@@ -174,4 +188,9 @@ pub fn signatures() -> impl Iterator<Item = &'static Signature> {
 
 pub fn signatures_named(name: &str) -> impl Iterator<Item = &'static Signature> + use<> {
     overloads(name).iter().map(AsRef::as_ref)
+}
+
+/// Those that a tenant's own function cannot hide: not the ones that came after it may have been made.
+pub fn prevailing_signatures(name: &str) -> impl Iterator<Item = &'static Signature> + use<> {
+    overloads(name).iter().filter(|it| it.first_format < 13).map(AsRef::as_ref)
 }

@@ -173,6 +173,10 @@ impl rookery_function::Context for Context<'_> {
         self.session.wall_clock()
     }
 
+    fn latest_tick(&mut self) -> Option<&mut i64> {
+        self.session.latest_tick()
+    }
+
     fn fill_random(&mut self, bytes: &mut [u8]) {
         self.session.fill_random(bytes);
     }

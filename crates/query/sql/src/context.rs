@@ -66,6 +66,8 @@ pub struct TransactionState {
     pub(crate) nesting: Nesting,
     /// What the outermost function that is running has done so far.
     pub(crate) routine_work: u64,
+    /// While calls return for a COMMIT, or are entered again after it.
+    pub(crate) suspension: Option<Box<crate::routine::Suspension>>,
     /// For the caller to take, and send along with the commit.
     pub notifications: crate::notification::Notifications,
     pub(crate) described: crate::write::Described,

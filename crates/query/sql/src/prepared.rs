@@ -891,7 +891,9 @@ async fn call_procedure(
     mut frame: Frame,
 ) -> Result<Outcome> {
     Ok(match (call.value(context, &mut frame).await?, prepared.columns.clone()) {
-        (_, None) => Outcome::Done(Tag { command: "CALL", rows: None }),
+        (_, columns) if columns.is_none() || context.state.suspension.is_some() => {
+            Outcome::Done(Tag { command: "CALL", rows: None })
+        }
         (Value::Record(outputs, _), Some(columns)) => {
             let row = outputs.iter().map(|output| output.1.clone()).collect();
             Outcome::Rows(Portal::ready("CALL", columns, vec![row]))

@@ -37,6 +37,7 @@ pub(crate) struct Session<'a, 'k> {
     /// ON COMMIT may then drop or empty what is temporary, though the transaction has become READ ONLY.
     pub is_committing: bool,
     effort: Effort,
+    latest_tick: i64,
     /// Of other notices, and of warnings.
     notice_bytes: [usize; 2],
     /// These two are surveyed when the step first needs them.
@@ -90,6 +91,7 @@ impl<'a, 'k> Session<'a, 'k> {
             is_reading_ahead: false,
             is_committing: false,
             effort: Effort::default(),
+            latest_tick: 0,
             notice_bytes: [0; 2],
             activity: None,
             statements: None,
@@ -494,6 +496,10 @@ impl rookery_function::Context for Session<'_, '_> {
 
     fn wall_clock(&self) -> Timestamp {
         Timestamp::from_unix_micros(self.env.wall_clock().0)
+    }
+
+    fn latest_tick(&mut self) -> Option<&mut i64> {
+        Some(&mut self.latest_tick)
     }
 
     fn fill_random(&mut self, bytes: &mut [u8]) {

@@ -28,7 +28,7 @@ pub struct Schema {
 pub struct Table {
     pub name: String,
     pub is_partitioned: bool,
- pub columns: Vec<Column>,
+    pub columns: Vec<Column>,
     pub constraints: Vec<String>,
     /// The columns of its primary key and of each unique constraint.
     pub keys: Vec<Vec<String>>,
@@ -57,7 +57,11 @@ impl Schema {
         let mut tables: Vec<Table> = Vec::new();
         for [table, name, ty, generated] in wire.rows(COLUMNS)?.into_iter().map(cells) {
             if tables.last().is_none_or(|last| last.name != table) {
-                tables.push(Table { name: table, is_partitioned: generated.contains('p'), ..Table::default() });
+                tables.push(Table {
+                    name: table,
+                    is_partitioned: generated.contains('p'),
+                    ..Table::default()
+                });
             }
             let column = Column {
                 name,
@@ -99,8 +103,10 @@ impl Schema {
             let is_placed = |it: &Reference| waiting.iter().all(|table| table.name != it.parent);
             let next = waiting.iter().position(|table| table.references.iter().all(is_placed));
             let table = waiting.remove(next.unwrap_or(0));
-            let can_lead =
-                |it: &&Reference| tables.get(&it.parent).is_some_and(|it| it != "copied") && self.table(&it.parent).is_some_and(|it| !it.is_partitioned);
+            let can_lead = |it: &&Reference| {
+                tables.get(&it.parent).is_some_and(|it| it != "copied")
+                    && self.table(&it.parent).is_some_and(|it| !it.is_partitioned)
+            };
             let parents: Vec<_> = table.references.iter().filter(can_lead).collect();
             let placement = match (parents.choose(dice), dice.random_range(0..10)) {
                 (Some(parent), 0..6) => json!({ "with_parent": parent.name }),

@@ -13,6 +13,7 @@ mod hstore;
 mod json;
 mod lsn;
 mod network;
+mod newer;
 mod number;
 mod order_key;
 mod pgp;
@@ -65,6 +66,11 @@ pub fn register(r: &mut Registry) {
     order_key::register(r);
     collation::register_latest(r);
     corrected::register(r);
+    r.since(13, |r| {
+        newer::register(r);
+        aggregate::register_newer(r);
+        json::standard::register(r);
+    });
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

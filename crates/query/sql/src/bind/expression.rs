@@ -134,7 +134,8 @@ impl Binder<'_> {
             NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => {
                 return Err(Error::unsupported("XML"));
             }
-            _ => return Err(Error::unsupported("SQL/JSON syntax")),
+            NodeEnum::MergeSupportFunc(node) => (self.merge_action(), node.location),
+            _ => (self.json(node), -1),
         };
         // An expression is pointed at by its leftmost token, and an error in it by its operator.
         let expr = expr.at(location)?;

@@ -66,7 +66,12 @@ impl Binder<'_> {
                 ((relation, item), name, &range.alias)
             }
             NodeEnum::RangeTableSample(_) => return Err(Error::unsupported("TABLESAMPLE")),
-            _ => return Err(Error::unsupported("a table function of XML or JSON")),
+            NodeEnum::JsonTable(table) => (
+                self.in_clause(Clause::FromFunction, |it| it.json_table(table))?,
+                "json_table".into(),
+                &table.alias,
+            ),
+            _ => return Err(Error::unsupported("XMLTABLE")),
         };
         self.add_item(aliased(Item { name, ..item }, alias.as_ref())?)?;
         if let Some(NodeEnum::RangeVar(name)) = &node.node {
@@ -159,7 +164,7 @@ impl Binder<'_> {
     }
 
     /// Readies one side of an outer join, which has these items, for giving no row.
-    fn make_nullable(&mut self, side: Relation, items: Range<usize>) -> Relation {
+    pub(super) fn make_nullable(&mut self, side: Relation, items: Range<usize>) -> Relation {
         let (marker, mut is_marked) = (self.new_slot(), false);
         for item in &mut self.scope_mut().items[items] {
             if !matches!(&item.lockable, Lockable::Tables(tables) if tables.is_empty()) {

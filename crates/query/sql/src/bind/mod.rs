@@ -23,11 +23,13 @@ mod from;
 mod grouping;
 mod grouping_sets;
 mod inline;
+mod json;
 mod literal;
 mod locking;
 mod mention;
 mod output;
 mod record;
+mod returning;
 mod routine;
 mod scope;
 mod select;
@@ -58,6 +60,7 @@ pub use domain::refuse_domain_parameters;
 pub use expression::require_collatable;
 pub use literal::Literal;
 pub use mention::{Mention, Spread, Taken};
+pub use returning::Returning;
 pub use scope::{Clause, is_star};
 pub use stored::{Provenance, Referred, Survey, Usage};
 pub use target::Target;
@@ -418,17 +421,30 @@ impl<'a> Binder<'a> {
         Ok(self.planner.plan(relation, needed.clone(), false))
     }
 
+    /// Readies a MERGE's source for giving no row. The expression is then NULL. The target must be last in the scope.
+    pub fn mark_sources(&mut self, sources: Sources) -> Result<(Sources, Option<Expr>)> {
+        let (marker, count) = (self.new_slot(), self.scope().items.len() - 1);
+        let marked = self
+            .make_nullable(tree::given(sources.0)?, 0..count)
+            .compute(vec![(marker, Expr::constant(true.into(), Type::Bool))]);
+        Ok((Sources(Some(marked)), Some(Expr::slot(marker, Type::Bool))))
+    }
+
+    pub fn seeing_only_target<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        self.seeing_from(self.scope().items.len() - 1, bind)
+    }
+
     /// Plans the rows of a MERGE's source, each with the rows of `target` that it matches or with NULLs.
     pub fn plan_matches(
         &mut self,
         target: &TableRow,
-        sources: Sources,
+        (sources, is_full): (Sources, bool),
         on: &Expr,
         needed: SlotSet,
         select: Privileges,
     ) -> Result<Plan> {
         let relation = tree::given(sources.0)?.join(
-            JoinKind::Left,
+            if is_full { JoinKind::Full } else { JoinKind::Left },
             self.permitted_rows(target, &[select])?,
             on.conjuncts(),
         );
@@ -534,7 +550,7 @@ impl<'a> Binder<'a> {
         Slot((self.shape.slots - count) as u32)
     }
 
-    fn new_slot(&mut self) -> Slot {
+    pub fn new_slot(&mut self) -> Slot {
         self.new_slots(1)
     }
 

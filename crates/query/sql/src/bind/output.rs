@@ -157,6 +157,7 @@ fn own_name(node: &Node) -> Option<&str> {
             SvfopCurrentSchema => "current_schema",
             SqlvalueFunctionOpUndefined => return None,
         },
-        _ => return None,
+        NodeEnum::MergeSupportFunc(_) => "merge_action",
+        other => super::json::name_of(other)?,
     })
 }

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use rookery_function::{
-    Choice, Signature, Volatility, choose_named, extension, instantiate, quote_identifier,
-    signatures_named,
+    Choice, Signature, Volatility, choose_named, extension, instantiate, prevailing_signatures,
+    quote_identifier, signatures_named,
 };
 use rookery_syntax::ast::{CallStmt, FuncCall};
 use rookery_value::cast::CastContext;
@@ -203,7 +203,7 @@ impl Binder<'_> {
             }
             _ => "",
         };
-        let built_in = signatures_named(name).chain(Effect::named(name).map(AsRef::as_ref));
+        let built_in = prevailing_signatures(name).chain(Effect::named(name).map(AsRef::as_ref));
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
         // A call of `lower` locks no name, unless the tenant has a `lower` too.
         let names = self.all_names();
@@ -215,6 +215,14 @@ impl Binder<'_> {
             let signature = routine.signature(spread);
             if !all.iter().any(|earlier| earlier.as_ref().takes_the_same(&signature)) {
                 all.push(Overload::Own(routine.clone(), signature));
+            }
+        }
+        if all.iter().any(|it| matches!(it, Overload::Own(..))) {
+            let own = all.len();
+            for newer in signatures_named(name) {
+                if !all[..own].iter().any(|it| it.as_ref().takes_the_same(newer)) {
+                    all.push(Overload::BuiltIn(newer));
+                }
             }
         }
         all

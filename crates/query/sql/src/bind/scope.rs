@@ -70,6 +70,8 @@ pub(super) struct Scope {
     pub named_windows: Vec<WindowDef>,
     pub windows: Vec<Window>,
     pub sets: Vec<SetCall>,
+    /// Within the RETURNING of a MERGE.
+    pub merge_action: Option<Slot>,
 }
 
 /// A column, by the places of its scope, of its item there, and of itself in that.

@@ -70,6 +70,8 @@ pub enum DdlContinuation {
     },
     /// From format 13.
     Capture(super::CaptureStep),
+    /// From format 13. It is no DDL, and is sent as a statement is.
+    Resume(Box<crate::routine::Suspension>),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -97,7 +99,7 @@ impl DdlContinuation {
 
     /// Whether it sees to its own waits, so that its 55P03 means that `lock_timeout` has passed.
     pub fn times_its_waits(&self) -> bool {
-        matches!(self, DdlContinuation::Build { .. })
+        matches!(self, DdlContinuation::Build { .. } | DdlContinuation::Resume(_))
     }
 
     /// Takes one step, in a transaction of its own. `failures` counts the attempts at this one.
@@ -110,7 +112,8 @@ impl DdlContinuation {
         let patience: BoxFuture<()> = match self {
             DdlContinuation::Log(_)
             | DdlContinuation::Build { .. }
-            | DdlContinuation::Capture(_) => Box::pin(pending()),
+            | DdlContinuation::Capture(_)
+            | DdlContinuation::Resume(_) => Box::pin(pending()),
             _ => context.session.sleep(PATIENCE + PATIENCE_PER_FAILURE * failures),
         };
         let step = Box::pin(async move {
@@ -124,6 +127,7 @@ impl DdlContinuation {
                 DdlContinuation::Log(step) => step.run(context, failures).await,
                 DdlContinuation::Capture(step) => step.run(context).await,
                 DdlContinuation::Build { index } => build(context, index).await,
+                DdlContinuation::Resume(suspension) => suspension.resume(context).await,
                 DdlContinuation::Validate { index } => validate(context, index).await,
                 DdlContinuation::Abandon { index } => abandon(context, index).await,
             }

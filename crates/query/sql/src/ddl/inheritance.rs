@@ -461,6 +461,16 @@ impl Editor<'_, '_> {
                         .flat_map(|it| it.inputs())
                         .any(|id| it.column(id).name == column.name)
                 };
+                if let (
+                    Some(crate::catalog::ColumnDefault::Identity { .. }),
+                    Some(ast::NodeEnum::ColumnDef(new)),
+                ) = (&column.default, crate::tree::inner(&command.def))
+                {
+                    let named = new.type_name.as_ref().and_then(|it| {
+                        rookery_value::Type::from_name(crate::tree::names(&it.names).pop()?)
+                    });
+                    named.map_or(Ok(()), super::column::require_identity_type)?;
+                }
                 let tree = self.catalog.tree_of(table.oid);
                 match tree.iter().map(|&it| &**self.catalog.table(it)).find(has_in_key) {
                     _ if parent.is_some() => {

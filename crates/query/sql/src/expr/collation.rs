@@ -1,11 +1,12 @@
 //! Which collation an expression has, by PostgreSQL's rules of derivation.
 
 use rookery_value::Type;
+use serde::{Deserialize, Serialize};
 
 use super::Expr;
 use crate::catalog::{BYTE_COLLATIONS, Oid};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collation {
     /// `None` if two have met, and neither prevails.
     oid: Option<std::num::NonZeroU32>,
@@ -16,7 +17,7 @@ pub struct Collation {
 }
 
 /// Which kinds of collation the fields of a row have, besides the database's.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldCollations {
     pub bytes: bool,
     pub icu: bool,

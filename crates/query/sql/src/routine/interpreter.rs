@@ -8,6 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::iteration::Cursor;
 use super::query::Rows;
+use super::suspension::{Place, lost};
 use super::{Collations, Datum, Invocation};
 use crate::Context;
 use crate::catalog::{DeclaredType, Language, Oid};
@@ -18,7 +19,7 @@ pub(super) struct Interpreter<'a, 'c> {
     pub call: &'a Invocation,
     pub program: &'a Program,
     pub variables: Vec<Datum>,
-    found: VariableId,
+    pub found: VariableId,
     /// A trigger's transition tables.
     pub tables: Vec<Mention>,
     pub cursors: BTreeMap<VariableId, Cursor>,
@@ -33,6 +34,9 @@ pub(super) struct Interpreter<'a, 'c> {
     pub step: Option<&'a Step>,
     /// What RETURN NEXT and RETURN QUERY have given.
     set: Vec<Value>,
+    pub may_commit: bool,
+    /// The places of the statements around a COMMIT, with the outermost last. It fills on the way out, and empties on the way back.
+    pub path: Vec<Place>,
 }
 
 /// How a statement ended.
@@ -41,6 +45,8 @@ pub(super) enum Flow {
     Exit(Depth),
     Continue(Depth),
     Return(Option<Value>),
+    /// For a COMMIT or a ROLLBACK.
+    Suspend,
 }
 
 impl<'a, 'c> Interpreter<'a, 'c> {
@@ -68,6 +74,8 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             caught,
             step,
             set,
+            may_commit: false,
+            path: Vec::new(),
         }
     }
 
@@ -84,7 +92,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         }
     }
 
-    pub async fn run(mut self) -> Result<Value> {
+    pub async fn run(&mut self) -> Result<Value> {
         let (call, mut former) = (self.call, Vec::new());
         if call.routine.is_security_definer {
             self.context.assume_role(self.context.catalog().owner(call.routine.oid), false);
@@ -120,6 +128,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         let routine = &self.call.routine;
         self.step = None;
         match flow {
+            Flow::Suspend => self.note_call(),
             _ if routine.returns_set => {
                 Ok(Value::array(self.call.result, std::mem::take(&mut self.set)))
             }
@@ -175,10 +184,16 @@ impl<'a, 'c> Interpreter<'a, 'c> {
     pub fn steps(&mut self, steps: &'a [Step]) -> BoxFuture<'_, Result<Flow>> {
         Box::pin(async move {
             self.context.count_work(1 + steps.len() as u64).await?;
-            for step in steps {
+            let first = match self.path.pop() {
+                None => 0,
+                Some(Place::Step(at)) => at,
+                Some(_) => return Err(lost()),
+            };
+            for (at, step) in steps.iter().enumerate().skip(first) {
                 self.step = Some(step);
                 match self.act(&step.action).await? {
                     Flow::Next => {}
+                    Flow::Suspend => return Ok(self.suspend(Place::Step(at))),
                     flow => return Ok(flow),
                 }
             }
@@ -193,7 +208,9 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 return Box::pin(self.repeat(*depth, over, body)).await;
             }
             Action::Choose { subject, arms, otherwise } => {
-                if let Some((variable, sql)) = subject {
+                if let Some((variable, sql)) = subject
+                    && self.path.is_empty()
+                {
                     self.variables[*variable] = self.evaluate(sql).await?;
                 }
                 return self.choose(arms, otherwise.as_deref()).await;
@@ -211,12 +228,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
                 let datum = self.evaluate(sql).await?;
                 return Ok(Flow::Return(Some(self.result(datum)?)));
             }
-            Action::ReturnNext(None) => self.set.push(self.outputs()?),
-            Action::ReturnNext(Some(sql)) => {
-                let datum = self.evaluate(sql).await?;
-                let item = self.result(datum)?;
-                self.set.push(item);
-            }
+            Action::ReturnNext(sql) => Box::pin(self.return_next(sql.as_ref())).await?,
             Action::ReturnQuery(source) => {
                 let rows = Box::pin(self.start(source)).await?;
                 Box::pin(self.give(rows)).await?;
@@ -239,7 +251,10 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             Action::Run { source, into, is_strict } => {
                 Box::pin(self.run_into(source, into, *is_strict)).await?
             }
-            Action::Call(sql, arguments) => Box::pin(self.call_procedure(sql, arguments)).await?,
+            Action::Call(sql, arguments) => {
+                return Box::pin(self.call_procedure(sql, arguments)).await;
+            }
+            Action::EndTransaction { commits } => return self.end_transaction(*commits),
             Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
             Action::Reraise => return Err(self.caught()?.clone().masked()),
             Action::Assert { condition, message } => {
@@ -255,30 +270,56 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         Ok(Flow::Next)
     }
 
+    async fn return_next(&mut self, sql: Option<&Sql>) -> Result<()> {
+        let item = match sql {
+            None => self.outputs()?,
+            Some(sql) => {
+                let datum = self.evaluate(sql).await?;
+                self.result(datum)?
+            }
+        };
+        self.set.push(item);
+        Ok(())
+    }
+
     async fn choose(
         &mut self,
         arms: &'a [(Sql, Vec<Step>)],
         otherwise: Option<&'a [Step]>,
     ) -> Result<Flow> {
-        for (condition, body) in arms {
-            if self.holds(condition).await? {
-                return self.steps(body).await;
+        let mut at = 0;
+        match self.path.pop() {
+            Some(Place::Arm(own)) => at = own,
+            Some(_) => return Err(lost()),
+            None => {
+                while at < arms.len() && !self.holds(&arms[at].0).await? {
+                    at += 1;
+                }
             }
         }
         let missing = || {
             Error::new(SqlState::CASE_NOT_FOUND, "case not found")
                 .with_hint("CASE statement is missing ELSE part.")
         };
-        self.steps(otherwise.ok_or_else(missing)?).await
+        let body = arms.get(at).map(|it| &it.1[..]).or(otherwise).ok_or_else(missing)?;
+        Ok(match self.steps(body).await? {
+            Flow::Suspend => self.suspend(Place::Arm(at)),
+            flow => flow,
+        })
     }
 
     async fn block(&mut self, block: &'a Block) -> Result<Flow> {
-        for &variable in &block.declared {
+        let place = self.path.pop();
+        for &variable in block.declared.iter().filter(|_| place.is_none()) {
             self.declare(variable).await?;
         }
-        let flow = match block.handlers.is_empty() {
-            true => self.steps(&block.body).await?,
-            false => Box::pin(self.attempt(block)).await?,
+        let flow = match place {
+            Some(Place::Handler(at, error)) => Box::pin(self.handle(block, at, error)).await?,
+            _ if !block.handlers.is_empty() => Box::pin(self.attempt(block)).await?,
+            _ => match self.steps(&block.body).await? {
+                Flow::Suspend => self.suspend(Place::Here),
+                flow => flow,
+            },
         };
         Ok(if matches!(flow, Flow::Exit(depth) if depth == block.depth) {
             Flow::Next

@@ -9,6 +9,7 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
 use super::query::Rows;
+use super::suspension::{self, Place};
 use crate::expr::Collation;
 use crate::{Context, SpillQueue};
 
@@ -79,9 +80,61 @@ enum Remaining<'a> {
     /// The loop's body may move it too.
     Cursor(&'a [Target], VariableId),
     Items(&'a [Target], (Type, Option<Collation>), std::vec::IntoIter<Value>),
+    /// What any of the last three had left at a COMMIT, and whether those are items.
+    Kept(&'a [Target], bool, std::vec::IntoIter<Datum>),
+}
+
+impl<'a> Remaining<'a> {
+    fn at(place: Place, over: &'a Iteration) -> Result<Remaining<'a>> {
+        Ok(match (place, over) {
+            (Place::Here, Iteration::Forever) => Remaining::While(None),
+            (Place::Here, Iteration::While(condition)) => Remaining::While(Some(condition)),
+            (Place::Range { next, last, by }, &Iteration::Range { counter, .. }) => {
+                Remaining::Range { counter, next, last, by }
+            }
+            (Place::Rest(rest), Iteration::Rows(targets, _) | Iteration::Cursor(targets, _)) => {
+                Remaining::Kept(targets, false, rest.into_iter())
+            }
+            (Place::Rest(rest), Iteration::Items(targets, _)) => {
+                Remaining::Kept(targets, true, rest.into_iter())
+            }
+            _ => return Err(suspension::lost()),
+        })
+    }
 }
 
 impl<'a> Interpreter<'a, '_> {
+    /// Reads a loop's query to its end.
+    async fn place_of(&mut self, remaining: Remaining<'a>) -> Result<Place> {
+        let (mut cursor, is_taken) = match remaining {
+            Remaining::While(_) => return Ok(Place::Here),
+            Remaining::Range { next, last, by, .. } => return Ok(Place::Range { next, last, by }),
+            Remaining::Kept(.., rest) => return Ok(Place::Rest(rest.collect())),
+            Remaining::Items(_, (ty, collation), rest) => {
+                return Ok(Place::Rest(rest.map(|it| Datum::part(it, ty, collation)).collect()));
+            }
+            Remaining::Rows { cursor, .. } => (*cursor, true),
+            Remaining::Cursor(_, id) => (self.close(id)?, false),
+        };
+        // Its functions would take the suspension for that of a procedure which they call.
+        let suspension = self.context.state.suspension.take();
+        cursor.read_to(i64::MAX, self.context).await?;
+        self.context.state.suspension = suspension;
+        let (mut rest, mut bytes) = (Vec::new(), 0);
+        while let Some(row) = if is_taken {
+            cursor.all.pop().await?
+        } else {
+            cursor.move_to(cursor.position + 1).await?
+        } {
+            bytes += row.iter().map(Value::memory_bytes).sum::<usize>();
+            if bytes > suspension::BYTES_MAX {
+                return Err(suspension::too_large());
+            }
+            rest.push(cursor.query.as_record(row)?);
+        }
+        Ok(Place::Rest(rest))
+    }
+
     pub async fn repeat(
         &mut self,
         depth: Depth,
@@ -89,10 +142,13 @@ impl<'a> Interpreter<'a, '_> {
         body: &'a [Step],
     ) -> Result<Flow> {
         let (own_step, mut has_run) = (self.step, false);
-        let mut remaining = self.begin(over).await?;
+        let mut remaining = match self.path.pop() {
+            Some(place) => Remaining::at(place, over)?,
+            None => self.begin(over).await?,
+        };
         let flow = loop {
             self.step = own_step;
-            if !self.advance(&mut remaining).await? {
+            if self.path.is_empty() && !self.advance(&mut remaining).await? {
                 break Flow::Next;
             }
             has_run = true;
@@ -100,6 +156,10 @@ impl<'a> Interpreter<'a, '_> {
                 Flow::Next => {}
                 Flow::Continue(own) if own == depth => {}
                 Flow::Exit(own) if own == depth => break Flow::Next,
+                Flow::Suspend => {
+                    let place = Box::pin(self.place_of(remaining)).await?;
+                    return Ok(self.suspend(place));
+                }
                 flow => break flow,
             }
         };
@@ -198,6 +258,11 @@ impl<'a> Interpreter<'a, '_> {
                 self.cursors.insert(*id, cursor);
                 return goes_on;
             }
+            Remaining::Kept(targets, are_items, rest) => match (rest.next(), &targets[..]) {
+                (None, _) => return Ok(false),
+                (Some(item), [only]) if *are_items => self.assign(only, item).await?,
+                (Some(row), _) => self.assign_row(targets, row).await?,
+            },
             Remaining::Items(targets, (ty, collation), items) => {
                 match (items.next().map(|it| Datum::part(it, *ty, *collation)), &targets[..]) {
                     (None, _) => return Ok(false),

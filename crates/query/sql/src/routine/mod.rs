@@ -5,7 +5,7 @@
 //! parameters, and is planned, locked and charged as a client's would be (`query`). What the statement
 //! around it must be spared is in `nesting`.
 //!
-//! Left out: COMMIT and ROLLBACK, and cursors that outlive a call.
+//! A procedure that commits is several statements (`suspension`). Left out: cursors that outlive a call.
 
 pub mod built_in;
 mod interpreter;
@@ -14,6 +14,7 @@ mod nesting;
 mod query;
 mod raise;
 mod reach;
+mod suspension;
 mod variable;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use nesting::Nesting;
 pub use query::admit_nested;
 pub(crate) use reach::TYPES_WITH_CORRECTED_ORDER;
 pub use reach::may_reach_effects;
+pub use suspension::Suspension;
 pub use variable::{Collations, Datum};
 
 use crate::Context;
@@ -54,7 +56,7 @@ pub const TRIGGER_VARIABLES: [(&str, Type); 12] = [
 ];
 
 /// A routine, with the types that one call gives it.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Invocation {
     pub routine: Arc<Routine>,
     /// Of all its parameters.
@@ -154,13 +156,20 @@ impl Invocation {
             let given = given
                 .chain(has_result_variable(routine).then(|| Datum::new(Value::Null, self.result)));
             let (given, program) = (given.collect(), context.generation().program(routine)?);
+            let (may_commit, is_outermost) =
+                (self.may_commit(context), !context.state.nesting.is_nested());
             let outer = context.enter()?;
             if routine.volatility != Volatility::Volatile {
                 context.state.nesting.read_only_from(snapshot);
             } else if context.state.nesting.admits_writes() {
                 context.state.nesting.is_read_only = false;
             }
-            let result = Interpreter::new(context, self, &program, given).run().await;
+            let mut interpreter = Interpreter::new(context, self, &program, given);
+            interpreter.may_commit = may_commit;
+            let result = match may_commit {
+                true => Box::pin(interpreter.run_as(is_outermost)).await,
+                false => interpreter.run().await,
+            };
             let returned = context.state.nesting.returned.take();
             context.leave(outer);
             let earlier = &mut context.state.nesting.returned;

@@ -43,6 +43,8 @@ pub struct Nesting {
     pub never_waits: bool,
     /// An error may be caught, so each statement's must come before the next begins.
     pub(super) has_handler: bool,
+    /// The running statement is a CALL by a procedure that could commit.
+    pub(super) callee_may_commit: bool,
     /// Among the transaction's statements that write, the number of the one that is running.
     pub statement: u64,
     /// Those of what the latest call returned, once any has returned a `record` whose fields have some.
@@ -115,6 +117,7 @@ impl Context<'_> {
         }
         let outer = Outer(state.nesting.clone(), std::mem::take(&mut state.duties.due));
         state.nesting.depth += 1;
+        state.nesting.callee_may_commit = false;
         Ok(outer)
     }
 

@@ -10,7 +10,8 @@ use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, FieldNames, Result, SqlState, Type, Typmod, Value};
 use smallvec::SmallVec;
 
-use super::interpreter::Interpreter;
+use super::interpreter::{Flow, Interpreter};
+use super::suspension::{self, Place};
 use super::{Collations, Datum, Firing, Invocation};
 use crate::bind::{Provenance, Variable, Variables};
 use crate::catalog::{Catalog, Language};
@@ -445,8 +446,13 @@ impl Interpreter<'_, '_> {
         &mut self,
         sql: &Sql,
         given: &[(Option<String>, Option<Target>)],
-    ) -> Result<()> {
-        let procedure = crate::tree::given(self.plan(sql).await?.procedure().cloned())?;
+    ) -> Result<Flow> {
+        let is_resumed = self.path.pop().is_some();
+        let procedure = match self.context.state.suspension.as_ref().filter(|_| is_resumed) {
+            Some(suspension) => suspension.next_procedure(),
+            None => self.plan(sql).await?.procedure().cloned(),
+        };
+        let procedure = crate::tree::given(procedure)?;
         let mut targets = Vec::new();
         for (at, output) in
             procedure.parameters.iter().enumerate().filter(|it| it.1.mode.is_output())
@@ -461,12 +467,23 @@ impl Interpreter<'_, '_> {
                 Error::new(SqlState::SYNTAX_ERROR, message)
             })?);
         }
-        let mut rows = self.query(sql).await?;
-        let outputs = rows.next(self.context).await?.unwrap_or_default();
-        let outputs = rows.as_record(outputs)?;
+        let outputs = match is_resumed {
+            true => Datum::new(suspension::resume_call(self.context).await?, Type::Record),
+            false => {
+                self.context.state.nesting.callee_may_commit = self.may_commit;
+                let rows = self.query(sql).await;
+                self.context.state.nesting.callee_may_commit = false;
+                let mut rows = rows?;
+                let outputs = rows.next(self.context).await?.unwrap_or_default();
+                rows.as_record(outputs)?
+            }
+        };
+        if self.context.state.suspension.is_some() {
+            return Ok(self.suspend(Place::Here));
+        }
         for (position, target) in targets.into_iter().enumerate() {
             self.assign(target, outputs.field(position)).await?;
         }
-        Ok(())
+        Ok(Flow::Next)
     }
 }

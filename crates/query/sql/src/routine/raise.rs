@@ -5,6 +5,7 @@ use rookery_value::{Error, ErrorKind, Notice, Report, Result, Severity, SqlState
 
 use super::Datum;
 use super::interpreter::{Flow, Interpreter};
+use super::suspension::Place;
 use crate::catalog::{Language, Oid};
 
 /// The routine of an error that RAISE gave, as in PostgreSQL.
@@ -42,7 +43,8 @@ impl<'a> Interpreter<'a, '_> {
             Some(state) if state.as_str().ends_with("000") => state.class() == error.state.class(),
             Some(state) => state == error.state,
         };
-        let handler = block.handlers.iter().find(|handler| handler.conditions.iter().any(catches));
+        let handler =
+            block.handlers.iter().position(|handler| handler.conditions.iter().any(catches));
         let Some(handler) = handler.filter(|_| self.can_go_on_after(&masked)) else {
             return Err(masked);
         };
@@ -58,10 +60,16 @@ impl<'a> Interpreter<'a, '_> {
         let error = self.placed(error);
         self.variables[block.state] = Datum::new(error.state.as_str(), Type::Text);
         self.variables[block.state + 1] = Datum::new(&*error.message, Type::Text);
+        self.handle(block, handler, error).await
+    }
+
+    pub async fn handle(&mut self, block: &'a Block, handler: usize, error: Error) -> Result<Flow> {
         let outer = self.caught.replace(error);
-        let flow = self.steps(&handler.body).await;
-        self.caught = outer;
-        flow
+        let flow = self.steps(&block.handlers[handler].body).await;
+        match (flow, std::mem::replace(&mut self.caught, outer)) {
+            (Ok(Flow::Suspend), Some(error)) => Ok(self.suspend(Place::Handler(handler, error))),
+            (flow, _) => flow,
+        }
     }
 
     /// A conflict, a fault, a cancellation or the end of a budget ends the whole statement.
@@ -242,5 +250,7 @@ fn title(action: &Action) -> &'static str {
         Action::Open(_) => "OPEN",
         Action::Fetch { .. } => "FETCH",
         Action::Close(_) => "CLOSE",
+        Action::EndTransaction { commits: true } => "COMMIT",
+        Action::EndTransaction { .. } => "ROLLBACK",
     }
 }

@@ -6,6 +6,8 @@ use rookery_syntax::plpgsql::{Mention, Part, Target, VariableId};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Interval, Result, SqlState, Type, Typmod, Value};
 
+use serde::{Deserialize, Serialize};
+
 use super::interpreter::Interpreter;
 use crate::Context;
 use crate::bind::Variable;
@@ -14,7 +16,7 @@ use crate::expr::{Collation, Expr, Kind, Op, Yield};
 use crate::system::{Field, is_named};
 
 /// A value with its type.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Datum {
     pub value: Value,
     pub ty: Type,
@@ -26,11 +28,12 @@ pub struct Datum {
     pub field_typmods: Option<Arc<[Typmod]>>,
     /// It is text that was written as a literal.
     pub is_literal: bool,
+    #[serde(skip)]
     pub checked: Checked,
 }
 
 /// What each column of a query carries.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Collations(Option<Arc<Vec<Option<Collation>>>>);
 
 impl Collations {

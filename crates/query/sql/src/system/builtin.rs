@@ -60,7 +60,7 @@ fixed(3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid = 0, rn
     .collect()
 }
 
-fn tables_of_the_session() -> [SystemTable; 4] {
+fn tables_of_the_session() -> [SystemTable; 5] {
     [
         fixed(
             1262,
@@ -98,6 +98,12 @@ fn tables_of_the_session() -> [SystemTable; 4] {
              FROM pg_roles WHERE rolcanlogin",
         ),
         fixed(
+            12122,
+            "pg_timezone_names",
+            "name text, abbrev text, utc_offset interval, is_dst bool",
+            pg_timezone_names,
+        ),
+        fixed(
             12104,
             "pg_settings",
             "name text, setting text, unit text = null, category text = null,
@@ -114,6 +120,28 @@ fn tables_of_the_session() -> [SystemTable; 4] {
             },
         ),
     ]
+}
+
+fn pg_timezone_names(context: &Context<'_>, sheet: &mut Sheet) {
+    let now = context.session.settings().now;
+    let instant = jiff::Timestamp::from_microsecond(now.unix_micros()).unwrap_or_default();
+    for name in jiff::tz::db().available() {
+        let (Ok(zone), Ok(rules)) =
+            (rookery_value::TimeZone::named(name.as_str()), jiff::tz::db().get(name.as_str()))
+        else {
+            continue;
+        };
+        let offset = rookery_value::Interval {
+            micros: i64::from(zone.offset_at(now)) * rookery_value::MICROS_PER_SECOND,
+            ..Default::default()
+        };
+        sheet.push(values![
+            zone.name(),
+            zone.abbreviation_at(now),
+            offset,
+            rules.to_offset_info(instant).dst().is_dst()
+        ]);
+    }
 }
 
 fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
@@ -290,13 +318,15 @@ pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
     let callable = signatures().chain(Effect::all().map(AsRef::as_ref));
     let callable =
         callable.filter(|one| one.name.starts_with(|first: char| first.is_ascii_lowercase()));
-    let callable = callable.map(|one| {
-        (
-            one.name.to_owned(),
-            one.parameter_types().map(declared).collect(),
-            declared(one.result_type()),
-        )
-    });
+    let is_codec = |name: &str| name.ends_with("send") && codecs.iter().any(|it| it.0 == name);
+    let callable =
+        Vec::from_iter(callable.filter(|one| !is_codec(one.name))).into_iter().map(|one| {
+            (
+                one.name.to_owned(),
+                one.parameter_types().map(declared).collect(),
+                declared(one.result_type()),
+            )
+        });
     let unnumbered =
         |(name, parameters, result)| Procedure { oid: Oid(0), name, parameters, result };
     let of_operators = (super::extension_function::OPERATOR_FUNCTIONS.iter())

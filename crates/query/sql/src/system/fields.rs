@@ -12,7 +12,7 @@ use super::{Class, Names};
 use crate::catalog::{Catalog, Column, Oid, Relation, ViewColumn};
 use crate::expr::{Collation, Expr, Op};
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Field {
     pub name: Text,
     pub ty: Type,

@@ -80,7 +80,7 @@ const FIRST_VIEW: Oid = Oid(12000);
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
     pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_hba_file_rules pg_ident_file_mappings \
-    pg_largeobject pg_prepared_statements pg_replication_origin_status pg_shadow pg_shmem_allocations pg_stat* pg_timezone_*";
+    pg_largeobject pg_prepared_statements pg_replication_origin_status pg_shadow pg_shmem_allocations pg_stat* pg_timezone_abbrevs";
 /// Functions without arguments that give the rows of a view.
 const VIEW_FUNCTIONS: [(&str, &str); 2] = [
     ("pg_show_all_settings", "pg_settings"),

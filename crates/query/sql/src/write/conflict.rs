@@ -20,7 +20,7 @@ use crate::catalog::{Index, Oid, PartSource, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::expr::Expr;
-use crate::plan::{Output, TableRow};
+use crate::plan::TableRow;
 use crate::tree::{self, each};
 
 const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::PROBE_MARK);
@@ -63,7 +63,7 @@ impl OnConflict {
         writer: &TableWriter,
         (written, target): (&Target, &TableRow),
         clause: &ast::OnConflictClause,
-        returning: &[Output],
+        returning: &crate::bind::Returning,
     ) -> Result<OnConflict> {
         if written.is_view() {
             return Err(Error::unsupported("ON CONFLICT in a view"));
@@ -118,9 +118,8 @@ impl OnConflict {
         let filter = filter.transpose()?;
         let mut slots = set.slots();
         checks.add_slots(&mut slots);
-        for expr in filter.iter().chain(returning.iter().map(|output| &output.expr)) {
-            expr.add_slots(&mut slots);
-        }
+        filter.iter().for_each(|it| it.add_slots(&mut slots));
+        slots.extend(returning.slots(target));
         let access =
             set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
         let runs_writes = binder.writes_mentioned() > writes_mentioned;
@@ -139,15 +138,16 @@ impl OnConflict {
 
     /// Inserts the row at `target` or resolves its conflict. If anything was written, says so
     /// and leaves it at `target`.
-    pub async fn write(
+    pub(super) async fn write(
         &self,
         context: &mut Context<'_>,
         frame: &mut Frame,
         writer: &TableWriter,
-        target: &TableRow,
+        tally: &mut super::Tally<'_>,
         progress: &mut Progress,
         buffers: &mut Buffers,
     ) -> Result<bool> {
+        let target = tally.target;
         let Some(key) = self.holder(context, frame, writer, target).await? else {
             writer.insert(context, frame.row(target), buffers).await?;
             progress.has_written = true;
@@ -194,6 +194,7 @@ impl OnConflict {
         {
             return Ok(false);
         }
+        tally.keep_old(frame);
         // Its `xmax`.
         frame[target.stored()] = 1.into();
         frame.row_mut(target).swap_with_slice(&mut new);

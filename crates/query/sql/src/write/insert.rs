@@ -8,16 +8,13 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Progress};
-use super::{
-    Buffers, Bulk, INSERT, TableWriter, Tally, WRITE_STEPS, bind_returning, default_of,
-    target_positions,
-};
+use super::{Buffers, Bulk, INSERT, TableWriter, Tally, WRITE_STEPS, default_of, target_positions};
 use crate::Context;
 use crate::bind::{Binder, RowAge, Target};
 use crate::catalog::{ColumnDefault, Table, privilege};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
-use crate::plan::{Output, Plan, TableRow};
+use crate::plan::{Plan, TableRow};
 use crate::tree::{self, each};
 
 /// A statement that has inserted this many rows is taken to be a load.
@@ -42,7 +39,7 @@ pub struct Insert {
     /// The table or one of its subtables has.
     has_triggers: bool,
     checks: super::RowChecks,
-    pub(super) returning: Vec<Output>,
+    pub(super) returning: crate::bind::Returning,
 }
 
 /// How far the statement has come through its query, or else its list of rows.
@@ -84,7 +81,7 @@ impl Insert {
             };
             columns.push((place, default));
         }
-        let returning = bind_returning(binder, insert.returning_clause.as_ref())?;
+        let returning = binder.returning(insert.returning_clause.as_ref(), &written, None)?;
         let on_conflict = (insert.on_conflict_clause.as_deref())
             .map(|clause| {
                 OnConflict::bind(binder, &writer, (&written, &target), clause, &returning)
@@ -100,7 +97,7 @@ impl Insert {
         let select = if names_arbiter {
             privilege::SELECT
         } else {
-            super::row_check::select_if_read(&target, returning.iter().map(|it| &it.expr))
+            super::row_check::select_if_read(&target, &returning.reads(&target))
         };
         let checks = binder
             .row_checks(&target, &[(privilege::INSERT, RowAge::New), (select, RowAge::Old)])?;
@@ -148,7 +145,7 @@ impl Insert {
             .spread()
             .is_some_and(|it| !(is_lone && it.expects_here(self.writer.table.rows)))
             && may_hold_back
-            && !self.returning.iter().any(|output| output.expr.is_volatile())
+            && !self.returning.outputs.iter().any(|output| output.expr.is_volatile())
         {
             return Box::pin(self.run_in_batches(context, frame, source, tally)).await;
         }
@@ -160,16 +157,16 @@ impl Insert {
                     true
                 }
                 Some(clause) => {
-                    let target = &self.target;
                     let upsert =
-                        clause.write(context, frame, writer, target, &mut progress, &mut buffers);
+                        clause.write(context, frame, writer, tally, &mut progress, &mut buffers);
                     Box::pin(upsert).await?
                 }
             };
             if written {
                 tally.record(context, frame).await?;
             }
-            if source.taken == SINGLE_ROWS_MAX && may_hold_back && self.returning.is_empty() {
+            if source.taken == SINGLE_ROWS_MAX && may_hold_back && self.returning.outputs.is_empty()
+            {
                 return Box::pin(self.run_in_bulk(context, frame, source, tally)).await;
             }
         }

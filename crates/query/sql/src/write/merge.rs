@@ -1,11 +1,12 @@
 //! MERGE: a left join of the source to the table, and for each row the first WHEN that suits it.
+//! With NOT MATCHED BY SOURCE it is a full join.
 //!
 //! What will be written is not known until then, so the join only reads, and a row is locked for
 //! writing afterwards. Two that race for one row can therefore get 40001, where ON CONFLICT would wait.
 
 use rookery_kv::Access;
 use rookery_syntax::ast::{self, CmdType, MergeMatchKind};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, Type};
 
 use super::assignment::Assignments;
 use super::insert::Listed;
@@ -14,11 +15,11 @@ use super::trigger::{DELETE, Event, INSERT};
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
 use crate::Context;
-use crate::bind::{Binder, Clause, RowAge, Target};
+use crate::bind::{Binder, Clause, Returning, RowAge, Target};
 use crate::catalog::{Catalog, privilege};
 
 use crate::execute::Frame;
-use crate::expr::{Expr, SlotSet};
+use crate::expr::{Expr, Op, Slot, SlotSet};
 use crate::plan::{Plan, TableRow};
 use crate::tree::{self, each};
 
@@ -26,7 +27,12 @@ pub struct Merge {
     writer: TableWriter,
     pub(super) target: TableRow,
     pub(super) plan: Plan,
+    /// Those BY SOURCE too, each with a condition on the source's presence.
     matched: Vec<When<Change>>,
+    pub(super) returning: Returning,
+    /// For `merge_action()`.
+    action: Slot,
+
     /// With a value for each column of the table.
     unmatched: Vec<When<Vec<Expr>>>,
     /// For a row that is inserted, for one that is about to be updated, and for one about to be deleted.
@@ -49,11 +55,8 @@ impl Merge {
         admit(merge)?;
         binder.with(merge.with_clause.as_ref(), merge)?;
         let written = binder.target(tree::given(merge.relation.as_ref())?)?;
-        if written.is_view()
-            || merge.returning_clause.is_some()
-            || clauses(merge, MergeMatchKind::MergeWhenNotMatchedBySource).next().is_some()
-        {
-            return Err(Error::unsupported("MERGE into a view, with RETURNING or with BY SOURCE"));
+        if written.is_view() {
+            return Err(Error::unsupported("MERGE into a view"));
         }
         let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let sources =
@@ -63,18 +66,16 @@ impl Merge {
         for when in clauses(merge, MergeMatchKind::MergeWhenNotMatchedByTarget) {
             unmatched.push(When::bind(binder, when, |binder| new_row(binder, &written, when))?);
         }
-        let (target, mut matched) = (binder.add_target(&written), Vec::new());
+        let target = binder.add_target(&written);
         let on = binder.condition(tree::given(merge.join_condition.as_deref())?, Clause::JoinOn)?;
-        for when in clauses(merge, MergeMatchKind::MergeWhenMatched) {
-            matched.push(When::bind(binder, when, |binder| match when.command_type() {
-                CmdType::CmdDelete => {
-                    binder.require_command(&written, &target, privilege::DELETE, &[]);
-                    Ok(Change::Delete)
-                }
-                _ => Assignments::bind(binder, &writer, &written, &target, &when.target_list)
-                    .map(|it| Change::Update(Box::new(it))),
-            })?);
-        }
+        let is_full = clauses(merge, MergeMatchKind::MergeWhenNotMatchedBySource).next().is_some();
+        let (sources, presence) =
+            if is_full { binder.mark_sources(sources)? } else { (sources, None) };
+        let mut matched = changes(binder, merge, (&writer, &written, &target), presence)?;
+        let action = binder.new_slot();
+        let returning =
+            binder.returning(merge.returning_clause.as_ref(), &written, Some(action))?;
+        let returned = returning.reads(&target);
         // As in PostgreSQL, that counts as reading the table.
         let may_do_nothing = each!(MergeWhenClause in merge.merge_when_clauses)
             .any(|it| it.command_type() == CmdType::CmdNothing);
@@ -86,7 +87,8 @@ impl Merge {
             _ => None,
         });
         let conditions = matched.iter().flat_map(|when| &when.condition);
-        let select = select_if_read(&target, sets.flatten().chain(conditions).chain([&on]));
+        let select =
+            select_if_read(&target, sets.flatten().chain(conditions).chain([&on]).chain(&returned));
         let select = if may_do_nothing { privilege::SELECT } else { select };
         for change in matched.iter_mut().flat_map(|when| &mut when.action) {
             if let Change::Update(set) = change {
@@ -96,13 +98,20 @@ impl Merge {
         }
         let mut needed = needed(binder.catalog(), &writer, &target, &matched, &unmatched)?;
         let checks = [
-            binder.row_checks(&target, &[(privilege::INSERT, RowAge::New)])?,
+            binder.row_checks(
+                &target,
+                &[
+                    (privilege::INSERT, RowAge::New),
+                    (select_if_read(&target, &returned), RowAge::Old),
+                ],
+            )?,
             binder.row_checks(&target, &[(privilege::UPDATE, RowAge::Old)])?,
             binder.row_checks(&target, &[(privilege::DELETE, RowAge::Old)])?,
         ];
         checks.iter().for_each(|it| it.add_slots(&mut needed));
-        let plan = binder.plan_matches(&target, sources, &on, needed, select)?;
-        Ok(Merge { writer, target, plan, matched, unmatched, checks })
+        needed.extend(returning.slots(&target).into_iter().filter(|it| *it != action));
+        let plan = binder.plan_matches(&target, (sources, is_full), &on, needed, select)?;
+        Ok(Merge { writer, target, plan, matched, returning, action, unmatched, checks })
     }
 
     pub(super) async fn run(
@@ -118,9 +127,7 @@ impl Merge {
         while cursor.next(context, frame).await? {
             if !frame[self.target.key()].is_null() {
                 let Some(change) = choose(&self.matched, context, frame).await? else { continue };
-                if !self.change(change, context, frame, &mut buffers).await? {
-                    continue;
-                }
+                self.change(change, context, frame, tally, &mut buffers).await?;
             } else {
                 let Some(exprs) = choose(&self.unmatched, context, frame).await? else { continue };
                 let mut values = Vec::with_capacity(exprs.len());
@@ -143,8 +150,11 @@ impl Merge {
                     (0..columns.len()).filter(|&at| exprs[at].is_of_domain_of(&columns[at]));
                 writer.complete(context, &mut values, &Vec::from_iter(of_domain))?;
                 writer.insert(context, &values, &mut buffers).await?;
+                frame[self.action] = "INSERT".into();
+                tally
+                    .record_instead(context, frame, &mut values, leaf.map(|it| it.table.oid))
+                    .await?;
             }
-            tally.record(context, frame).await?;
         }
         Ok(())
     }
@@ -162,14 +172,14 @@ impl Merge {
         events
     }
 
-    /// Returns false if a trigger has cancelled it.
     async fn change(
         &self,
         change: &Change,
         context: &mut Context<'_>,
         frame: &mut Frame,
+        tally: &mut Tally<'_>,
         buffers: &mut Buffers,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let (key, mut new) = (frame.key(&self.target).to_vec(), Vec::new());
         let leaf = self.writer.leaf_of(context, frame, &self.target)?;
         let writer = leaf.as_deref().unwrap_or(&self.writer);
@@ -211,10 +221,17 @@ impl Merge {
             }
             Change::Delete => writer.delete(context, old, buffers).await?,
         };
-        if is_written {
-            frame.record_change(table, key)?;
+        if !is_written {
+            return Ok(());
         }
-        Ok(is_written)
+        frame.record_change(table, key)?;
+        if let Change::Delete = change {
+            frame[self.action] = "DELETE".into();
+            return tally.record_deleted(context, frame).await;
+        }
+        frame[self.action] = "UPDATE".into();
+        tally.keep_old(frame);
+        tally.record_instead(context, frame, &mut new, buffers.moved_to.take()).await
     }
 }
 
@@ -234,6 +251,46 @@ impl<T> When<T> {
     }
 }
 
+/// The clauses for rows of the table. `presence` is NULL where one has no row of the source.
+fn changes(
+    binder: &mut Binder<'_>,
+    merge: &ast::MergeStmt,
+    (writer, written, target): (&TableWriter, &Target, &TableRow),
+    presence: Option<Expr>,
+) -> Result<Vec<When<Change>>> {
+    let mut all = Vec::new();
+    for (kind, test) in [
+        (MergeMatchKind::MergeWhenMatched, Op::IsNotNull),
+        (MergeMatchKind::MergeWhenNotMatchedBySource, Op::IsNull),
+    ] {
+        for when in clauses(merge, kind) {
+            let bind = |binder: &mut Binder<'_>| {
+                When::bind(binder, when, |binder| match when.command_type() {
+                    CmdType::CmdDelete => {
+                        binder.require_command(written, target, privilege::DELETE, &[]);
+                        Ok(Change::Delete)
+                    }
+                    _ => Assignments::bind(binder, writer, written, target, &when.target_list)
+                        .map(|it| Change::Update(Box::new(it))),
+                })
+            };
+            let mut when =
+                if test == Op::IsNull { binder.seeing_only_target(bind) } else { bind(binder) }?;
+            if let Some(presence) = &presence {
+                let applies = Expr::apply(test.clone(), vec![presence.clone()], Type::Bool);
+                let own = when.condition.unwrap_or_else(|| Expr::constant(true.into(), Type::Bool));
+                when.condition = Some(Expr::apply(
+                    Op::Case,
+                    vec![applies, own, Expr::null(Type::Bool)],
+                    Type::Bool,
+                ));
+            }
+            all.push(when);
+        }
+    }
+    Ok(all)
+}
+
 fn clauses(
     merge: &ast::MergeStmt,
     kind: MergeMatchKind,
@@ -250,7 +307,11 @@ fn admit(merge: &ast::MergeStmt) -> Result<()> {
             "WITH RECURSIVE is not supported for MERGE statement",
         ));
     }
-    for kind in [MergeMatchKind::MergeWhenMatched, MergeMatchKind::MergeWhenNotMatchedByTarget] {
+    for kind in [
+        MergeMatchKind::MergeWhenMatched,
+        MergeMatchKind::MergeWhenNotMatchedByTarget,
+        MergeMatchKind::MergeWhenNotMatchedBySource,
+    ] {
         if clauses(merge, kind).skip_while(|when| when.condition.is_some()).nth(1).is_some() {
             let message = "unreachable WHEN clause specified after unconditional WHEN clause";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));

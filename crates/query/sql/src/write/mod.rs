@@ -33,7 +33,7 @@ mod writer;
 use std::sync::Arc;
 
 use rookery_kv::ColumnSet;
-use rookery_syntax::ast::{self, NodeEnum};
+use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
@@ -51,7 +51,7 @@ pub use violation::{describe_key, on_table};
 pub use writer::{Buffers, TableWriter};
 
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Returning};
 use crate::catalog::Table;
 use crate::execute::Frame;
 use crate::expr::SlotSet;
@@ -115,10 +115,14 @@ impl Write {
     }
 
     pub fn outputs(&self) -> &[Output] {
+        &self.returning().0.outputs
+    }
+
+    fn returning(&self) -> (&Returning, &TableRow) {
         match &self.kind {
-            Kind::Insert(insert) => &insert.returning,
-            Kind::Modify(modify) => &modify.returning,
-            Kind::Merge(_) => &[],
+            Kind::Insert(insert) => (&insert.returning, &insert.target),
+            Kind::Modify(modify) => (&modify.returning, &modify.target),
+            Kind::Merge(merge) => (&merge.returning, &merge.target),
         }
     }
 
@@ -129,7 +133,8 @@ impl Write {
         frame: &mut Frame,
         returned: &mut Vec<Vec<Value>>,
     ) -> Result<u64> {
-        let mut tally = Tally { outputs: self.outputs(), returned, count: 0 };
+        let (returning, target) = self.returning();
+        let mut tally = Tally { returning, target, returned, count: 0, has_old: false };
         match &self.kind {
             Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
             Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
@@ -148,37 +153,80 @@ impl Write {
 
 /// Counts the rows that were written, and gathers what RETURNING makes of them.
 struct Tally<'a> {
-    outputs: &'a [Output],
+    returning: &'a Returning,
+    target: &'a TableRow,
     returned: &'a mut Vec<Vec<Value>>,
     count: u64,
+    has_old: bool,
 }
 
 impl Tally<'_> {
-    async fn record(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+    /// Call it while the target still has the row that the next one to be recorded replaces.
+    fn keep_old(&mut self, frame: &mut Frame) {
+        self.has_old = true;
+        self.fill_version(frame, 0, true);
+    }
+
+    fn fill_version(&self, frame: &mut Frame, which: usize, is_present: bool) {
+        let Some(row) = self.returning.versions.as_ref().map(|it| &it[which]) else { return };
+        frame[row.key()] = is_present.then_some(true).into();
+        for position in 0..row.table.columns.len() {
+            frame[row.slot(position)] =
+                is_present.then(|| frame[self.target.slot(position)].clone()).into();
+        }
+    }
+
+    /// RETURNING sees the `new` row, which is in that `leaf`, and then a join that is still at work sees the old again.
+    async fn record_instead(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        new: &mut [Value],
+        leaf: Option<crate::catalog::Oid>,
+    ) -> Result<()> {
+        frame.row_mut(self.target).swap_with_slice(new);
+        let origin = frame.set_origin(self.target, leaf);
+        self.record(context, frame).await?;
+        frame.set_origin(self.target, origin);
+        frame.row_mut(self.target).swap_with_slice(new);
+        Ok(())
+    }
+
+    async fn record_deleted(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        self.keep_old(frame);
+        self.record_as(context, frame, false).await
+    }
+
+    fn record(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> impl Future<Output = Result<()>> {
+        self.record_as(context, frame, true)
+    }
+
+    async fn record_as(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        has_new: bool,
+    ) -> Result<()> {
         self.count += 1;
-        if self.outputs.is_empty() {
+        let outputs = &self.returning.outputs;
+        if outputs.is_empty() {
             return Ok(());
         }
-        let mut row = Vec::with_capacity(self.outputs.len());
-        for output in self.outputs {
+        if !std::mem::take(&mut self.has_old) {
+            self.fill_version(frame, 0, false);
+        }
+        self.fill_version(frame, 1, has_new);
+        let mut row = Vec::with_capacity(outputs.len());
+        for output in outputs {
             row.push(output.expr.value(context, frame).await?);
         }
         frame.hold(size_of_val(&row) + row.iter().map(Value::memory_bytes).sum::<usize>())?;
         self.returned.push(row);
         Ok(())
-    }
-}
-
-fn bind_returning(
-    binder: &mut Binder<'_>,
-    clause: Option<&ast::ReturningClause>,
-) -> Result<Vec<Output>> {
-    match clause {
-        None => Ok(Vec::new()),
-        Some(clause) if clause.options.is_empty() => {
-            binder.outputs(&clause.exprs, Clause::Returning)
-        }
-        Some(_) => Err(Error::unsupported("RETURNING WITH")),
     }
 }
 

@@ -11,13 +11,13 @@ use super::rival::Trial;
 use super::row_check::select_if_read;
 use super::trigger::DELETE;
 use super::writer::Found;
-use super::{Buffers, TableWriter, Tally, batch, bind_returning, need};
+use super::{Buffers, TableWriter, Tally, batch, need};
 use crate::Context;
 use crate::bind::{Binder, Clause, RowAge};
 use crate::catalog::{Oid, privilege};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Slot};
-use crate::plan::{Output, Plan, TableRow};
+use crate::plan::{Plan, TableRow};
 use crate::tree;
 
 pub struct Modify {
@@ -26,7 +26,7 @@ pub struct Modify {
     pub(super) plan: Plan,
     /// `None` deletes.
     assignments: Option<Assignments>,
-    pub(super) returning: Vec<Output>,
+    pub(super) returning: crate::bind::Returning,
     trial: Option<Trial>,
     /// What it needs of each row, if it removes index entries and could not tell that its rows are read ahead.
     carried: Option<Vec<Slot>>,
@@ -82,11 +82,12 @@ impl Modify {
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
 
-        let returning = bind_returning(binder, clauses.returning)?;
+        let returning = binder.returning(clauses.returning, &written, None)?;
         let assignments =
             clauses.set.map(|list| Assignments::bind(binder, &writer, &written, &target, list));
         let mut assignments = assignments.transpose()?;
-        let read = filter.iter().chain(returning.iter().map(|it| &it.expr));
+        let returned = returning.reads(&target);
+        let read = filter.iter().chain(&returned);
         let select =
             select_if_read(&target, read.chain(assignments.iter().flat_map(Assignments::exprs)));
         let command = if assignments.is_some() { privilege::UPDATE } else { privilege::DELETE };
@@ -100,7 +101,7 @@ impl Modify {
         let filter = written.narrow(filter);
 
         let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();
-        returning.iter().for_each(|output| output.expr.add_slots(&mut needed));
+        needed.extend(returning.slots(&target));
         let (reads, writes) = match &assignments {
             Some(set) => (set.change.access.reads(), set.change.access.writes()),
             None => (writer.delete_inputs_within(binder.catalog())?, ColumnSet::ALL),
@@ -121,8 +122,8 @@ impl Modify {
             binder.plan_target(&target, sources, filter, &needed, writes, &[command, select])?;
         let trial = assignments
             .as_ref()
-            .filter(|set| set.checks.is_empty())
-            .and_then(|set| Trial::new(&plan, &writer, set, &returning));
+            .filter(|set| set.checks.is_empty() && returning.versions.is_none())
+            .and_then(|set| Trial::new(&plan, &writer, set, &returning.outputs));
         Ok(Modify { writer, target, plan, assignments, returning, trial, carried })
     }
 
@@ -160,7 +161,7 @@ impl Modify {
             let Some(set) = &self.assignments else {
                 let is_written = writer.delete(context, self.found(frame), &mut buffers).await?;
                 if self.note(frame, table, is_written, is_shared)? {
-                    tally.record(context, frame).await?;
+                    tally.record_deleted(context, frame).await?;
                 }
                 continue;
             };
@@ -184,12 +185,8 @@ impl Modify {
             if !self.note(frame, table, is_written, is_shared)? {
                 continue;
             }
-            // RETURNING sees the new row, and then a join that is still at work sees the old again.
-            frame.row_mut(&self.target).swap_with_slice(&mut new);
-            let origin = frame.set_origin(&self.target, buffers.moved_to.take());
-            tally.record(context, frame).await?;
-            frame.set_origin(&self.target, origin);
-            frame.row_mut(&self.target).swap_with_slice(&mut new);
+            tally.keep_old(frame);
+            tally.record_instead(context, frame, &mut new, buffers.moved_to.take()).await?;
             if let Some(trial) = &self.trial
                 && !context.state.nesting.is_nested()
                 && !context.kv.rivals(self.writer.table.rows, frame.key(&self.target)).is_empty()

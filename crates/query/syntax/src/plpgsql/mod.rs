@@ -30,6 +30,8 @@ pub struct Program {
     pub precedence: Precedence,
     /// All the SQL in it, for checking it before it runs.
     pub queries: Vec<Sql>,
+    /// It may have a COMMIT, a ROLLBACK or a CALL.
+    pub may_end_transaction: bool,
 }
 
 /// What a name means that is both a column's and a variable's.
@@ -127,6 +129,10 @@ pub enum Action {
         into: Vec<Target>,
     },
     Close(VariableId),
+    /// COMMIT or ROLLBACK.
+    EndTransaction {
+        commits: bool,
+    },
 }
 
 /// How a FETCH or a MOVE takes its count.

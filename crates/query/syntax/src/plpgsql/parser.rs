@@ -65,7 +65,17 @@ impl<'a> Parser<'a> {
     }
 
     pub fn finish(self, body: Vec<Step>, precedence: Precedence) -> Program {
-        Program { variables: self.variables, body, precedence, queries: self.queries }
+        let may_end_transaction = self
+            .tokens
+            .iter()
+            .any(|it| ["commit", "rollback", "call"].iter().any(|word| it.is_word(word)));
+        Program {
+            variables: self.variables,
+            body,
+            precedence,
+            queries: self.queries,
+            may_end_transaction,
+        }
     }
 
     /// The statements of a function in SQL.

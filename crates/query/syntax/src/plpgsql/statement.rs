@@ -54,7 +54,14 @@ impl Parser<'_> {
             "declare" | "begin" => self.block(label),
             "loop" | "while" | "for" | "foreach" => self.repetition(label),
             _ if label.is_some() => self.unexpected(),
-            "commit" | "rollback" => Err(Error::unsupported("COMMIT or ROLLBACK in PL/pgSQL")),
+            word @ ("commit" | "rollback") => {
+                self.expect(word)?;
+                if self.eat("and chain") {
+                    return Err(Error::unsupported("AND CHAIN in PL/pgSQL"));
+                }
+                self.eat("and no chain");
+                Ok(Action::EndTransaction { commits: word == "commit" })
+            }
             "exit" | "continue" => self.exit(),
             "fetch" | "move" => self.fetch(),
             "call" => self.call(),

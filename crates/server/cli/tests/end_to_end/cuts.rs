@@ -72,12 +72,15 @@ fn the_subtables_of_a_table_are_placed_as_one() {
     let url = cluster.create("app");
     sql(&url, &SCHEMA.replace("z int);", "z int) partition by range (id);"));
     // The last has its columns in another order, and no rows yet.
-    sql(&url, "create table b1 partition of b for values from (0) to (300);
+    sql(
+        &url,
+        "create table b1 partition of b for values from (0) to (300);
         create table b2 partition of b for values from (300) to (600) partition by hash (id);
         create table b20 partition of b2 for values with (modulus 2, remainder 0);
         create table b21 partition of b2 for values with (modulus 2, remainder 1);
         create table b3 (z int, y int, id int not null);
-        alter table b attach partition b3 default");
+        alter table b attach partition b3 default",
+    );
     work(&url, 0..590);
     cluster.run("db split app --partitions 4 --by workload --wait");
     work(&url, 590..780);

@@ -126,3 +126,41 @@ fn a_split_finishes_though_every_node_is_killed_in_turn() {
     assert!(partitions(&cluster).iter().all(|partition| partition["bytes"].as_u64() > Some(0)));
     assert_eq!(sql(&url, "select count(*), count(distinct id) from account"), "100000|100000");
 }
+
+#[test]
+fn a_procedure_commits_each_round_once_while_its_tenant_is_split_and_moved() {
+    const ROUNDS: &str = "do $$ declare n int := 0; begin
+        while not exists (select from stop) loop
+            n := n + 1; insert into round values (n); update total set sum = sum + n; commit;
+            insert into round values (-n); perform pg_sleep(0.01); rollback;
+        end loop;
+        update stop set rounds = n;
+    end $$";
+    let cluster = Cluster::start_with("--nodes 4");
+    let url = cluster.create("bank");
+    sql(
+        &url,
+        "create table stop (rounds int); create table total as select 0 as sum;
+        create table round (n int) partition by hash (n);
+        create table even partition of round for values with (modulus 2, remainder 0);
+        create table odd partition of round for values with (modulus 2, remainder 1)",
+    );
+    let count = || sql(&url, "select count(*) from round").parse::<u32>().unwrap();
+    thread::scope(|scope| {
+        let running = scope.spawn(|| sql(&url, ROUNDS));
+        let split = |count| format!("db split bank --partitions {count} --by hash --wait");
+        let only = partitions(&cluster)[0]["id"].clone();
+        for command in
+            [format!("db move bank --partition {only} --to 3 --wait"), split(3), split(1)]
+        {
+            let before = count();
+            eventually("more rounds", || {
+                (count() > before + 2 || running.is_finished()).then_some(())
+            });
+            cluster.run(&command);
+        }
+        sql(&url, "insert into stop values (null)");
+    });
+    let is_whole = "select count(*) = rounds, count(distinct n) = rounds, min(n), sum(n) = (table total) from round, stop group by rounds";
+    assert_eq!(sql(&url, is_whole), "t|t|1|t");
+}

@@ -181,6 +181,14 @@ impl Session {
         Ok(())
     }
 
+    /// Commits in the middle of a statement, outside a block.
+    pub async fn begin_anew(&mut self) -> Result<()> {
+        let committed = self.commit().await?;
+        self.forget_transaction(Some(committed)).await;
+        self.block.start = Some(self.gateway.env.wall_clock());
+        Ok(())
+    }
+
     /// After an error. Locks are freed at once, as far back as the last savepoint.
     pub async fn abort(&mut self) {
         if !self.block.is_explicit() {

@@ -339,7 +339,9 @@ impl Session {
             let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
             commits |= is_copy && self.is_extended && syncs_next && !self.block.is_explicit();
         }
-        if self.sequel.is_some() {
+        if let Some(DdlContinuation::Resume(_)) = self.sequel.as_deref() {
+            Box::pin(self.follow_procedure(commits)).await?;
+        } else if self.sequel.is_some() {
             Box::pin(self.follow_sequels()).await?;
         }
         if commits {
@@ -375,6 +377,36 @@ impl Session {
             has_applied = true;
         }
         Ok(())
+    }
+
+    /// Takes the rest of a procedure that has come to a COMMIT. Its last transaction is left open unless it `commits`.
+    async fn follow_procedure(&mut self, commits: bool) -> Result<()> {
+        let mut next = self.sequel.take();
+        self.begin_anew().await?;
+        let rest = async {
+            while let Some(sequel) = next.take() {
+                self.flush_if_full().await?;
+                self.watch().check()?;
+                let ending = if commits { Ending::Commit } else { Ending::Stay };
+                self.step(Work::DdlContinuation(sequel, 0), ending).await?;
+                next = self.sequel.take();
+                if next.is_some() {
+                    self.begin_anew().await?;
+                } else if commits {
+                    self.commit().await?;
+                }
+            }
+            Ok(())
+        };
+        // An error that invites a retry would say that nothing was applied.
+        rest.await.map_err(|error: Error| match is_retryable(&error) {
+            true => Error::new(
+                SqlState::STATEMENT_COMPLETION_UNKNOWN,
+                "the procedure stopped after some of its commits",
+            )
+            .with_detail(&error.message),
+            false => error,
+        })
     }
 
     /// Commits what the last step has left open, and returns that step's sequel.

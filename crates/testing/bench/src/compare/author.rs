@@ -30,7 +30,12 @@ pub struct Features {
 impl Features {
     fn of(seed: u64) -> Features {
         let turn = seed % 6;
-        Features { collations: turn == 3 || turn == 5, policies: turn >= 4, idioms: turn >= 3, subtables: seed % 5 == 2 }
+        Features {
+            collations: turn == 3 || turn == 5,
+            policies: turn >= 4,
+            idioms: turn >= 3,
+            subtables: seed % 5 == 2,
+        }
     }
 }
 
@@ -60,7 +65,8 @@ impl Author {
             schema,
             large_tables,
             views,
-            writes_one_row: false, subtables: Vec::new(),
+            writes_one_row: false,
+            subtables: Vec::new(),
             names: 0,
             combinations: 1,
             subqueries_left: 0,

@@ -52,11 +52,13 @@ impl Writer<'_> {
         while self.author.schema.tables.len() < tables {
             let known = self.author.schema.clone();
             self.author.begin_statement(false);
-let mut statements = vec![self.author.create_table()];
+            let mut statements = vec![self.author.create_table()];
             if self.author.features.subtables && self.author.chance(0.7) {
                 statements = self.author.partition(statements.remove(0));
             }
-            for sql in statements { self.define(|_| sql)?; }
+            for sql in statements {
+                self.define(|_| sql)?;
+            }
             let mut tables = self.author.schema.tables.iter();
             let Some(table) = tables.find(|it| known.table(&it.name).is_none()).cloned() else {
                 continue;
@@ -115,7 +117,11 @@ let mut statements = vec![self.author.create_table()];
     fn statement(&mut self) -> io::Result<()> {
         self.author.begin_statement(true);
         let (sql, strictness) = match self.author.below(100) {
-            90.. if self.author.features.idioms => (self.author.idiom(), Strictness::Ordered),
+            90.. if self.author.features.idioms => match self.author.idiom() {
+                // In PostgreSQL, rows of different subtables may have the same.
+                sql if self.author.features.subtables && sql.contains("ctid") => return Ok(()),
+                sql => (sql, Strictness::Ordered),
+            },
             0..4 => return self.define(Author::change_schema),
             4..8 if !self.author.subtables.is_empty() => return self.define(Author::use_subtable),
             4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),

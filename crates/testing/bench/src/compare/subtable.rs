@@ -13,13 +13,35 @@ impl Author {
         statements
     }
 
-    fn divide(&mut self, create: &str, (table, key): (&str, &str), depth: usize, statements: &mut Vec<String>) {
+    fn divide(
+        &mut self,
+        create: &str,
+        (table, key): (&str, &str),
+        depth: usize,
+        statements: &mut Vec<String>,
+    ) {
         let (low, high) = (1 + self.below(6), 8 + self.below(12));
-        let (method, mut bounds) = match self.below(4) {
-            0 => ("hash", Vec::from_iter([(2, 0), (4, 1), (4, 3)].map(|(modulus, rest)| format!("with (modulus {modulus}, remainder {rest})")))),
-            1 => ("list", vec![format!("in ({low}, {high})"), format!("in (0, 7, {}, null)", high + 1)]),
-            _ => ("range", vec![format!("from (minvalue) to ({low})"), format!("from ({low}) to ({high})"), format!("from ({high}) to (maxvalue)")]),
-        };
+        let (method, mut bounds) =
+            match self.below(4) {
+                0 => (
+                    "hash",
+                    Vec::from_iter([(2, 0), (4, 1), (4, 3)].map(|(modulus, rest)| {
+                        format!("with (modulus {modulus}, remainder {rest})")
+                    })),
+                ),
+                1 => (
+                    "list",
+                    vec![format!("in ({low}, {high})"), format!("in (0, 7, {}, null)", high + 1)],
+                ),
+                _ => (
+                    "range",
+                    vec![
+                        format!("from (minvalue) to ({low})"),
+                        format!("from ({low}) to ({high})"),
+                        format!("from ({high}) to (maxvalue)"),
+                    ],
+                ),
+            };
         bounds.iter_mut().for_each(|it| it.insert_str(0, "for values "));
         if method == "range" && self.chance(0.5) {
             bounds.remove(self.below(bounds.len()));

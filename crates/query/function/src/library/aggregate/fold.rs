@@ -80,10 +80,13 @@ struct Fold<F> {
     combine: F,
 }
 
-trait Combine: Fn(&Value, &Value) -> Result<Value> + Send + Sync + 'static {}
+pub(super) trait Combine:
+    Fn(&Value, &Value) -> Result<Value> + Send + Sync + 'static
+{
+}
 impl<F: Fn(&Value, &Value) -> Result<Value> + Send + Sync + 'static> Combine for F {}
 
-fn fold(combine: impl Combine) -> Box<dyn Accumulator> {
+pub(super) fn fold(combine: impl Combine) -> Box<dyn Accumulator> {
     Box::new(Fold { state: Value::Null, combine })
 }
 

@@ -3,9 +3,13 @@
 use rookery_value::{Array, Result, Settings, Type, Value};
 
 use crate::argument::take;
+use crate::library::json::standard::refuse_repeated_keys;
 use crate::library::json::{argument_text, document, pair_text};
 use crate::registry::Registry;
 use crate::{Accumulator, Call, limit};
+
+/// It follows a pair that is kept only so that its key is seen. No value is written with one.
+const ABSENT: &str = "\r\t\r";
 
 pub fn register(r: &mut Registry) {
     r.aggregate("array_agg(anyelement) -> anyarray", |call| {
@@ -25,6 +29,20 @@ pub fn register(r: &mut Registry) {
             .stable();
         r.aggregate(format!("{t}_object_agg(any, any) -> {t}"), |call| gather(call, pair, object))
             .stable();
+    }
+}
+
+/// A strict one leaves out the values that are NULL, and a unique one refuses a key's repetition.
+pub fn register_newer(r: &mut Registry) {
+    for t in ["json", "jsonb"] {
+        r.aggregate(format!("{t}_agg_strict(anyelement) -> {t}"), |call| gather(call, item, array))
+            .stable();
+        for kind in ["strict", "unique", "unique_strict"] {
+            r.aggregate(format!("{t}_object_agg_{kind}(any, any) -> {t}"), |call| {
+                gather(call, pair, object)
+            })
+            .stable();
+        }
     }
 }
 
@@ -74,11 +92,16 @@ impl Accumulator for Gather {
 }
 
 fn item(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
+    if row[0].is_null() && call.name().ends_with("_strict") {
+        return Ok(Value::Null);
+    }
     argument_text(call, row, 0, settings).map(Value::from)
 }
 
 fn pair(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
-    pair_text(call, row, 0, settings).map(Value::from)
+    let pair = pair_text(call, row, 0, settings)?;
+    Ok(if row[1].is_null() && call.name().ends_with("_strict") { pair + ABSENT } else { pair }
+        .into())
 }
 
 fn array(call: &Call, items: &[Value]) -> Result<Value> {
@@ -87,11 +110,29 @@ fn array(call: &Call, items: &[Value]) -> Result<Value> {
 }
 
 fn object(call: &Call, pairs: &[Value]) -> Result<Value> {
-    document(join("{ ", pairs, ", ", " }")?, call.result)
+    if call.name().contains("_unique") {
+        refuse_repeated_keys(&join("{", pairs, ",", "}")?)?;
+    }
+    let is_absent = |it: &&Value| it.as_str().is_some_and(|it| it.ends_with(ABSENT));
+    match call.name().ends_with("_strict") {
+        true => document(
+            join(
+                "{ ",
+                &Vec::from_iter(pairs.iter().filter(|it| !is_absent(it)).cloned()),
+                ", ",
+                " }",
+            )?,
+            call.result,
+        ),
+        false => document(join("{ ", pairs, ", ", " }")?, call.result),
+    }
 }
 
 fn join(open: &str, items: &[Value], separator: &str, close: &str) -> Result<String> {
-    let joined = limit::join(items.iter().map(|item| take::<&str>(Some(item))), separator)?;
+    let joined = limit::join(
+        items.iter().filter(|it| !it.is_null()).map(|item| take::<&str>(Some(item))),
+        separator,
+    )?;
     rookery_budget::checkpoint_before(joined.len());
     Ok([open, &joined, close].concat())
 }

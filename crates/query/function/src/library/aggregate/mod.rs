@@ -21,6 +21,13 @@ pub fn register(r: &mut Registry) {
     statistics::register(r);
 }
 
+pub fn register_newer(r: &mut Registry) {
+    r.aggregate("any_value(anyelement) -> anyelement", |_| {
+        fold::fold(|first, _| Ok(first.clone()))
+    });
+    gather::register_newer(r);
+}
+
 /// A partial state of several parts.
 fn pack<const N: usize>(parts: [(Type, Value); N]) -> Value {
     Value::Record(parts.into(), None)

@@ -52,7 +52,7 @@ fn quote(text: &str) -> String {
 }
 
 /// A record's fields are called f1, f2 and so on, unless they have names.
-fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
+pub(super) fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
     to_text_with(",", value, ty, settings)
 }
 

@@ -7,6 +7,7 @@ mod edit;
 mod node;
 pub mod path;
 mod record;
+pub mod standard;
 
 use crate::registry::Registry;
 

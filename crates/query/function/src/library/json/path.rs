@@ -74,13 +74,23 @@ pub fn register(r: &mut Registry) {
     }
 }
 
+/// All that a path finds, for SQL/JSON. The values are the document, the path and its variables.
+pub(super) fn find(
+    call: &Call,
+    values: [Value; 3],
+    context: &mut dyn Context,
+) -> Result<Vec<Json>> {
+    let [document, path, variables] = values;
+    run(call, &[document, path, variables, false.into()], context, |found, _, _| Ok(found))
+}
+
 /// The operators, which have no such argument, always are.
 fn is_silent(values: &[Value]) -> bool {
     values.get(3) != Some(&Value::Bool(false))
 }
 
 /// Whether it says that the document does not suit the path. A predicate takes that for unknown.
-fn is_of_data(error: &Error) -> bool {
+pub(super) fn is_of_data(error: &Error) -> bool {
     error.state.class() == "22" && error.state != SqlState::INVALID_REGULAR_EXPRESSION
 }
 

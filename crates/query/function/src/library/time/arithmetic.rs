@@ -123,7 +123,7 @@ pub fn interval(months: i64, days: i64, micros: i128) -> Result<Interval> {
     }
 }
 
-fn negate(i: Interval) -> Result<Interval> {
+pub fn negate(i: Interval) -> Result<Interval> {
     interval(-i64::from(i.months), -i64::from(i.days), -i128::from(i.micros))
 }
 

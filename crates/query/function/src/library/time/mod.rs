@@ -15,7 +15,7 @@ use rookery_value::{Date, Error, SqlState, TimeZone, Type};
 use crate::Context;
 use crate::registry::{Function, Registry, ScalarBody};
 
-pub use arithmetic::{add_intervals, divide, interval_between, shift};
+pub use arithmetic::{add_intervals, divide, interval_between, negate, shift};
 pub use read::read_exactly;
 pub use template::{Token, tokens};
 

@@ -412,3 +412,23 @@ fn a_compacted_file_ends_with_its_index_unless_it_is_small() {
         std::collections::BTreeSet::from_iter(files.filter(|it| it.starts_with(&name(&[]))));
     assert_eq!(starts, [0, 1, 3].map(|at| [&indexes[at].0[..], &[0; 4]].concat()).into());
 }
+
+#[test]
+fn many_sorted_files_of_small_owners_do_not_fill_the_first_level_until_writers_are_slowed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, model) = (own_store(directory.path()), model());
+    store.shared.trees.routes().default.switch_compactions(true);
+    let put = |keys: &[Vec<u8>]| {
+        let mut batch = StoreBatch::default();
+        keys.iter().for_each(|key| batch.push(StoreWrite::Put { key, value: b"row" }));
+        model.write(batch.clone()).unwrap();
+        batch
+    };
+    store.write(put(&[key(1, 0), key(3, 0)])).and_then(|()| store.flush()).unwrap();
+    for number in 0..40 {
+        let mut file = SortedFile::default();
+        store.write_sorted(&mut file, put(&[key(2, number)])).unwrap();
+        store.ingest(file).unwrap();
+    }
+    assert!(store.count(c"rocksdb.num-files-at-level0") < 10 && all(&store) == all(&model));
+}

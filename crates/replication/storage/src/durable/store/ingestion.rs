@@ -12,12 +12,15 @@ use std::sync::{Arc, LazyLock};
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
 use tempfile::TempPath;
 
-use super::tuning::table_format;
+use super::tuning::{FLUSHED_FILES, table_format};
 use super::{DRAFT_PREFIX, DurableStore};
 use crate::{Owner, Result, SortedFile, StoreBatch, StoreWrite};
 
 /// Each has a buffer, a filter and an index in memory.
 const OPEN_FILES_MAX: usize = 8;
+/// A file that is ingested into the default tree mostly lands at its first level, and RocksDB slows all writers once
+/// that has five times [`FLUSHED_FILES`]. So beyond this many, rows take the memtable, which makes far fewer files of them.
+const FIRST_LEVEL_FILES_MAX: u64 = FLUSHED_FILES + 2;
 
 static OPTIONS: LazyLock<Options> = LazyLock::new(|| {
     let mut options = Options::default();
@@ -54,11 +57,18 @@ impl Ingestion {
 }
 
 impl DurableStore {
-    /// Returns false if too many files are open for another.
+    fn is_crowded_for(&self, batch: &StoreBatch) -> bool {
+        let (routes, key) = (self.shared.trees.routes(), batch.iter().find_map(|it| it.key()));
+        !key.and_then(Owner::of).is_some_and(|owner| routes.own.contains_key(&owner))
+            && routes.default.count(c"rocksdb.num-files-at-level0") >= FIRST_LEVEL_FILES_MAX
+    }
+
+    /// Returns false if too many files are open for another, or wait to be compacted.
     pub(super) fn append(&self, file: &mut SortedFile, batch: &StoreBatch) -> Result<bool> {
         let draft = match &mut file.0 {
             Some(draft) => draft,
             None if batch.is_empty()
+                || self.is_crowded_for(batch)
                 || Arc::strong_count(&self.ingestion.open) > OPEN_FILES_MAX =>
             {
                 return Ok(false);

@@ -38,6 +38,6 @@ The planner and what feeds it went from 3,063 lines and 101 constants to 2,182 a
 None of those changes has been measured on a quiet machine, and neither has the day.
 
 ## What stands in the way
-- The reserve for a failure is the fleet's, and not each heir's. With few sets of nodes, one heir was at 1.42 of its ceiling after a failure, until the next round's handovers.
+- ([Since mended](the-day.md#heirs).) The reserve for a failure is the fleet's, and not each heir's. With few sets of nodes, one heir was at 1.42 of its ceiling after a failure, until the next round's handovers.
 - After a descent, pools that stay are on few nodes, and forwarding relieves those by only three tenths. They cannot be ended again that day.
 - A surge beyond what the spare carries waits for a boot, whatever plans it.

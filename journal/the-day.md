@@ -2,3 +2,63 @@
 
 **The question for a quiet machine of 32 cores.** Does the day count, and what does it score? On twelve shared cores it ran to its end with every answer right,
 but the host stole 7.5% of the time, and four nodes were swamped at 5,000 tps. That says nothing of what moves cost tenants.
+
+Neither borrowed machine was quiet either. A transaction took 500 to 1,000 µs on the first and 300 to 600 on the second, and the hosts stole 7 to 16% of the busy time, in spells.
+All figures are single runs of quick builds. No change was measured by itself, and every answer was right.
+
+| run | nodes' cores, tenants, peak tps | times the oracle | windows kept | |
+| --- | --- | --- | --- | --- |
+| 1, with filling and heirs | 1, 3,000, 6,000 | 2.01 | 66% | a node carried about half of what the oracle was told |
+| 2, with the rule for trouble, and wide splits | 2, 9,000, 20,000 | 1.62 | 75% | void: up to 44% was stolen from 315 to 430 s |
+
+## What they showed
+| seen | cause | now |
+| --- | --- | --- |
+| 11 nodes stayed on at a quarter of their load for the last three minutes | any one tense node put off all emptying, and there always was one | it is not counted on, and only a third of the nodes stop the rest |
+| three nodes were emptied nine seconds into the ramp | a trend takes 28 s | the latest slope alone can put emptying off, though it starts no machine |
+| tenants went over from 70% of two cores, and 60 to 65% of one | the knee was 85% for any node, and a lower one is not learned while anything is copied | 1 - 0.35 / √cores, and 85% at most |
+| one node's bad round sent 13 leaders to nodes at 75%, which then sent theirs on, up to 70 in five seconds | a handover costs both ends more than the load for some seconds, and one swamped round counted as half as much load again | that takes two rounds or a jump, and a node that is measured full is given nothing |
+| after the kill, new nodes stood at 10 to 30% beside others at 95% | no partition with a voter away got a new replica for a minute | one may take the absent voter's place |
+| emptying made three moves in ten seconds, for 80 s | the first large moves used up the whole allowance | small moves have their own |
+| commits took 600 ms on a node that took replicas | each few MB of a snapshot was a file at the store's first level, and RocksDB slows all writers at twenty | beyond six, rows take the memtable |
+| a leader or two moved every few seconds in the trough | tenants that woke were sent back to nodes that had been slow during the load | only those in lasting use are |
+
+The last six rows came after the second run. In it the fourfold surge put no large tenant over the limit. The growing tenant was split into twelve at 55% of a node, its pool then left the old node,
+and in the next half minute nobody was over. In the first run it had been split into four at 80%, and again into seven, and stayed over to the end.
+
+**Wrong guesses.** That tenants were late in a descent because pools log in again. Logins are what is late first, but the windows that failed outright had a stall of the store or stolen time.
+That heirs could be reviewed every round: under a wavering load plans then had up to 190 moves in five seconds.
+
+## Heirs
+The plan now has the work that each follower would inherit from each leader, in every slot. Where a failure would take a node past a ceiling, the other follower is put first, which costs nothing, or a follower is replaced.
+For 9,000 tenants on 44 to 48 nodes, the fullest node after any failure went from 1.42 of its ceiling to 1.00, with no more nodes. Comparing only the four emptiest takers left 1.04. It makes about 300 sets of nodes where the processor binds,
+against 150 to 220 where it does not, and each is one more way for three failures to lose data.
+
+## A node that returns
+| option | |
+| --- | --- |
+| leave it to relief | that begins at 70% of a ceiling, when moves hurt most, and in a rolling restart the next node has stopped by then |
+| send back what it led | half of those pools stay where they went, so it would get half of its share |
+| a lower fee for any light taker | light fleets would be evened out for ever |
+| for 20 s, bring it up to the mean with leaders whose pools follow | **built.** It serves nodes that have just been started too |
+
+## On the model
+`plans/days.rs` has the shops' part of the day, with the loss, for peaks of four, five and six nodes and three seeds each. No tenant is late in any.
+
+| | times the oracle |
+| --- | --- |
+| with filling and heirs | 1.16 to 1.35 |
+| larger steps while the rest stay light, no margin on top of the trend, and pools ended as soon as no step can follow | 1.12 to 1.25, but a descent kept five nodes, and one later day scored 1.32 |
+| those pools wait until the last step's replicas have left | 1.12 to 1.25 |
+
+A pool that was ended too soon had gone to a node that was still being emptied, and could not be ended again that day.
+
+## Small tenants in an overload
+Three nodes of two cores at 19,420 tps, where they carry about 14,000: with fair shares 29% of the small tenants' transactions were late and 62% of all, and without 31% and 64%. So the budgets cost them nothing there.
+At 15,210 tps the run with fair shares failed, at 84% busy, and the other passed, at 79%. They ran side by side, once.
+
+## What stands in the way
+- Tenants that wake have over a third of the windows, and one late login spoils one. In the trough 0.3% of their transactions were late, and at 60% of the cores 2 to 3%. The latter alone is more than the day allows.
+- The kill alone spoils the windows of a node's tenants, which by arithmetic is about half of the allowance.
+- A lost node's idle replicas are rebuilt on the emptiest nodes, which are the first to be emptied in the evening.
+- A whole tenant whose pool follows its leader cannot have its gateway on another node.

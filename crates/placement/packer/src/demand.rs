@@ -16,11 +16,10 @@ const FIRST_COMING: usize = 3;
 const SPAN_SECONDS: f64 = 20.0;
 const PRESENT_SECONDS: f64 = 10.0;
 
-/// The share of its cores at which a node is full, unless its tenants have suffered sooner.
-pub(crate) const PROCESSOR_KNEE: f32 = 0.85;
-pub(crate) const PROCESSOR_KNEE_MIN: f32 = 0.3;
-/// One partition cannot be relieved by moving others.
-const PARTITION_CORES_CEILING: f32 = 0.8;
+/// Of the square root of its cores, a node must leave this much idle, and of the cores themselves the second share.
+const IDLE_MIN: (f32, f32) = (0.35, 0.15);
+/// Of a node's ceiling. One partition cannot be relieved by moving others.
+const PARTITION_CORES_SHARE: f32 = 0.94;
 /// The rest is for tenants that wake, for errors in the measurements, and for the time that relief takes.
 const KNEE_CEILING: f32 = 0.8;
 /// The cache holds blocks, and so more than the rows that are wanted.
@@ -117,6 +116,12 @@ impl IndexMut<Resource> for Amounts {
     }
 }
 
+/// The share of its cores at which a node is full, unless its tenants have suffered sooner. Fewer cores queue
+/// sooner (square-root staffing): 65% of one, 75% of two, and 85% of six or more.
+pub fn processor_knee(cores: f32) -> f32 {
+    1.0 - (IDLE_MIN.0 / cores.max(1.0).sqrt()).max(IDLE_MIN.1)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Capacity {
     pub cores: f32,
@@ -130,7 +135,7 @@ impl Capacity {
     /// How much makes the node full. `None` if it makes no sense, and the node is best left alone.
     pub fn ceilings(&self, stored_bytes: f32) -> Option<Amounts> {
         let ceilings = [
-            self.cores * PROCESSOR_KNEE,
+            self.cores * processor_knee(self.cores),
             self.disk.knee_bytes() as f32 * KNEE_CEILING,
             self.cache_bytes as f32 * CACHE_CEILING,
             1.0_f32.max((self.free_bytes as f32 + stored_bytes) * STORAGE_CEILING),
@@ -141,7 +146,7 @@ impl Capacity {
 
     /// How much one partition should have at most, of a node with these `ceilings`.
     pub fn partition_ceilings(&self, mut ceilings: Amounts) -> Amounts {
-        ceilings[Resource::Processor] *= PARTITION_CORES_CEILING / PROCESSOR_KNEE;
+        ceilings[Resource::Processor] *= PARTITION_CORES_SHARE;
         ceilings[Resource::Cache] = self.cache_bytes as f32 * CACHE_CEILING;
         ceilings
     }
@@ -307,6 +312,11 @@ impl Demand {
     pub(crate) fn is_in_use(&self) -> bool {
         let has_work = |it: &Activity| it.leader_cores.0[..FIRST_COMING].iter().any(|&it| it > 0.0);
         self.activity.as_deref().is_some_and(has_work)
+    }
+
+    /// Both now and half a minute ago, unlike a tenant that has only woken for a visit.
+    pub(crate) fn is_in_lasting_use(&self) -> bool {
+        self.activity.as_deref().is_some_and(|it| it.leader_cores.lasting() > 0.0)
     }
 
     /// The most that one of its replicas needs in any slot.

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use rookery_runtime::{Moment, NodeId};
 
-use crate::demand::{PROCESSOR_KNEE, PROCESSOR_KNEE_MIN};
 use crate::{Amounts, Resource};
 
 /// A node is not filled so far again for this long, and then finds out anew.
@@ -18,6 +17,7 @@ const MEMORY: Duration = Duration::from_secs(3600);
 const FULL_UTILIZATION: f32 = 0.7;
 /// Of the work at which tenants suffered.
 const KNEE_SHARE: f32 = 0.95;
+const KNEE_MIN: f32 = 0.35;
 const COSTLY_MISSES_PER_TRANSACTION: f32 = 0.1;
 /// How full a node's cache counts as while its misses cost nothing.
 const UNFELT_FULLNESS: f32 = 0.6;
@@ -25,7 +25,7 @@ const UNFELT_FULLNESS: f32 = 0.6;
 /// One node, over the last few rounds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Experience {
-    /// The share of its cores that its partitions' work is priced at.
+    /// What its partitions' work is priced at, as a share of the usual knee for its cores.
     pub work: f32,
     pub utilization: f32,
     pub misses_per_transaction: f32,
@@ -39,7 +39,7 @@ pub struct Experience {
 
 #[derive(Debug, Default)]
 pub struct Knees {
-    /// As shares of their cores, and since when.
+    /// As shares of the usual ones, and since when.
     processors: BTreeMap<NodeId, (f32, Moment)>,
     misses_cost_at: Option<Moment>,
 }
@@ -53,16 +53,16 @@ impl Knees {
             self.misses_cost_at = Some(now);
         }
         if seen.is_strained && seen.utilization >= FULL_UTILIZATION && seen.work < knee {
-            let lower = (seen.work * KNEE_SHARE).max(PROCESSOR_KNEE_MIN);
+            let lower = (seen.work * KNEE_SHARE).max(KNEE_MIN);
             self.processors.insert(node, (lower, now));
         } else if seen.is_quick && seen.work > knee {
-            self.processors.entry(node).and_modify(|it| it.0 = seen.work.min(PROCESSOR_KNEE));
+            self.processors.entry(node).and_modify(|it| it.0 = seen.work.min(1.0));
         }
     }
 
     /// Corrects the `ceilings` of a node that leads so many bytes of working sets.
     pub fn correct(&self, node: NodeId, ceilings: &mut Amounts, working_set_bytes: f32) {
-        ceilings[Resource::Processor] *= self.processor(node) / PROCESSOR_KNEE;
+        ceilings[Resource::Processor] *= self.processor(node);
         if self.misses_cost_at.is_none() {
             let cache = &mut ceilings[Resource::Cache];
             *cache = cache.max(working_set_bytes / UNFELT_FULLNESS);
@@ -70,6 +70,6 @@ impl Knees {
     }
 
     fn processor(&self, node: NodeId) -> f32 {
-        self.processors.get(&node).map_or(PROCESSOR_KNEE, |it| it.0)
+        self.processors.get(&node).map_or(1.0, |it| it.0)
     }
 }

@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 
 use rookery_runtime::NodeId;
 
-pub use demand::{Amounts, Capacity, Demand, NOW, Resource, SLOTS};
+pub use demand::{Amounts, Capacity, Demand, NOW, Resource, SLOTS, processor_knee};
 pub use disk::{DiskLearner, DiskModel, SavedDiskModel, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
 pub use knees::{Experience, Knees};
@@ -66,6 +66,8 @@ pub enum Condition {
     Sound,
     /// A tenant of its is near the limit, so it is not counted on for what other nodes hold.
     Tense,
+    /// Its processors are all but full, whatever its work is priced at. It takes leaders only from a node that cannot keep them.
+    Full,
     /// It takes no leaders.
     Suspect,
     /// It gives its leaders up.

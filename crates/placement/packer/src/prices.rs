@@ -10,8 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Load;
-use crate::demand::PROCESSOR_KNEE;
+use crate::{Load, processor_knee};
 
 const TRANSACTION_SECONDS: f32 = 120e-6;
 /// A transaction of many statements has the gateway do more too.
@@ -132,8 +131,9 @@ impl Prices {
         let (mut products, mut squares, mut cubes) = (0.0, 0.0, 0.0);
         for (work, cpu) in nodes {
             let (used, counted) = (cpu.own_cores / cpu.cores, work.counted / cpu.cores);
-            let fixed = (1.0 - MARGINAL_SHARE) * used.min(PROCESSOR_KNEE);
-            let when_full = used * MARGINAL_SHARE * PROCESSOR_KNEE / (PROCESSOR_KNEE - fixed);
+            let knee = processor_knee(cpu.cores);
+            let fixed = (1.0 - MARGINAL_SHARE) * used.min(knee);
+            let when_full = used * MARGINAL_SHARE * knee / (knee - fixed);
             products += counted * (when_full - work.timed / cpu.cores);
             (squares, cubes) = (squares + counted.powi(2), cubes + counted.powi(3));
         }

@@ -26,6 +26,8 @@ const COPYSET_FEE: f64 = 1e-4;
 const SMALL_BYTES_MAX: u64 = 4 << 20;
 /// Of the nodes that could take a replica, so many are compared that make no new set, and so many that do.
 const TAKERS_MAX: usize = 4;
+/// The same for a new heir, since the emptiest nodes are everybody's.
+const HEIRS_MAX: usize = 16;
 const RELIEFS_MAX: usize = 256;
 /// A leader goes back where it belongs if it leaves that node no fuller than this, or than the one it is on.
 const RETURN_FULLNESS_MAX: f32 = 0.7;
@@ -149,11 +151,22 @@ impl<'a> Search<'a> {
             return None;
         }
         let mut options = if seats[0] == giver { self.handovers(seats) } else { Vec::new() };
-        // While a voter is away, repair has the say over the members.
-        if means >= Means::Copies && is_whole {
-            options.extend(self.replacements(seats, giver, resource));
+        let mut away = seats.into_iter().filter(|&it| self.board.bins[it].ceilings.is_none());
+        match (away.next(), away.next()) {
+            _ if means < Means::Copies => {}
+            (None, _) => options.extend(self.replacements(seats, giver, resource)),
+            // While a voter is away no other is replaced. But a leader in need does not wait a minute for the repair.
+            (Some(away), None) if seats[0] == giver => {
+                let takers = self.takers_for(seats, away, resource, TAKERS_MAX).into_iter();
+                options.extend(takers.filter(|&it| self.may_lead(it)).map(|taker| {
+                    let nodes = seats.map(|it| if it == away { taker } else { it });
+                    self.board.led_by(taker, nodes, |it| self.may_lead(it))
+                }));
+            }
+            _ => {}
         }
         options.retain(|to| !is_pinned || (to[0] != seats[0]) == (means == Means::Forwarding));
+        options.retain(|&to| !resource.is_leaders() || !self.burdens_the_full(seats, to));
         let seconds = it.demand.stored_bytes as f32 / COPY_BYTES_PER_SECOND;
         let fee = |to: Seats| {
             let fee = match copies(seats, to) {
@@ -178,7 +191,10 @@ impl<'a> Search<'a> {
                 Mobility::Yielding | Mobility::Resting => meant.is_some(),
                 mobility => mobility == Mobility::Free,
             };
-            let is_due = may_go && seats[0] != home && self.may_lead(home) && it.demand.is_in_use();
+            // A handover would only delay a short visit.
+            let matters = it.is_part || it.pinned_at.is_some() || it.demand.is_in_lasting_use();
+            let may_go = may_go && matters && it.demand.is_in_use();
+            let is_due = may_go && seats[0] != home && self.may_lead(home);
             (is_due && !self.moved.contains_key(&partition)).then_some((partition, seats, home))
         });
         let astray = Vec::from_iter(astray);
@@ -191,6 +207,7 @@ impl<'a> Search<'a> {
                 |board: &Board, node: usize| board.bins[node].fullness.of(Resource::Processor);
             if self.moved.len() == most
                 || !self.is_whole(seats)
+                || self.burdens_the_full(seats, to)
                 || self.board.effect(partition, to, Slots::Coming).overfills
             {
                 continue;
@@ -282,7 +299,7 @@ impl<'a> Search<'a> {
         let mut options = vec![[leader, other, heir]];
         if may_copy && mobility == Mobility::Free && !self.moved.contains_key(&partition) {
             for (leaver, stayer) in [(heir, other), (other, heir)] {
-                let takers = self.takers_for(seats, leaver, resource);
+                let takers = self.takers_for(seats, leaver, resource, HEIRS_MAX);
                 options.extend(takers.into_iter().map(|taker| [leader, taker, stayer]));
             }
         }
@@ -328,12 +345,9 @@ impl<'a> Search<'a> {
                 stays = stays.or(Some(Stay::Immovable(partition)));
                 continue;
             };
-            let gains = |to: &Seats, node: usize| {
-                !seats.contains(&node) || to[0] == node && seats[0] != node
-            };
             let is_sound = |node: usize| fleet.nodes[node].condition == Condition::Sound;
             let (sound, others) = (self.replacements(seats, node, resource).into_iter())
-                .partition(|to| to.iter().all(|&it| is_sound(it) || !gains(to, it)));
+                .partition(|to| gainers(seats, *to).all(is_sound));
             let best = |options| self.best(partition, options, Slots::All, |_| 0.0);
             match best(sound).or_else(|| best(others)) {
                 Some((to, _)) => self.make(partition, to, Reason::Empty(fleet.nodes[node].id)),
@@ -358,7 +372,13 @@ impl<'a> Search<'a> {
     }
 
     /// The nodes that could replace `leaver`, and have the most room in `resource`.
-    fn takers_for(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<usize> {
+    fn takers_for(
+        &self,
+        seats: Seats,
+        leaver: usize,
+        resource: Resource,
+        most: usize,
+    ) -> Vec<usize> {
         let with = |taker| seats.map(|node| if node == leaver { taker } else { node });
         let takers = (0..self.takers.len())
             .filter(|&it| self.takers[it] && self.board.may_replace(seats, leaver, it));
@@ -373,20 +393,22 @@ impl<'a> Search<'a> {
         let mut takers = Vec::from_iter(takers.map(rank));
         takers.sort_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
         let takers = takers.chunk_by(|one, other| one.0 == other.0);
-        takers.flat_map(|it| it.iter().take(TAKERS_MAX)).map(|it| it.2).collect()
+        takers.flat_map(|it| it.iter().take(most)).map(|it| it.2).collect()
     }
 
     /// Ways to do without `leaver`.
     fn replacements(&self, seats: Seats, leaver: usize, resource: Resource) -> Vec<Seats> {
         let with = |taker| seats.map(|node| if node == leaver { taker } else { node });
-        let options = self.takers_for(seats, leaver, resource).into_iter().flat_map(|taker| {
-            let may_lead = move |&it: &usize| {
-                if seats[0] == leaver { self.may_lead(it) } else { it == seats[0] }
-            };
-            let leaders = with(taker).into_iter().filter(may_lead);
-            leaders
-                .map(move |leader| self.board.led_by(leader, with(taker), |it| self.may_lead(it)))
-        });
+        let options =
+            self.takers_for(seats, leaver, resource, TAKERS_MAX).into_iter().flat_map(|taker| {
+                let may_lead = move |&it: &usize| {
+                    if seats[0] == leaver { self.may_lead(it) } else { it == seats[0] }
+                };
+                let leaders = with(taker).into_iter().filter(may_lead);
+                leaders.map(move |leader| {
+                    self.board.led_by(leader, with(taker), |it| self.may_lead(it))
+                })
+            });
         options.collect()
     }
 
@@ -415,7 +437,14 @@ impl<'a> Search<'a> {
 
     fn may_lead(&self, node: usize) -> bool {
         let condition = self.board.fleet.nodes[node].condition;
-        self.takers[node] && matches!(condition, Condition::Sound | Condition::Tense)
+        self.takers[node]
+            && matches!(condition, Condition::Sound | Condition::Tense | Condition::Full)
+    }
+
+    /// Whether `to` would give a full node more to do. A move costs both ends more than the load itself for some
+    /// seconds, so among nodes that are all full it only passes the trouble round.
+    fn burdens_the_full(&self, from: Seats, to: Seats) -> bool {
+        gainers(from, to).any(|it| self.board.fleet.nodes[it].condition == Condition::Full)
     }
 
     /// Whether all of them take part.
@@ -451,6 +480,11 @@ impl<'a> Search<'a> {
         weighed.sort_by(|one, other| other.0.total_cmp(&one.0));
         weighed.into_iter().map(|it| it.1).collect()
     }
+}
+
+/// The nodes that get a replica or the lead.
+fn gainers(from: Seats, to: Seats) -> impl Iterator<Item = usize> {
+    to.into_iter().filter(move |it| !from.contains(it) || *it == to[0] && *it != from[0])
 }
 
 fn copies(from: Seats, to: Seats) -> usize {

@@ -9,12 +9,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rookery_packer::{
     Condition, CpuUse, Demand, Experience, Fleet, Knees, Load, Mobility, Node, Partition, Planner,
-    Prices, Profile, Second, Work,
+    Prices, Profile, Second, Work, processor_knee,
 };
 use rookery_runtime::{Moment, NodeId};
 
 use crate::stage::capacity;
 
+const CORES: f32 = 8.0;
 const ROUND: u32 = 2;
 const BOOT: u32 = 30;
 const WINDOW: u32 = 30;
@@ -42,12 +43,20 @@ const USUAL: Machines = Machines {
     count: 12,
     first: 12,
     zones: 0,
-    tps: 2400.0,
+    tps: 2400.0 * CORES,
     utilization: 0.85,
     exponent: 0.6,
     own_share: 1.0,
     has_autoscaler: true,
 };
+
+fn condition(is_quick: bool, utilization: f32) -> Condition {
+    match () {
+        () if is_quick => Condition::Sound,
+        () if utilization > processor_knee(CORES) => Condition::Full,
+        () => Condition::Tense,
+    }
+}
 
 struct Tenant {
     share: f32,
@@ -256,8 +265,8 @@ impl World {
                 .min(1.0)
         }));
         let cpu = |it: usize| CpuUse {
-            cores: 1.0,
-            own_cores: used[it] * machines.own_share,
+            cores: CORES,
+            own_cores: CORES * used[it] * machines.own_share,
             ..CpuUse::default()
         };
         let running = Vec::from_iter((0..machines.count).filter(|&it| self.runs(it)));
@@ -266,20 +275,11 @@ impl World {
         let nodes = (0..machines.count).map(|node| {
             let (id, is_over, is_quick) =
                 (NodeId(node as u64), fullness[node] > 1.0, fullness[node] < 0.9);
-            let (work, utilization) = (self.prices.cores(work[node]), used[node]);
-            self.knees.observe(
-                now,
-                id,
-                Experience {
-                    work,
-                    utilization,
-                    is_strained: is_over,
-                    is_quick,
-                    ..Experience::default()
-                },
-            );
+            let work = self.prices.cores(work[node]) / (CORES * processor_knee(CORES));
+            let seen = Experience { work, utilization: used[node], ..Experience::default() };
+            self.knees.observe(now, id, Experience { is_strained: is_over, is_quick, ..seen });
             let mut ceilings =
-                capacity(1.0, 100.0, 100).ceilings(0.0).filter(|_| running.contains(&node));
+                capacity(CORES, 800.0, 100).ceilings(0.0).filter(|_| running.contains(&node));
             ceilings.iter_mut().for_each(|it| self.knees.correct(id, it, 0.0));
             Node {
                 id,
@@ -287,7 +287,7 @@ impl World {
                 ceilings,
                 is_off: ceilings.is_none() && !in_use.contains(&id),
                 is_spare: self.spare.contains(&id),
-                condition: if is_quick { Condition::Sound } else { Condition::Tense },
+                condition: condition(is_quick, used[node]),
                 keeps_sessions: self
                     .tenants
                     .iter()

@@ -18,7 +18,7 @@ use stage::{GB, Stage, capacity, cpu, log};
 
 /// Each has a ceiling of 3.2 cores, and of 20 MB of log a second.
 fn nodes(count: u64, zones: u64) -> Stage {
-    Stage::new(count, zones, capacity(3.2 / 0.85, 100.0, 100))
+    Stage::new(count, zones, capacity(3.8904, 100.0, 100))
 }
 
 fn spread_over_nine(load: impl Fn(u64, usize) -> Load) -> Stage {
@@ -185,6 +185,47 @@ fn nothing_moves_in_a_fleet_that_is_light_or_nearly_even_or_full_everywhere() {
         });
         assert!(stage.act().moves.is_empty(), "{cores:?}");
     }
+}
+
+#[test]
+fn no_leader_is_passed_to_a_node_whose_processors_are_full_whatever_its_work_is_priced_at() {
+    let moves = |condition| {
+        let mut stage = nodes(3, 0);
+        (0..60).for_each(|it| {
+            _ = stage.add([0, 1, 2].map(|seat| (it + seat) % 3), |_| {
+                cpu([0.2, 0.12, 0.12][it as usize % 3])
+            })
+        });
+        stage.fleet.nodes.iter_mut().for_each(|it| it.condition = condition);
+        stage.act().moves.len()
+    };
+    assert!(moves(Condition::Tense) > 0 && moves(Condition::Full) == 0);
+}
+
+#[test]
+fn the_heirs_of_a_lost_node_are_relieved_by_replicas_that_take_its_place_and_only_in_need() {
+    let voters_after = |cores| {
+        let mut stage = nodes(5, 0);
+        (0..20).for_each(|it| _ = stage.add([[0, 1, 2], [1, 0, 2]][it % 2], |_| cpu(cores)));
+        stage.fleet.nodes[2].ceilings = None;
+        let moves = stage.act().moves.into_iter();
+        (Vec::from_iter(moves.map(|it| it.voters)), stage.fullest_while_all_run())
+    };
+    assert!(voters_after(0.3).0.is_empty());
+    let (moves, fullest) = voters_after(0.4);
+    assert!(
+        fullest <= 1.0 && moves.iter().all(|it| it.contains(&NodeId(0)) && it.contains(&NodeId(1)))
+    );
+}
+
+#[test]
+fn a_tenant_that_only_wakes_for_a_visit_is_not_handed_back_to_a_node_that_was_slow() {
+    let mut stage = nodes(3, 0);
+    stage.add([1, 0, 2], |slot| cpu(if slot == NOW { 0.001 } else { 0.0 }));
+    stage.add([1, 0, 2], |_| cpu(0.001));
+    stage.fleet.partitions.iter_mut().for_each(|it| it.displaced_from = Some(NodeId(0)));
+    stage.settle();
+    assert_eq!(Vec::from_iter(stage.fleet.partitions.iter().map(|it| it.voters[0].0)), [1, 0]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rookery_runtime::{Moment, NodeId};
 pub const MB: f32 = 1e6;
 pub const GB: u64 = 1_000_000_000;
 
-/// Its ceilings are 0.85 of the cores, and 0.8 of a knee that is a quarter of the bandwidth.
+/// Its ceilings are 0.65 to 0.85 of the cores, and 0.8 of a knee that is a quarter of the bandwidth.
 pub fn capacity(cores: f32, disk_mb: f32, disk_gb: u64) -> Capacity {
     let disk = DiskModel {
         bytes_per_second: f64::from(disk_mb * MB),

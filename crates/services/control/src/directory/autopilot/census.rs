@@ -11,7 +11,7 @@ use std::time::Duration;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{
     Amounts, Capacity, Experience, FORWARDING, Knees, Load, PooledProfile, Prices, Profile,
-    Resource, Second, Work,
+    Resource, Second, Work, processor_knee,
 };
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
@@ -41,6 +41,7 @@ const JUMP_CORES: f32 = 0.03;
 /// A node that has less than it is asked for does less too, by an unknown amount. It is taken to be this.
 const SWAMPED_FACTOR: f32 = 1.5;
 const SWAMPED_UTILIZATION: f32 = 0.9;
+const SWAMPED_WORK_MIN: f32 = 0.6;
 /// A partition with fewer transactions a second often has none in a round.
 const SPORADIC_TPS_MAX: f32 = 5.0;
 /// What a copy or a bulk load has written is compacted for so long.
@@ -85,6 +86,7 @@ struct Machine {
     /// The cores of its work, over its latest rounds.
     cores: f32,
     has_jumped: bool,
+    seems_swamped: bool,
     is_swamped: bool,
     misses_per_transaction: f32,
 }
@@ -247,12 +249,14 @@ impl Census {
         else {
             return;
         };
-        let Some(work) = machine.capacity.as_ref().map(|it| machine.cores / it.cores) else {
-            return;
-        };
+        let Some(cores) = machine.capacity.as_ref().map(|it| it.cores) else { return };
+        let work = machine.cores / (cores * processor_knee(cores));
         let is_short = machine.supplement.as_ref().is_some_and(|it| it.is_short);
-        machine.is_swamped =
-            is_short || is_strained && seen.utilization >= SWAMPED_UTILIZATION && work >= 0.5;
+        let seems_swamped = is_short
+            || is_strained && seen.utilization >= SWAMPED_UTILIZATION && work >= SWAMPED_WORK_MIN;
+        // One such round under a level load is a flush or a compaction, and leaders that fled it would swamp the next node.
+        let seemed_swamped = std::mem::replace(&mut machine.seems_swamped, seems_swamped);
+        machine.is_swamped = seems_swamped && (seemed_swamped || machine.has_jumped);
         let is_strained =
             seen.is_strained && self.now.0 - machine.disturbed_at.0 > AFTERMATH_SECONDS;
         let misses_per_transaction = machine.misses_per_transaction;

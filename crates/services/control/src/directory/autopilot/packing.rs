@@ -23,7 +23,7 @@ use crate::record::{Change, Move, TenantRecord};
 const ANNOUNCEMENT_LASTS: Duration = Duration::from_secs(60);
 /// A fleet in which nothing happens is planned for only this often.
 const QUIET_PAUSE: Duration = Duration::from_secs(20);
-/// The copies that may run at once, counted in those of small partitions that nobody is using.
+/// The copies that may run at once, of small partitions and again of large or busy ones, counted in those of small partitions that nobody is using.
 const MOVES_RUNNING_MAX: u64 = 256;
 /// Emptying a node can wait. So each round in which a node is pressed halves its share of those, down to
 /// this, and each other round adds as much (AIMD).
@@ -241,8 +241,11 @@ impl Autopilot {
         let is_moving = |(record, id): &(Arc<TenantRecord>, _)| {
             record.partition(*id).is_some_and(|it| it.moving.is_some())
         };
-        let mut running: u64 =
-            (0..owners.len()).filter(|&it| is_moving(&owners[it])).map(weight).sum();
+        // Large ones wait for the copy throttle and small ones for round trips, so neither kind holds the other up.
+        let (kind, mut running) = (|index| usize::from(weight(index) >= BUSY_MOVE_WEIGHT), [0; 2]);
+        for index in (0..owners.len()).filter(|&it| is_moving(&owners[it])) {
+            running[kind(index)] += weight(index);
+        }
         let (emptying_max, mut urgent, mut emptying) =
             (self.pace_emptying(plan), Vec::new(), Vec::new());
         for planned in &plan.moves {
@@ -253,11 +256,12 @@ impl Autopilot {
                 _ => (2 * MOVES_RUNNING_MAX, &mut urgent),
             };
             // A move that copies nothing is over at once, and need not wait behind those that do.
-            if planned.copies > 0 && running >= most {
+            let running = &mut running[kind(planned.partition)];
+            if planned.copies > 0 && *running >= most {
                 continue;
             }
             tracing::debug!(partition = %id, ?planned, "the autopilot orders a move");
-            running += planned.copies.min(1) as u64 * weight(planned.partition);
+            *running += planned.copies.min(1) as u64 * weight(planned.partition);
             let (leader, moved) = (planned.voters[0], &mut self.packing().moved);
             let displaced_from = match planned.reason {
                 Reason::Evacuate(node) => {
@@ -280,7 +284,7 @@ impl Autopilot {
         // To move its leader interrupts the autopilot, so that comes last.
         let directory = plan.moves.iter().find(|it| it.partition == owners.len() && it.copies > 0);
         let me = self.cluster().network().me();
-        if let Some(planned) = directory.filter(|it| it.voters.contains(&me) || running == 0) {
+        if let Some(planned) = directory.filter(|it| it.voters.contains(&me) || running == [0; 2]) {
             self.launch_directory_move(planned.voters.clone()).await;
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_packer::{
-    self as packer, Condition, CpuUse, Experience, Health, LIMIT_SECONDS, Vitals,
+    self as packer, Condition, CpuUse, Experience, Health, LIMIT_SECONDS, Vitals, processor_knee,
 };
 use rookery_runtime::NodeId;
 
@@ -57,6 +57,7 @@ impl Monitor {
         match () {
             () if self.health.slowness(node).is_some() => Condition::Slow,
             () if self.health.is_suspect(node) => Condition::Suspect,
+            () if self.nodes.get(&node).is_some_and(Latest::is_full) => Condition::Full,
             () if self.health.is_strained(node)
                 || self.tails.of(node).p99_seconds > QUICK_SECONDS =>
             {
@@ -178,6 +179,10 @@ impl Autopilot {
 }
 
 impl Latest {
+    fn is_full(&self) -> bool {
+        self.vitals.own_use > processor_knee(self.cpu.cores) && self.vitals.is_to_blame()
+    }
+
     fn complete(&mut self, readings: &Readings, served: &Served, asked_cores: f32) {
         let (vitals, writes) = (&mut self.vitals, &readings.log_writes);
         let round = served.summary(vitals.round_trip.unwrap_or(self.usual_round_trip));

@@ -28,3 +28,15 @@ readers here never hold a writer up, so there is nobody to outwait.
 
 **Found by PostgreSQL's scripts,** after our own had passed: `SET DEFAULT` took the subtable's default and not the root's; a moved row met the policies before
 its new subtable's trigger; an invalid index was adopted as valid.
+
+## Figures
+Three nodes on one machine, in memory, on the quick build.
+
+| | whole | in four partitions |
+| --- | --- | --- |
+| `pgbench`, scale 8, 8 clients, median tps of three runs of 5 s: plain; 16 ranges; 16 hashes | 559; 747; 754 | 319; 344; 354 |
+| the slowest of 200 inserts a second while a subtable of 100,000 rows is dropped, three times | 7, 7, 14 ms | 25, 101, 99 ms |
+| the same without a drop | 6 ms | 15 ms |
+
+The runs of `pgbench` differed by up to a factor of two among themselves, on a host that stole 6%, so they show only that nothing is far slower.
+Its load took 1.8 s into a plain table, and 4.7 s into 16 subtables.

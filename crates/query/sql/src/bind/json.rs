@@ -349,13 +349,8 @@ impl Binder<'_> {
                 CastContext::Assignment,
             ));
         }
-        Ok(self
-            .function(
-                if is_immutable { "_pg_json_query" } else { "_pg_json_query_tz" },
-                arguments,
-                &[],
-            )?
-            .with_typmod(typmod))
+        let name = if is_immutable { "_pg_json_query" } else { "_pg_json_query_tz" };
+        Ok(fit(self.function(name, arguments, &[])?, typmod, CastContext::Assignment))
     }
 
     fn json_behavior(

@@ -10,9 +10,11 @@ use super::node::Node;
 use super::path::{find, is_of_data};
 use super::{argument_text, document, pair_text};
 use crate::argument::{pure, take};
-use crate::library::rows;
+use crate::library::{invalid_parameter, rows};
 use crate::registry::Registry;
 use crate::{Call, Context, Rows, limit};
+
+const PATHS_MAX: usize = 100;
 
 pub fn register(r: &mut Registry) {
     for rest in ["", ", any..."] {
@@ -68,7 +70,10 @@ pub fn register(r: &mut Registry) {
 
 /// After whether NULLs are left out, and whether keys must be unique.
 fn object(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    let (omits_nulls, is_unique): (bool, bool) = (take(values.first())?, take(values.get(1))?);
+    let [omits_nulls, is_unique] = [0, 1].map(|at| values[at] == true.into());
+    if values.len() % 2 == 1 {
+        return Err(invalid_parameter("argument list must have even number of elements"));
+    }
     if values.iter().skip(2).step_by(2).any(Value::is_null) {
         return Err(Error::new(
             SqlState::NULL_VALUE_NOT_ALLOWED,
@@ -136,10 +141,11 @@ fn query(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Val
     let [document, path, variables, clauses, typmod, on_empty, on_error] = values else {
         return Err(crate::argument::mistyped());
     };
-    if document.is_null() || path.is_null() {
+    if [document, path, clauses, typmod].into_iter().any(Value::is_null) {
         return Ok(Value::Null);
     }
     let (clauses, typmod): (&str, i32) = (take(Some(clauses))?, take(Some(typmod))?);
+    let typmod = length_or_precision(call.result, Typmod(typmod))?;
     let says = |word: &str| clauses.split(' ').any(|it| it == word);
     let found = find(call, [document.clone(), path.clone(), variables.clone()], context);
     let written = match found {
@@ -168,11 +174,20 @@ fn query(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Val
     };
     let read = |text: String| {
         let value = text::parse(&text, call.result, context.settings())?;
-        cast::apply_typmod(value, call.result, Typmod(typmod), CastContext::Assignment)
+        cast::apply_typmod(value, call.result, typmod, CastContext::Assignment)
     };
     match written.and_then(|it| it.map_or(Ok(Value::Null), read)) {
         Err(error) if is_of_data(&error) && !says("error_on_error") => Ok(on_error.clone()),
         outcome => outcome,
+    }
+}
+
+/// The part of a modifier that can refuse a value. A client may call with any number.
+fn length_or_precision(ty: Type, typmod: Typmod) -> Result<Typmod> {
+    match (ty, typmod.characters(), typmod.precision_and_scale()) {
+        (Type::Varchar | Type::Bpchar, Some(length), _) => Typmod::new(ty, &[length as i32]),
+        (Type::Numeric, _, Some((precision, scale))) => Typmod::new(ty, &[precision, scale]),
+        _ => Ok(Typmod::NONE),
     }
 }
 
@@ -203,8 +218,17 @@ struct Table<'a> {
 
 fn table(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Rows> {
     let (paths, parents): (&Array, &Array) = (take(values.get(2))?, take(values.get(3))?);
-    let paths =
-        Vec::from_iter(paths.items.iter().cloned().zip(parents.items.iter().map(Value::as_int)));
+    if paths.items.len() > PATHS_MAX {
+        let message = format!("a JSON_TABLE may have {PATHS_MAX} nested paths");
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    let read = |(path, parent): (&Value, &Value)| {
+        Ok((
+            text::parse(path.as_str().unwrap_or_default(), Type::Jsonpath, context.settings())?,
+            parent.as_int(),
+        ))
+    };
+    let paths = paths.items.iter().zip(&parents.items).map(read).collect::<Result<Vec<_>>>()?;
     let (row, is_silent) = (vec![Value::Null; 2 * paths.len()], take(values.get(4))?);
     let mut table =
         Table { call, variables: &values[1], paths, is_silent, row, rows: Vec::new(), bytes: 0 };

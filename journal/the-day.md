@@ -3,13 +3,14 @@
 **The question for a quiet machine of 32 cores.** Does the day count, and what does it score? On twelve shared cores it ran to its end with every answer right,
 but the host stole 7.5% of the time, and four nodes were swamped at 5,000 tps. That says nothing of what moves cost tenants.
 
-Neither borrowed machine was quiet either. A transaction took 500 to 1,000 µs on the first and 300 to 600 on the second, and the hosts stole 7 to 16% of the busy time, in spells.
+None of three borrowed machines was quiet either. A transaction took 500 to 1,000 µs on the first and 300 to 600 on the second, and the hosts stole 7 to 16% of the busy time, in spells.
 All figures are single runs of quick builds. No change was measured by itself, and every answer was right.
 
 | run | nodes' cores, tenants, peak tps | times the oracle | windows kept | |
 | --- | --- | --- | --- | --- |
 | 1, with filling and heirs | 1, 3,000, 6,000 | 2.01 | 66% | a node carried about half of what the oracle was told |
 | 2, with the rule for trouble, and wide splits | 2, 9,000, 20,000 | 1.62 | 75% | void: up to 44% was stolen from 315 to 430 s |
+| 3, with all of the next table | the same, and another seed | 1.75 | 74.5% | 5 to 11% was stolen from 120 to 240 s and from 360 to 390, and about 1% while the peak began |
 
 ## What they showed
 | seen | cause | now |
@@ -25,6 +26,9 @@ All figures are single runs of quick builds. No change was measured by itself, a
 
 The last six rows came after the second run. In it the fourfold surge put no large tenant over the limit. The growing tenant was split into twelve at 55% of a node, its pool then left the old node,
 and in the next half minute nobody was over. In the first run it had been split into four at 80%, and again into seven, and stayed over to the end.
+
+**The third run was no better in all,** though its host was slower and its knees lower. It had no stall of a store, and the growing tenant's worst window had a p99 of 51 ms, against 850. The last third of the ramp had no large tenant over, against 68 of 229 tenants.
+Late transactions at the peak fell from 1.08 million to 0.21, but the second run had more stolen there, and a window is spoilt by few. The twenty log-heavy tenants' minute had 3 to 14 tenants over in a window, themselves included.
 
 **Wrong guesses.** That tenants were late in a descent because pools log in again. Logins are what is late first, but the windows that failed outright had a stall of the store or stolen time.
 That heirs could be reviewed every round: under a wavering load plans then had up to 190 moves in five seconds.
@@ -58,6 +62,10 @@ Three nodes of two cores at 19,420 tps, where they carry about 14,000: with fair
 At 15,210 tps the run with fair shares failed, at 84% busy, and the other passed, at 79%. They ran side by side, once.
 
 ## What stands in the way
+- **Copies at the peak.** Six nodes at 70% or less kept the limit. Filling a seventh took the senders to 85 to 90%, the prices rose with that, and three more nodes were asked for and filled. The next things to try are one large copy
+  from a node at a time, and a copy throttle that heeds the processor's knee and not only statements' latency.
+- Prices follow the host's speed, so a ramp on a host that gets quicker has no trend. In the third run a node began to be emptied in mid-ramp, and was taken back five seconds later. A trend of the unpriced counts would not do that.
+- Emptying is slow where replicas are large: three nodes with 890 replicas each took 50 to 85 s.
 - Tenants that wake have over a third of the windows, and one late login spoils one. In the trough 0.3% of their transactions were late, and at 60% of the cores 2 to 3%. The latter alone is more than the day allows.
 - The kill alone spoils the windows of a node's tenants, which by arithmetic is about half of the allowance.
 - A lost node's idle replicas are rebuilt on the emptiest nodes, which are the first to be emptied in the evening.

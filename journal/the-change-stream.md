@@ -42,3 +42,4 @@ With every row hashed by itself, and all programs on eight cores, the split data
 ## How it is checked
 `sim/src/stack/sql/stream` runs two consumers under every fault, through splits and merges. Its tables have `REPLICA IDENTITY FULL`, so a change that is skipped,
 repeated or out of order has an old row that the copy lacks. Readers write down what they saw, which must be what the copy has at that point.
+Its four planted bugs are found by seed 0 or 1. In three of them the count of bytes stops the stream before anything wrong is sent.

@@ -92,6 +92,9 @@ impl Binder<'_> {
 
     pub(super) fn type_cast(&mut self, cast: &TypeCast) -> Result<Expr> {
         let name = tree::given(cast.type_name.as_ref())?;
+        if let Some(ty) = stand_in(cast, name) {
+            return self.cast_to(cast, ty, Typmod::NONE);
+        }
         let domain = self.domain_at(name);
         let (ty, typmod) =
             domain.map_or_else(|| self.type_name(name), |it| Ok((it.value.ty, it.value.typmod)))?;
@@ -522,4 +525,19 @@ pub(super) fn array_of(element: Type) -> Result<Type> {
         let message = format!("could not find array type for data type {element}");
         Error::new(SqlState::UNDEFINED_OBJECT, message)
     })
+}
+
+/// PostGraphile casts each column of the catalog, and a null, to the type that it has in PostgreSQL.
+fn stand_in(cast: &TypeCast, name: &ast::TypeName) -> Option<Type> {
+    let ty = match tree::names(&name.names)[..] {
+        ["pg_catalog", "xid"] => Type::Oid,
+        ["pg_catalog", "aclitem" | "pg_node_tree" | "anyarray"] => Type::Text,
+        _ => return None,
+    };
+    match tree::inner(&cast.arg)? {
+        NodeEnum::ColumnRef(_) | NodeEnum::AConst(ast::AConst { isnull: true, .. }) => {
+            if name.array_bounds.is_empty() { Some(ty) } else { ty.array() }
+        }
+        _ => None,
+    }
 }

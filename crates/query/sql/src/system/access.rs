@@ -39,7 +39,7 @@ pub fn tables() -> Vec<SystemTable> {
         }),
         whole(2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text", |context, sheet| {
             for (scope, list) in context.catalog().roles().setting_lists() {
-                let database = if scope.is_in_database { Oid::DATABASE } else { Oid(0) };
+                let database = if scope.is_in_database { super::SHOWN_DATABASE } else { Oid(0) };
                 configuration(context, &list).into_iter().for_each(|it| sheet.push(values![database, scope.role, it]));
             }
         }),

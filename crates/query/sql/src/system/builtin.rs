@@ -72,7 +72,7 @@ fn tables_of_the_session() -> [SystemTable; 5] {
              datcollversion text = null, datacl _text",
             |context, sheet| {
                 sheet.push(values![
-                    Oid::DATABASE,
+                    super::SHOWN_DATABASE,
                     context.session.database(),
                     Roles::OWNER,
                     context.catalog().locale(Oid::DEFAULT_COLLATION).map_or("c", |_| "i"),

@@ -74,6 +74,8 @@ pub const PG_CATALOG: Oid = Oid(11);
 pub const INFORMATION_SCHEMA: Oid = Oid(13000);
 const SCHEMAS: [(Oid, &str); 2] =
     [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
+/// The oid that the database is shown with. pgAdmin hides one below [`Oid::FIRST_USER`], as the stored one is.
+const SHOWN_DATABASE: Oid = Oid((1 << 30) - 1);
 /// From here up, PostgreSQL too has its views.
 const FIRST_VIEW: Oid = Oid(12000);
 

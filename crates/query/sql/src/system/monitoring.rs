@@ -142,7 +142,7 @@ async fn pg_stat_activity(context: &mut Context<'_>, sheet: &mut Sheet) -> Resul
             None => None,
         };
         sheet.push(values![
-            Oid::DATABASE,
+            super::SHOWN_DATABASE,
             context.session.database(),
             status.pid,
             status.role(),
@@ -202,7 +202,7 @@ async fn pg_locks(context: &mut Context<'_>, sheet: &mut Sheet) -> Result<()> {
         };
         sheet.push(values![
             kind,
-            Oid::DATABASE,
+            super::SHOWN_DATABASE,
             relation,
             key.map(|(_, bits)| (bits >> 32) as u32),
             key.map(|(_, bits)| bits as u32),
@@ -251,7 +251,7 @@ async fn pg_stat_statements(context: &mut Context<'_>, sheet: &mut Sheet) -> Res
         let variance = statement.sum_of_squared_nanos / calls - (total / calls).powi(2);
         sheet.push(values![
             Roles::OWNER,
-            Oid::DATABASE,
+            super::SHOWN_DATABASE,
             statement.id,
             if may_watch(context, Roles::OWNER) { &statement.query } else { HIDDEN },
             statement.calls as i64,

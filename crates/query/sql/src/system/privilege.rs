@@ -187,7 +187,7 @@ pub fn database(value: &Value, context: &Context<'_>) -> Result<Option<Oid>> {
             SqlState::INVALID_CATALOG_NAME,
             format!("database \"{name}\" does not exist"),
         )),
-        None => Ok(Some(oid(value)).filter(|&it| it == Oid::DATABASE)),
+        None => Ok((oid(value) == super::SHOWN_DATABASE).then_some(Oid::DATABASE)),
     }
 }
 

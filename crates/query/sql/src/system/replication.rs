@@ -177,7 +177,7 @@ async fn pg_replication_slots(context: &mut Context<'_>, sheet: &mut Sheet) -> R
         sheet.push(values![
             slot.name,
             PLUGIN,
-            Oid::DATABASE,
+            super::SHOWN_DATABASE,
             context.session.database(),
             slot.is_temporary,
             slot.active_pid.is_some(),

@@ -134,6 +134,8 @@ pub const TABLE: &[Definition] = &[
     setting("hash_mem_multiplier", "2", Real(1, Some(1000))),
     setting("jit", "off", Flag),
     setting("jit_above_cost", "100000", Real(-1, None)),
+    setting("jit_inline_above_cost", "500000", Real(-1, None)),
+    setting("jit_optimize_above_cost", "500000", Real(-1, None)),
     setting("join_collapse_limit", "8", Integer(1, i32::MAX)),
     setting("maintenance_work_mem", "64MB", Kilobytes(1024)),
     setting("max_parallel_maintenance_workers", "0", WORKERS),

@@ -96,7 +96,15 @@ What fails first in the shipped build is a small tenant. At 30 tps it has two co
 | no envelope waits, and no batching at all | | 476 | 20.4, 51 | 2.2 | 4.6 | 8.2 | 42 |
 
 - **Envelopes that waited cost a payment 2 to 6 ms, and saved 3% of the processor's time at most.** A node's budget was 4,000 a second, or a third of that when busy. With two peers that is a short wait. With eight, each waited its full 2 ms, at both ends of three crossings.
-  That is most of the 4 ms that a crossing took. An envelope now waits for one interval at most: 0.25 ms, or 0.75 on a busy node. With one or two peers that is nearly the old rate. **That rule itself was not among the switches.**
+  An envelope now waits for one interval at most: 0.25 ms, or 0.75 on a busy node. With one or two peers that is nearly the old rate.
+- **That rule gains about 1 ms, and no rate that we could show.** It was switched on and off in a later quick build, on a faster host that stole 1% at most. Every trial passed.
+
+  | | a payment's p50: old; new | its p99: old; new | µs: old; new |
+  | --- | --- | --- | --- |
+  | 28,000 tps, three pairs | 17.4 to 17.9; 16.4 to 16.6 | 22.8 to 23.5; 20.9 to 21.8 | 355 to 367; 352 to 360 |
+  | 33,000, one pair | 18.7; 19.2 | 26.5; 32.2 | 339; 378 |
+
+  The last is worse. One node wrote much more in that trial, perhaps for a compaction, but it was not repeated.
 - We kept a wait since this network is kind to packets: their receipt is not on the nodes' cores.
 - **The tenth that the second table added was not found** by these trials, which differ by as much. Peers first measured 6% by itself. In a profile of three nodes, partitioned filters have 1.6%, and admission's grants and surveys 1.3%.
 - **A waking tenant's login takes 27 to 34 ms,** of which by our count 14 are its own round trips, and some are the client's hashing and its check of a P-384 signature. It was not shortened. Such tenants are about 1% of the pool that they are judged in.

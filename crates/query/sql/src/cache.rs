@@ -20,7 +20,8 @@ use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
 const SAMPLED_TABLES_MAX: usize = 512;
-const WRITERS_MAX: usize = 1024;
+/// Besides two for each table. A statement's rows may go to all subtables in turn, and must not each build a writer.
+const SPARE_WRITERS_MAX: usize = 1024;
 const PROGRAMS_MAX: usize = 256;
 const PLANS_MAX: usize = 1024;
 /// A plan's size goes with the length of its text.
@@ -196,7 +197,9 @@ impl Generation {
         let writer = Arc::new(TableWriter::ordered_like(&self.catalog, table, model)?);
         // A short CHECK can bind to hundreds of kilobytes, so these give way as plans do.
         let mut writers = self.writers.write();
-        if rookery_budget::is_memory_tight() || writers.len() == WRITERS_MAX {
+        let beyond_spare = writers.len().checked_sub(SPARE_WRITERS_MAX);
+        let is_full = beyond_spare.is_some_and(|it| it >= 2 * self.catalog.tables().count());
+        if rookery_budget::is_memory_tight() || is_full {
             writers.clear();
         } else {
             writers.insert((table, model), writer.clone());

@@ -52,6 +52,28 @@ fn a_change_that_waited_for_another_sees_what_that_one_did() {
 }
 
 #[test]
+fn a_transaction_changes_a_large_table_while_another_change_waits_for_it() {
+    on_both(|url| {
+        sql(url, "create table t as select n id, n code from generate_series(1, 6000) n");
+        let mut holder = connect(url).unwrap();
+        holder
+            .batch_execute("set statement_timeout = '60s'; begin; delete from t where id = 1")
+            .unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| sql(url, "create index by_code on t (code)"));
+            // The outcome is the same if this is too short.
+            thread::sleep(Duration::from_millis(500));
+            holder.batch_execute("alter table t add later int default 7; commit").unwrap();
+        });
+        assert_eq!(sql(url, "select min(id), sum(later) from t where code < 4"), "2|14");
+        assert_eq!(
+            sql(url, "select indisvalid from pg_index where indexrelid = 'by_code'::regclass"),
+            "t"
+        );
+    });
+}
+
+#[test]
 fn an_index_is_built_concurrently_while_writers_go_on() {
     on_both(|url| {
         sql(url, "create table t (id int primary key, code int)");

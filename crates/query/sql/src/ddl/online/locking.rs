@@ -55,6 +55,7 @@ pub async fn claim(
 
 impl Editor<'_, '_> {
     /// Says whether any of `entries` is a large table. It takes their claims, in one order.
+    /// It goes without the claim of one that it has used: whoever has that waits for it, where no search for deadlocks looks.
     pub(in crate::ddl) async fn claim_large(&mut self, entries: &BTreeSet<Oid>) -> Result<bool> {
         let mut is_any_large = false;
         for &oid in entries {
@@ -62,7 +63,9 @@ impl Editor<'_, '_> {
             if table.is_some_and(|it| {
                 self.is_large(it) || it.is_partitioned() || it.logging.0.is_some()
             }) {
-                is_any_large = claim(self.context, oid, Access::EXCLUSIVE, Wait::Yes).await?;
+                let wait = if self.context.has_locked(oid) { Wait::No } else { Wait::Yes };
+                claim(self.context, oid, Access::EXCLUSIVE, wait).await?;
+                is_any_large = true;
             }
         }
         Ok(is_any_large)

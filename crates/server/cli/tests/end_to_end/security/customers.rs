@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{password, plain_http};
-use crate::harness::{Cluster, connect, eventually, sql, text};
+use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
 
 fn address(cluster: &Cluster) -> &str {
     cluster.api.trim_start_matches("http://")
@@ -173,7 +173,11 @@ fn a_tenant_sees_nothing_of_its_neighbour() {
     let tables = sql(&eve, system);
     assert!(tables.contains("pg_catalog.pg_database"), "{tables}");
     for table in tables.lines() {
-        let rows = sql(&eve, &format!("select * from {table}"));
+        // As in PostgreSQL, some are for superusers alone.
+        let rows = try_sql(&eve, &format!("select * from {table}")).unwrap_or_else(|error| {
+            assert_eq!(error.code().map(|it| it.code()), Some("42501"), "{table}: {error}");
+            String::new()
+        });
         assert!(!rows.contains("anns_") && !rows.contains("SCRAM-SHA-256$"), "{table}: {rows}");
     }
     victim.batch_execute("commit").unwrap();

@@ -398,6 +398,12 @@ impl Context<'_> {
             || self.state.private.as_ref().is_some_and(|it| it.edits.contains(&oid))
     }
 
+    /// Whether it has locked this table, or any with the same root.
+    pub(crate) fn has_locked_any_of_tree(&self, table: Oid) -> bool {
+        let (catalog, root) = (self.catalog(), self.catalog().root_of(table));
+        self.has_locked(table) || self.state.locked.iter().any(|&it| catalog.root_of(it) == root)
+    }
+
     /// Whether it has neither written nor used a table.
     pub(crate) fn has_done_nothing(&self) -> bool {
         let is_table = |&oid: &Oid| matches!(self.catalog().entry(oid), Some(Entry::Table(_)));

@@ -54,22 +54,36 @@ fn a_change_that_waited_for_another_sees_what_that_one_did() {
 #[test]
 fn a_transaction_changes_a_large_table_while_another_change_waits_for_it() {
     on_both(|url| {
-        sql(url, "create table t as select n id, n code from generate_series(1, 6000) n");
-        let mut holder = connect(url).unwrap();
-        holder
-            .batch_execute("set statement_timeout = '60s'; begin; delete from t where id = 1")
-            .unwrap();
-        thread::scope(|scope| {
-            scope.spawn(|| sql(url, "create index by_code on t (code)"));
-            // The outcome is the same if this is too short.
-            thread::sleep(Duration::from_millis(500));
-            holder.batch_execute("alter table t add later int default 7; commit").unwrap();
-        });
-        assert_eq!(sql(url, "select min(id), sum(later) from t where code < 4"), "2|14");
-        assert_eq!(
-            sql(url, "select indisvalid from pg_index where indexrelid = 'by_code'::regclass"),
-            "t"
+        sql(
+            url,
+            "create table t (id int, code int); create table root (like t) partition by list (code)",
         );
+        sql(url, "create table leaf partition of root default");
+        for (used, changed) in [("t", "t"), ("leaf", "root")] {
+            sql(url, &format!("insert into {used} select n, n from generate_series(1, 6000) n"));
+            let mut holder = connect(url).unwrap();
+            let begin =
+                format!("set statement_timeout = '60s'; begin; delete from {used} where id = 1");
+            holder.batch_execute(&begin).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| sql(url, &format!("create index {used}_code on {used} (code)")));
+                // The outcome is the same if this is too short.
+                thread::sleep(Duration::from_millis(500));
+                holder
+                    .batch_execute(&format!(
+                        "alter table {changed} add later int default 7; commit"
+                    ))
+                    .unwrap();
+            });
+            assert_eq!(
+                sql(url, &format!("select min(id), sum(later) from {used} where code < 4")),
+                "2|14"
+            );
+            let is_valid = format!(
+                "select indisvalid from pg_index where indexrelid = '{used}_code'::regclass"
+            );
+            assert_eq!(sql(url, &is_valid), "t");
+        }
     });
 }
 

@@ -63,7 +63,8 @@ impl Editor<'_, '_> {
             if table.is_some_and(|it| {
                 self.is_large(it) || it.is_partitioned() || it.logging.0.is_some()
             }) {
-                let wait = if self.context.has_locked(oid) { Wait::No } else { Wait::Yes };
+                let wait =
+                    if self.context.has_locked_any_of_tree(oid) { Wait::No } else { Wait::Yes };
                 claim(self.context, oid, Access::EXCLUSIVE, wait).await?;
                 is_any_large = true;
             }

@@ -79,6 +79,13 @@ fn pin_sample() {
         .run(&format!("fleet backups --to {}/backups --every never", cluster.dir.path().display()));
     let urls = [cluster.create(DATABASES[0]), cluster.create_split(DATABASES[1])];
     urls.iter().for_each(|url| _ = sql(url, &script("sample.sql")));
+    for (url, name) in urls.iter().zip(DATABASES) {
+        let later = script("since-13.sql");
+        let (tables, rows) = later.split_once("\n\n").unwrap();
+        let slot = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')";
+        [tables, slot, rows].into_iter().for_each(|it| _ = sql(url, it));
+        cluster.run(&format!("db addresses {name} --allow 127.0.0.0/8,::1"));
+    }
     cluster.run("local down");
     cluster.run("local up");
     urls.iter().for_each(|url| _ = sql(url, "UPDATE side.heap SET note = kind WHERE kind > 4"));
@@ -182,6 +189,34 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
             (0..3).all(|node| !cluster.data_dir(node).join("set-aside-1").exists()),
             "{ADVICE}"
         );
+    }
+}
+
+#[test]
+fn later_samples_keep_their_partitioned_tables_their_backlogs_and_their_addresses() {
+    for format in all_formats().filter(|&it| it >= Format::THIRTEEN && is_sealed(it)) {
+        let cluster = start_on_sample(format);
+        let logins = fs::read_to_string(cluster.dir.path().join("logins")).unwrap();
+        let address = text(&cluster.json("local status")["address"]);
+        for (login, name) in logins.lines().zip(DATABASES) {
+            let url = format!("{login}@{address}/{name}");
+            sql(&url, "INSERT INTO orders SELECT id, day + 1, region FROM orders");
+            let places = "SELECT tableoid::regclass::text, id, count(*) FROM orders GROUP BY 1, 2 ORDER BY 1";
+            assert_eq!(sql(&url, places), "even|1|2\nnorth|1|2\nodd|3|2\nothers|2|2");
+            let mut consumer = Command::new("pg_recvlogical");
+            consumer.args([
+                "--start",
+                "--no-loop",
+                "-f-",
+                "-Sfeed",
+                "-oproto_version=1",
+                "-opublication_names=feed",
+            ]);
+            consumer.args(["-d", &url, "-E", &sql(&url, "SELECT pg_current_wal_lsn()")]);
+            let stream = finish(&mut consumer).stdout;
+            assert_eq!(String::from_utf8_lossy(&stream).matches("backlog").count(), 2, "{ADVICE}");
+            assert_eq!(cluster.json(&format!("db addresses {name}"))["allowed"][1], "::1");
+        }
     }
 }
 

@@ -51,7 +51,7 @@ So an idle tenant gains nothing yet, and one more partition costs three times wh
 
 **Sorted files have shown no gain.** A new partition's rows are kept as pages and unpacked (FILL-3), much as in [an attempt that lost](pages-of-marks.md#ingestion-lost), in the hope that a store's own files for each
 large replica would change that. The two changes were never measured apart, and together they wrote half as much again. The suspects: pages are flushed before they are unpacked, and a replica gets its own files in
-mid-copy, which copies again what is ingested meanwhile (SEPARATE-3). RocksDB also logs a warning for each file. Next, run with `paged: None` in `shadows.rs`, and with a target that has its own files from the start. Keep what wins.
+mid-copy, which copies again what is ingested meanwhile (SEPARATE-3). RocksDB also logs a warning for each file. Next, run with `paged: None` in `shadows.rs`, and with a target that has its own files from the start. Keep what wins. [What came of that](moving-as-files.md).
 
 ## What it costs
 - **Whatever changes is written in full.** Four partitions to five used to write a fifth of the rows. A family of over 1 MB costs every index that goes by family, at every partition. The next step is to spare

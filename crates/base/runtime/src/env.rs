@@ -83,13 +83,15 @@ use crate::panic::{Panicked, contain};
 
 pub type SharedEnv = Arc<dyn Env>;
 
-/// A thread with a priority of its own. Each caller has one job there at a time.
+/// A thread with a priority of its own, or a few. Each caller has one job there at a time.
 #[derive(Clone, Copy)]
 pub enum Lane {
     /// For the writes that every commit waits for.
     Log,
     /// For long computations that no client waits for.
     Background,
+    /// For the steps of a copy, which may take every core that tenants leave. Its jobs run side by side.
+    Bulk,
 }
 
 async fn result_of_job<T>(result: oneshot::Receiver<T>) -> T {
@@ -124,6 +126,17 @@ impl dyn Env {
         let (sender, receiver) = oneshot::channel();
         self.offload_boxed_to(Lane::Background, Box::new(move || drop(sender.send(job()))));
         result_of_job(receiver).await
+    }
+
+    /// As [`Self::offload`], in [`Lane::Bulk`].
+    pub fn offload_bulk<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.offload_boxed_to(Lane::Bulk, Box::new(move || drop(sender.send(job()))));
+        result_of_job(receiver)
     }
 
     /// Drops `future` if it takes longer than `limit`. A future that is ready sets no timer.

@@ -53,7 +53,8 @@ pub use recovery::survey::{
     StartupScan, has_shredded, index_at_rest, is_partition, shred, state_at_rest,
 };
 pub use recovery::unproved::UnprovedStarts;
-pub use repartition::fill::{Changes, Fill, FillPart, Paging};
+pub use repartition::files::{FileStep, ShadowFile};
+pub use repartition::fill::{Changes, Fill, FillPart};
 pub use repartition::shadow::{ShadowStep, Shadowing};
 pub use replica::{CopiedFiles, FilesWanted, IDLE_AFTER, Offered};
 pub use rows::backlog::{Kept, KeptEffect, KeptKey, recorded_key};

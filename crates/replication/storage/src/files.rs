@@ -59,6 +59,31 @@ pub trait FileWriter: Send {
     fn finish(self: Box<Self>) -> Result<StoreFile>;
 }
 
+/// A file of any store's [`FileWriter`], which has come here as values.
+pub struct PiecedFile {
+    pub file: StoreFile,
+    /// Their keys, in order.
+    pub pieces: Vec<Vec<u8>>,
+    /// As it is to be here.
+    pub first_key: Vec<u8>,
+    /// All its keys take so many first bytes from that, in place of their own. Unless it is zero, the file is rewritten.
+    pub renamed_bytes: usize,
+}
+
+impl PiecedFile {
+    pub(crate) fn piece(store: &dyn Snapshot, key: &[u8]) -> Result<Vec<u8>> {
+        let piece = store.get(key, crate::Reach::DiskInPassing)?;
+        piece.ok_or_else(|| crate::Error::Damaged("a piece of a file is missing".into()))
+    }
+
+    pub(crate) fn rename(&self, key: &[u8]) -> Vec<u8> {
+        [&self.first_key[..self.renamed_bytes], &key[self.renamed_bytes..]].concat()
+    }
+}
+
+/// See [`crate::Store::assemble`].
+pub type Assembled = Arc<dyn Send + Sync>;
+
 /// An owner's rows after some batch, with every batch before the export.
 pub struct Export {
     pub bundle: Arc<dyn Bundle>,

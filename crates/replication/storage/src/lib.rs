@@ -17,7 +17,7 @@ mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError, parse_size};
 pub use durable::{Reserve, Scrubber, Storage, StorageOptions};
-pub use files::{Bundle, Export, FileId, FileWriter, Staged, StoreFile};
+pub use files::{Assembled, Bundle, Export, FileId, FileWriter, PiecedFile, Staged, StoreFile};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};

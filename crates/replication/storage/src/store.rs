@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use crate::{Bundle, Export, Result, Staged, TemporaryFile};
+use crate::{Assembled, Bundle, Export, PiecedFile, Result, Staged, TemporaryFile};
 
 /// Lays a patch over a value or over an earlier patch. It must be associative.
 pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
@@ -61,6 +61,18 @@ pub trait Store: Send + Sync + 'static {
 
     /// Its rows may outlast a crash that earlier batches do not.
     fn ingest(&self, _file: SortedFile) -> Result<()> {
+        Ok(())
+    }
+
+    /// Puts a file together, and fails unless it meets all its checksums. While the result is held, ingesting it is quick.
+    fn assemble(&self, file: &PiecedFile) -> Result<Assembled>;
+
+    /// Nobody may have read its keys. Earlier snapshots may come to have them, and they may outlast a crash
+    /// that earlier batches do not. The pieces stay.
+    fn ingest_pieces(&self, file: &PiecedFile) -> Result<()>;
+
+    /// Says that an owner is about to take so much. One that has hardly any rows may get files of its own at once.
+    fn expect(&self, _owner: Owner, _bytes: u64) -> Result<()> {
         Ok(())
     }
 

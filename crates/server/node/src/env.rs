@@ -1,13 +1,14 @@
 //! The [`Env`] of a server: the scheduler's threads, tokio's timers, and the machine's clocks.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{io, thread};
 
 use async_task::Runnable;
 use futures::future::{BoxFuture, poll_fn};
+use parking_lot::Mutex;
 use rand::RngCore;
 use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, STACK_BYTES, uninterruptible};
@@ -20,11 +21,18 @@ use crate::threads::stalls::Stalls;
 
 type Job = Box<dyn FnOnce() + Send>;
 
+/// Some of them wait for the disk.
+const BULK_THREADS_MIN: usize = 4;
+const BULK_THREADS_MAX: usize = 16;
+
 pub struct ServerEnv {
     scheduler: &'static Scheduler,
     log: mpsc::Sender<Job>,
     background: mpsc::Sender<Job>,
     background_tasks: mpsc::Sender<Job>,
+    /// Its threads start with its first job.
+    bulk: OnceLock<mpsc::Sender<Job>>,
+    cores: usize,
     stalls: Stalls,
 }
 
@@ -36,6 +44,8 @@ impl ServerEnv {
             log: start_lane("rookery-log", wake_promptly)?,
             stalls: Stalls::new(background.clone()),
             background,
+            bulk: OnceLock::new(),
+            cores,
             // They take locks that workers want, and repairs wait for them.
             background_tasks: start_lane("rookery-control", || {
                 demote(gettid(), DEMOTED_NICENESS / 2)
@@ -50,6 +60,24 @@ fn start_lane(name: &str, set_priority: fn()) -> io::Result<mpsc::Sender<Job>> {
         set_priority();
         jobs.into_iter().for_each(vital);
     })?;
+    Ok(lane)
+}
+
+/// It fails only if no thread starts.
+fn start_bulk_lane(cores: usize) -> io::Result<mpsc::Sender<Job>> {
+    let (lane, jobs) = mpsc::channel::<Job>();
+    let jobs = Arc::new(Mutex::new(jobs));
+    let start = || {
+        let jobs = jobs.clone();
+        thread::Builder::new().name("rookery-bulk".into()).stack_size(STACK_BYTES).spawn(
+            move || {
+                demote(gettid(), DEMOTED_NICENESS);
+                std::iter::from_fn(|| jobs.lock().recv().ok()).for_each(vital);
+            },
+        )
+    };
+    start()?;
+    (1..cores.clamp(BULK_THREADS_MIN, BULK_THREADS_MAX)).for_each(|_| drop(start()));
     Ok(lane)
 }
 
@@ -107,6 +135,10 @@ impl Env for ServerEnv {
         _ = match lane {
             Lane::Log => self.log.send(job),
             Lane::Background => self.background.send(job),
+            Lane::Bulk => {
+                let start = || start_bulk_lane(self.cores).expect("a thread can be started");
+                self.bulk.get_or_init(start).send(job)
+            }
         };
     }
 

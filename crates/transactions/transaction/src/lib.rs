@@ -66,8 +66,8 @@ pub use recovery::set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource,
 pub use repartition::shadow::IndexKey;
 pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
 pub use rookery_multiraft::{
-    Change, Changes, Fill, FillPart, Kept, KeptEffect, KeptKey, Paging, RowWriter, RunId,
-    ShadowStep, Shadowing, State, Tally, Timestamp, Write,
+    Change, Changes, FileStep, Fill, FillPart, Kept, KeptEffect, KeptKey, RowWriter, RunId,
+    ShadowFile, ShadowStep, Shadowing, State, Tally, Timestamp, Write,
 };
 pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;

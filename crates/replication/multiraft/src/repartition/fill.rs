@@ -3,8 +3,8 @@
 //! FILL-1. A batch names its move, and how many came before it. It does nothing unless that is just where the
 //!         replica stands. So one that is repeated, late or out of turn is harmless, and needs no lock.
 //! FILL-2. It changes no content. The archive and the checksums pass over it, and the handover stands for it.
-//! FILL-3. New rows may be kept in *pages*, each one row of the store, until a batch *unpacks* them into a sorted
-//!         file. Their keys then pass no memtable. All pages are unpacked before any other change of that shadow.
+//! FILL-3. Builds of format 12 had new rows kept in *pages*, each one row of the store, until a batch *unpacked* them
+//!         into a sorted file. Their entries apply as they did. Now the builder writes the `files`.
 //! FILL-4. Such a file may outlast a crash that its batch does not (S5). The log then unpacks the same rows again,
 //!         and repeats all that followed.
 
@@ -93,6 +93,14 @@ impl Changes {
         unpacked(&self.cells)
     }
 
+    /// Those that follow the first so many bytes, as long as their keys are less than `end`.
+    pub fn slice(&self, after_bytes: usize, end: Option<&[u8]>) -> Changes {
+        let (rest, mut slice) = (unpacked(&self.cells[after_bytes..]), Changes::default());
+        let within = rest.take_while(|it| end.is_none_or(|end| it.0 < end));
+        within.for_each(|(key, change)| slice.push(key, change));
+        slice
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -150,12 +158,16 @@ impl Applier<'_> {
                 Paging::LastPage => self.unpack(&pages, changes, &rows)?,
             }
             if changes.count() > 0 {
-                let size = self.state.sizes.entry(shadow).or_default();
-                (size.rows, size.bytes) = (size.rows + growth.rows, size.bytes + growth.bytes);
+                self.grow_shadow(*index, *growth);
             }
         }
         self.state.shadowing = Some(at.next());
         Ok(())
+    }
+
+    pub(super) fn grow_shadow(&mut self, index: IndexId, growth: IndexSize) {
+        let size = self.state.sizes.entry(index.shadow()).or_default();
+        (size.rows, size.bytes) = (size.rows + growth.rows, size.bytes + growth.bytes);
     }
 
     /// FILL-3. The store must have the entries before this one, which therefore has no other part.

@@ -2,6 +2,7 @@
 //!
 //! `fold` and `mark_pages` read and finish what builds before format 12 have stored.
 
+pub mod files;
 pub mod fill;
 pub mod fold;
 pub mod mark_pages;

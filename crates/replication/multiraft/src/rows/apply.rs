@@ -89,6 +89,7 @@ impl Applier<'_> {
             Command::Load { .. } => unreachable!("it is applied with its entry"),
             Command::Fold { index, end } => self.fold(index, end.map(|end| &end[..]))?,
             Command::Fill(fill) => self.fill(&fill)?,
+            Command::FillFile(at, step) => self.fill_file(at, &step)?,
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();

@@ -10,7 +10,7 @@ use rookery_runtime::format;
 use rookery_storage::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fill, Timestamp};
+use crate::{FileStep, Fill, Shadowing, Timestamp};
 
 /// Where it lies in an encoded [`Command::CommitAt`], after the format and the variant.
 const TIMESTAMP_BYTES: std::ops::Range<usize> = 2..10;
@@ -45,12 +45,15 @@ pub enum Command<'a> {
         tag: u64,
         commit: Commit<'a>,
     },
+    /// From format 13. Another kind of batch for the shadows of a move.
+    FillFile(Shadowing, FileStep),
 }
 
-/// What an encoded [`Command::Fold`] starts with, a [`Command::Fill`] and a [`Command::Load`].
+/// What an encoded [`Command::Fold`] starts with, and those that follow.
 const FOLD_VARIANT: u32 = 4;
 const FILL_VARIANT: u32 = 6;
 const LOAD_VARIANT: u32 = 7;
+const FILL_FILE_VARIANT: u32 = 8;
 
 impl<'a> Command<'a> {
     pub fn new_commit(timestamp: Option<Timestamp>, commit: Commit<'a>) -> Command<'a> {
@@ -90,17 +93,20 @@ impl<'a> Command<'a> {
             Command::Commit(commit) | Command::CommitAt(_, commit) => &commit.writes,
             Command::Stage { writes, .. } => writes,
             Command::Load { commit, .. } => &commit.writes,
-            Command::Checksum(_) | Command::Fold { .. } | Command::Remark(_) | Command::Fill(_) => {
-                &[]
-            }
+            Command::Checksum(_)
+            | Command::Fold { .. }
+            | Command::Remark(_)
+            | Command::Fill(_)
+            | Command::FillFile(..) => &[],
         }
     }
 
     /// Whether an encoded command publishes staged runs, folds, fills or loads, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
-            || format::decode::<u32>(bytes)
-                .is_ok_and(|it| [FOLD_VARIANT, FILL_VARIANT, LOAD_VARIANT].contains(&it))
+            || format::decode::<u32>(bytes).is_ok_and(|it| {
+                [FOLD_VARIANT, FILL_VARIANT, LOAD_VARIANT, FILL_FILE_VARIANT].contains(&it)
+            })
     }
 
     pub(crate) fn loads(entry: &Entry) -> bool {
@@ -293,6 +299,8 @@ mod tests {
     #[test]
     fn a_fill_is_known_by_its_start() {
         let fill = Fill { at: crate::Shadowing::new(1), parts: Vec::new() };
+        let file = Command::FillFile(fill.at, FileStep::Expect(0));
+        assert!(Command::publishes(&format::encode(&file)));
         assert!(Command::publishes(&format::encode(&Command::Fill(fill))));
     }
 

@@ -20,7 +20,7 @@ use rookery_storage::{
 
 use crate::rows::apply::{Applier, revision_after};
 use crate::rows::state::{Generation, Prefix, decode};
-use crate::{Command, Position};
+use crate::{Command, Position, Shadowing};
 
 /// Writes one file of a partition's rows, in the order of their indexes and keys. It blocks.
 pub struct RowWriter {
@@ -34,6 +34,11 @@ impl RowWriter {
             rows: Prefix::rows(partition, Generation::default()),
             file: bundle.writer()?,
         })
+    }
+
+    /// For the shadows of a move.
+    pub fn shadowing(self, at: Shadowing) -> RowWriter {
+        RowWriter { rows: self.rows.run(at.run), ..self }
     }
 
     pub fn put(&mut self, index: IndexId, key: &[u8], row: &[u8]) -> storage::Result<()> {

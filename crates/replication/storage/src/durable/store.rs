@@ -16,6 +16,7 @@ mod edges;
 #[cfg(test)]
 mod file_tests;
 pub(crate) mod ingestion;
+mod pieces;
 mod separation;
 mod snapshot;
 #[cfg(test)]
@@ -63,6 +64,9 @@ const DRAFT_PREFIX: &str = "ingesting-";
 /// A tree that has shrunk to this part of a memtable is sent as rows, which then need none.
 const MEMTABLE_BYTES_PER_SENT_BYTE: u64 = 4;
 
+/// RocksDB warns of these, though nothing is wrong.
+const OF_EVERY_INGESTED_FILE: [&str; 2] = ["Tail prefetch size", "opened without unique ID"];
+
 /// About what it costs to wake a thread and to be woken by it.
 const QUICK_READ_MAX: Duration = Duration::from_micros(60);
 /// The time of a read is a moving average over about so many. One of 10 ms is too slow by itself.
@@ -90,6 +94,7 @@ pub struct DurableStore {
     temporary_files: Arc<TemporaryFiles>,
     damage_file: PathBuf,
     ingestion: ingestion::Ingestion,
+    assemblies: pieces::Assemblies,
     pub(super) to_shred: Backlog,
 }
 
@@ -213,6 +218,7 @@ impl DurableStore {
             temporary_files: TemporaryFiles::new(directory),
             damage_file,
             ingestion,
+            assemblies: Default::default(),
             to_shred: Backlog::open(directory),
         })
     }
@@ -374,7 +380,9 @@ fn observe(disk: &Disk, level: LogLevel, line: &str) {
         disk.flush(0, || ());
     } else if line.contains(r#""flush_started""#) || line.contains(r#""compaction_started""#) {
         pacing::lower_priority();
-    } else if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) {
+    } else if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal)
+        && !OF_EVERY_INGESTED_FILE.iter().any(|it| line.contains(it))
+    {
         tracing::warn!("store: {}", line.trim_end());
     }
 }
@@ -431,6 +439,18 @@ impl Store for DurableStore {
 
     fn ingest(&self, file: crate::SortedFile) -> Result<()> {
         self.take_in(file)
+    }
+
+    fn assemble(&self, file: &crate::PiecedFile) -> Result<crate::Assembled> {
+        Ok(self.assemble_ahead(file)?)
+    }
+
+    fn ingest_pieces(&self, file: &crate::PiecedFile) -> Result<()> {
+        self.take_in_pieces(file)
+    }
+
+    fn expect(&self, owner: Owner, bytes: u64) -> Result<()> {
+        if self.gives_own_files(bytes) { self.separate_at_once(owner) } else { Ok(()) }
     }
 
     fn allow_own_files(&self) {

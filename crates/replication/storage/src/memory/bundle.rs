@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::files::StagedRows;
 use crate::{
-    Bundle, Error, Export, FileId, FileWriter, MemoryStore, Owner, Result, Staged, Store,
-    StoreBatch, StoreFile, StoreWrite,
+    Bundle, Error, Export, FileId, FileWriter, MemoryStore, Owner, PiecedFile, Result, Snapshot,
+    Staged, Store, StoreBatch, StoreFile, StoreWrite,
 };
 
 #[derive(Default)]
@@ -40,6 +40,22 @@ pub fn export(rows: &[(&[u8], &[u8])]) -> Export {
         files.push(bundle.add(format::encode(&rows)));
     }
     Export { bundle: Arc::new(bundle), files }
+}
+
+/// The puts that the file stands for.
+pub fn assemble(pieced: &PiecedFile, store: &dyn Snapshot) -> Result<StoreBatch> {
+    let (mut bytes, mut batch) = (Vec::new(), StoreBatch::default());
+    for key in &pieced.pieces {
+        bytes.extend(PiecedFile::piece(store, key)?);
+    }
+    if xxh3_128(&bytes) != pieced.file.id.0 {
+        return Err(Error::Damaged("a file has the wrong checksum".into()));
+    }
+    let rows: Vec<(&[u8], &[u8])> = format::decode(&bytes).expect("its checksum was right");
+    for (key, value) in rows {
+        batch.push(StoreWrite::Put { key: &pieced.rename(key), value });
+    }
+    Ok(batch)
 }
 
 impl MemoryBundle {

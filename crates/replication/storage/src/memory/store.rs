@@ -170,6 +170,14 @@ impl Store for MemoryStore {
         Ok(())
     }
 
+    fn assemble(&self, file: &crate::PiecedFile) -> Result<crate::Assembled> {
+        Ok(Arc::new(bundle::assemble(file, &*self.snapshot())?))
+    }
+
+    fn ingest_pieces(&self, file: &crate::PiecedFile) -> Result<()> {
+        self.write(bundle::assemble(file, &*self.snapshot())?)
+    }
+
     fn allow_own_files(&self) {
         self.state.lock().allows_own_files = true;
     }

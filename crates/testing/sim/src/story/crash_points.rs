@@ -227,6 +227,19 @@ fn a_move_of_rows() {
     move_rows(Workload::Kv, None, &[0, 1, 1]);
 }
 
+/// FILL-5. Every row goes in a file, whoever builds the move.
+#[test]
+fn a_move_of_rows_as_files() {
+    let begin = |runner: &Runner, fleet: Arc<Fleet>| {
+        super::moves::slow_moves(&fleet);
+        runner.outside.run(async move {
+            split(&fleet, Cut::by_row(vec![0, 1, 1])).await;
+            String::new()
+        })
+    };
+    Operation { schedule: (Workload::Kv, 0), begin, outlast: |_: &Runner| {} }.crash_everywhere();
+}
+
 #[test]
 fn a_move_of_rows_that_change_meanwhile() {
     move_busy_rows(Workload::Sql, false);

@@ -129,7 +129,18 @@ fn an_insert_that_was_taken_for_fresh_replaces_no_row() {
 /// COMPARE-1. An earlier build could leave a table so.
 #[test]
 fn a_move_does_not_keep_one_of_two_rows_with_one_key() {
-    once((Workload::Sql, 0), async |fleet| {
+    merge_two_rows_with_one_key(usize::MAX);
+}
+
+/// They meet in a file, long before the comparison.
+#[test]
+fn a_file_does_not_keep_one_of_two_rows_with_one_key() {
+    merge_two_rows_with_one_key(2);
+}
+
+fn merge_two_rows_with_one_key(batch_rows: usize) {
+    once((Workload::Sql, 0), async move |fleet| {
+        fleet.stack.limit_move_batches(batch_rows);
         split(&fleet, by_family()).await;
         let mut session = connect(&fleet, 3, SAVE).await;
         let saved = Saved::find(&leader(&fleet, 1).await).await;

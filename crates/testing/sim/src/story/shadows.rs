@@ -1,13 +1,14 @@
 //! Stories of what a move writes in its shadows.
 
 use futures::future::join;
+use rookery_storage::Store;
 
 use super::differences::alerts;
 use super::handovers::leader;
 use super::inside::once;
 use super::moves::{await_that, is_fenced};
-use super::split;
 use super::unlocked::connect;
+use super::{reshape, split};
 use crate::scenario::Workload;
 use crate::stack::{Cut, Place};
 
@@ -21,6 +22,33 @@ fn insert_items(ids: &str, family: &str) -> String {
         "INSERT INTO items (id, birth, twin, family)
         SELECT id, id, id, {family} FROM generate_series({ids}) id"
     )
+}
+
+/// FILL-7. A replica that came as a snapshot's chunks has its rows in the second generation.
+#[test]
+fn files_fill_the_shadows_of_replicas_in_either_generation() {
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, &insert_items("100, 199", "id % 2")).await;
+        let home = leader(&fleet, 0).await;
+        let mut machines = Vec::from_iter(fleet.machines());
+        machines.sort_by_key(|&it| home.voters().contains(&fleet.id(it)));
+        let (home, machines) = (home.partition(), &mut machines[..3]);
+        reshape(&fleet, home, machines).await;
+        fleet.stack.limit_move_batches(7);
+        split(&fleet, by_family()).await;
+        let mut generations = std::collections::BTreeSet::new();
+        for _ in 0..3 {
+            machines.rotate_left(1);
+            reshape(&fleet, home, machines).await;
+            let store = fleet.node(machines[0]).unwrap().store.snapshot();
+            let view = rookery_multiraft::View::new(home, leader(&fleet, 0).await.state(), store);
+            generations.insert(view.keys().start);
+            let mut session = connect(&fleet, 3, "SELECT").await;
+            assert_eq!(session.count("items WHERE id >= 100").await, Some(100));
+        }
+        assert_eq!((generations.len(), fleet.verify(home).await), (2, vec![]));
+        session.run_script("DELETE FROM items WHERE id >= 100").await.unwrap();
+    });
 }
 
 /// So few of the notes leave that no batch is worth a commit by itself.

@@ -105,7 +105,8 @@ impl Attempt<'_> {
             let own = target.contents.shelves.iter().filter(|it| matches!(it, Shelf::Shadow(_)));
             shadows.extend(own.map(|&shelf| (target, shelf)));
         }
-        let (had, has) = try_join(sum_each(rows), sum_each(shadows)).await?;
+        let (had, has) =
+            try_join(sum_each(rows, sources.len()), sum_each(shadows, targets.len())).await?;
         let total = |sums: &Sums, index| {
             let mut total = Sum::default();
             sums.get(&index).into_iter().flat_map(BTreeMap::values).for_each(|&it| total += it);
@@ -132,7 +133,7 @@ impl Attempt<'_> {
 
 type Sums = BTreeMap<IndexId, BTreeMap<PartitionId, Sum>>;
 
-async fn sum_each(mut shelves: Vec<(&Pinned, Shelf)>) -> kv::Result<Sums> {
+async fn sum_each(mut shelves: Vec<(&Pinned, Shelf)>, partitions: usize) -> kv::Result<Sums> {
     shelves.sort_by_key(|&(it, shelf)| {
         let index = if let Shelf::Shadow(index) = shelf { index.shadow() } else { shelf.index() };
         std::cmp::Reverse(it.contents.sizes.get(&index).map(|size| size.bytes))
@@ -143,7 +144,8 @@ async fn sum_each(mut shelves: Vec<(&Pinned, Shelf)>) -> kv::Result<Sums> {
         Vec::from_iter(shelves.iter().enumerate().map(|(number, (it, shelf))| async move {
             it.sum(*shelf).await.map(|sum| (number, sum))
         }));
-    let sums: Vec<_> = stream::iter(sums).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
+    let sums: Vec<_> =
+        stream::iter(sums).buffer_unordered(STREAMS_AT_ONCE * partitions).try_collect().await?;
     let mut all = Sums::new();
     for (number, sum) in sums {
         all.entry(names[number].1).or_default().insert(names[number].0, sum);

@@ -9,7 +9,7 @@ use rookery_layout::{PartitionId, Transition};
 use rookery_runtime::NodeId;
 use rookery_runtime::format::Retired;
 use rookery_transaction::{
-    Fill, FillPart, Leader, LocalTransaction, ShadowStep, Shadowing, Timestamp,
+    FileStep, Fill, FillPart, Leader, LocalTransaction, ShadowStep, Shadowing, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,8 @@ pub(crate) enum BuilderAsk {
         fill: Fill,
         has_new_rows: bool,
     },
+    /// From format 13.
+    FillFile(Shadowing, FileStep),
 }
 
 impl From<Ask> for Op {
@@ -188,6 +190,15 @@ impl BuilderAsk {
                 let filled = leader.fill(fill, has_new_rows).await;
                 // The builder's node has paid for reading them. A replay is never held back.
                 if has_new_rows && sender != me {
+                    coordinator.cluster.rest_after_copying(began, cost).await;
+                }
+                reply(filled)
+            }
+            BuilderAsk::FillFile(at, step) => {
+                let began = coordinator.env.now();
+                let cost = if let FileStep::Piece(_, piece) = &step { piece.len() } else { 0 };
+                let filled = leader.fill_file(at, step).await;
+                if cost > 0 && sender != me {
                     coordinator.cluster.rest_after_copying(began, cost).await;
                 }
                 reply(filled)

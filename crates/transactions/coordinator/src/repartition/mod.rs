@@ -4,6 +4,7 @@ pub mod builder;
 mod comparison;
 mod copy;
 mod exchange;
+mod files;
 mod first_places;
 pub mod folding;
 pub mod leader_asks;

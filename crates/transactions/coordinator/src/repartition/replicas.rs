@@ -280,7 +280,7 @@ impl Coordinator {
         let view = self.pins.views.lock().get(&pin).cloned().ok_or(kv::Error::SnapshotTooOld)?;
         let _turn = self.pins.reads.acquire().await;
         let (began, cost_max) = (self.env.now(), self.cluster.pace().burst_bytes());
-        let read = self.env.offload(move || read(&view, cost_max.min(PAGE_BYTES_MAX)));
+        let read = self.env.offload_bulk(move || read(&view, cost_max.min(PAGE_BYTES_MAX)));
         let (cost, found) = read.await.map_err(disk_error)?;
         self.cluster.rest_after_copying(began, cost).await;
         Ok(found)

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Owners, PartitionId, Transition};
-use rookery_transaction::{Change, Fill, FillPart, Paging, Shadowing, size_of_stored};
+use rookery_storage::Bundle;
+use rookery_transaction::{
+    Change, FileStep, Fill, FillPart, ShadowFile, Shadowing, disk_error, size_of_stored,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use super::builder::Stretch;
@@ -19,19 +22,18 @@ pub(crate) const ROW_OVERHEAD_BYTES: usize = 64;
 /// A batch takes no more shares once it costs this much. Other commits wait behind it, in the log and in the store.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
 const QUEUED_SHARES_MAX: usize = 4;
-/// FILL-3. Pages that cost this much make a file. A replica has them all in memory for that.
-const FILE_BYTES: usize = 24 << 20;
-/// Under a limit for tests, so many batches' rows do.
-const BATCHES_PER_FILE: usize = 3;
 
 /// What one partition gets of some stretches.
-type Share = BTreeMap<IndexId, FillPart>;
+pub(crate) type Share = BTreeMap<IndexId, FillPart>;
 
-enum Queued {
+pub(crate) enum Queued {
     Share {
         share: Share,
         has_new_rows: bool,
     },
+    /// So many bytes of files.
+    Expect(u64),
+    File(Arc<dyn Bundle>, ShadowFile),
     /// It is told where the partition stands once that has all that came before.
     Mark(oneshot::Sender<Shadowing>),
 }
@@ -44,7 +46,7 @@ pub(crate) fn cost_bytes<'a>(parts: impl IntoIterator<Item = &'a FillPart>) -> u
 }
 
 /// It blocks.
-fn deal(
+pub(crate) fn deal(
     placer: &Placer,
     stretches: &[Stretch],
     has_new_rows: bool,
@@ -96,8 +98,7 @@ impl Shadows {
         for &target in &transition.to.partitions {
             let (sender, queue) = mpsc::channel(QUEUED_SHARES_MAX);
             queues.insert(target, sender);
-            let is_new = !transition.from.partitions.contains(&target);
-            let stream = Stream { coordinator, target, at, paged: is_new.then(BTreeMap::new) };
+            let stream = Stream { coordinator, target, at };
             streams.push(stream.run(queue));
         }
         (Shadows(queues), async { try_join_all(streams).await.map(drop) })
@@ -114,18 +115,27 @@ impl Shadows {
         let placer = placer.clone();
         let shares = coordinator.env.offload(move || deal(&placer, &stretches, has_new_rows));
         for (target, share) in shares.await? {
-            let queued = self.0[&target].send(Queued::Share { share, has_new_rows }).await;
-            queued.map_err(|_| kv::Error::Interrupted)?;
+            self.queue(target, Queued::Share { share, has_new_rows }).await?;
         }
         Ok(())
+    }
+
+    pub async fn queue(&self, target: PartitionId, queued: Queued) -> kv::Result<()> {
+        self.reserve(target).await.map(|place| place.send(queued))
+    }
+
+    /// Each index that is being copied may keep one place for as long as it likes.
+    pub async fn reserve(&self, target: PartitionId) -> kv::Result<mpsc::Permit<'_, Queued>> {
+        const { assert!(QUEUED_SHARES_MAX >= super::copy::STREAMS_AT_ONCE) };
+        self.0[&target].reserve().await.map_err(|_| kv::Error::Interrupted)
     }
 
     /// Where each partition stands, once it has all that was queued.
     pub async fn flush(&self) -> kv::Result<BTreeMap<PartitionId, Shadowing>> {
         let mut marks = Vec::new();
-        for (&target, queue) in &self.0 {
+        for &target in self.0.keys() {
             let (sender, mark) = oneshot::channel();
-            queue.send(Queued::Mark(sender)).await.map_err(|_| kv::Error::Interrupted)?;
+            self.queue(target, Queued::Mark(sender)).await?;
             marks.push((target, mark));
         }
         let mut filled = BTreeMap::new();
@@ -140,8 +150,6 @@ struct Stream<'a> {
     coordinator: &'a Coordinator,
     target: PartitionId,
     at: Shadowing,
-    /// The cost and the rows of each index's pages. Only a partition that serves nobody yet has any.
-    paged: Option<BTreeMap<IndexId, (usize, usize)>>,
 }
 
 impl Stream<'_> {
@@ -150,17 +158,16 @@ impl Stream<'_> {
         let mut next = None;
         loop {
             let first = if next.is_some() { next.take() } else { queue.recv().await };
-            if !matches!(first, Some(Queued::Share { has_new_rows: true, .. })) {
-                for index in self.paged.take().into_iter().flat_map(BTreeMap::into_keys) {
-                    self.send(
-                        vec![FillPart { paging: Paging::LastPage, ..FillPart::new(index) }],
-                        true,
-                    )
-                    .await?;
-                }
-            }
             let (mut batch, has_new_rows) = match first {
                 Some(Queued::Share { share, has_new_rows }) => (share, has_new_rows),
+                Some(Queued::Expect(bytes)) => {
+                    self.send(BuilderAsk::FillFile(self.at, FileStep::Expect(bytes))).await?;
+                    continue;
+                }
+                Some(Queued::File(bundle, file)) => {
+                    self.send_file(bundle, file).await?;
+                    continue;
+                }
                 Some(Queued::Mark(mark)) => {
                     _ = mark.send(self.at);
                     continue;
@@ -180,32 +187,29 @@ impl Stream<'_> {
                     Err(_) => break,
                 }
             }
-            let mut parts = Vec::from_iter(batch.into_values());
-            parts.iter_mut().for_each(|part| self.page(part));
-            for last in Vec::from_iter(parts.extract_if(.., |it| it.paging == Paging::LastPage)) {
-                self.send(vec![last], has_new_rows).await?;
-            }
-            if !parts.is_empty() {
-                self.send(parts, has_new_rows).await?;
-            }
+            let fill = Fill { at: self.at, parts: batch.into_values().collect() };
+            self.send(BuilderAsk::Fill { fill, has_new_rows }).await?;
         }
     }
 
-    fn page(&mut self, part: &mut FillPart) {
-        let Some(paged) = &mut self.paged else { return };
-        let (bytes, rows) = paged.remove(&part.index).unwrap_or_default();
-        let (bytes, rows) = (bytes + cost_bytes([&*part]), rows + part.changes.count());
-        let rows_max = self.coordinator.batch_rows_max().saturating_mul(BATCHES_PER_FILE);
-        part.paging = if bytes < FILE_BYTES && rows < rows_max {
-            paged.insert(part.index, (bytes, rows));
-            Paging::Page
-        } else {
-            Paging::LastPage
+    /// FILL-5. One piece is read while the last is sent.
+    async fn send_file(&mut self, bundle: Arc<dyn Bundle>, file: ShadowFile) -> kv::Result<()> {
+        let (env, id, bytes) = (&self.coordinator.env, file.file.id, file.file.bytes);
+        let read = |number: u32| {
+            let edge = |number: u32| bytes * u64::from(number) / u64::from(file.pieces);
+            let (bundle, start, end) = (bundle.clone(), edge(number), edge(number + 1));
+            env.offload(move || bundle.read(id, start, (end - start) as usize))
         };
+        let mut next = Some(read(0));
+        for number in 0..file.pieces {
+            let piece = next.take().expect("it was asked for").await.map_err(disk_error)?;
+            next = (number + 1 < file.pieces).then(|| read(number + 1));
+            self.send(BuilderAsk::FillFile(self.at, FileStep::Piece(number, piece.into()))).await?;
+        }
+        self.send(BuilderAsk::FillFile(self.at, FileStep::Ingest(file))).await
     }
 
-    async fn send(&mut self, parts: Vec<FillPart>, has_new_rows: bool) -> kv::Result<()> {
-        let ask = BuilderAsk::Fill { fill: Fill { at: self.at, parts }, has_new_rows };
+    async fn send(&mut self, ask: BuilderAsk) -> kv::Result<()> {
         self.coordinator.ask_patiently::<()>(self.target, ask).await?;
         self.at = self.at.next();
         Ok(())

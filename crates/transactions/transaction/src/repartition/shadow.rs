@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, IndexId, IndexSize, cells};
-use rookery_multiraft::{Change, Command, Fill, FillPart, ShadowStep, Shadowing, Space, View};
+use rookery_multiraft::{
+    Change, Command, FileStep, Fill, FillPart, ShadowStep, Shadowing, Space, View,
+};
 use rookery_runtime::format::{self, Format};
 use rookery_storage::{self as storage, Reach};
 use serde::Serialize;
@@ -29,6 +32,8 @@ const BUILDER: &[u8] = b"builder";
 const FENCES: &[u8] = b"fences";
 /// Builds of formats 6 to 11 kept it at every partition of a move.
 const TRANSITION: &[u8] = b"transition";
+/// For the leader to hear of what its store has applied.
+const OVERTAKEN_PAUSE: Duration = Duration::from_millis(100);
 const LOOKUP_THREADS_MAX: usize = 8;
 const LOOKUPS_PER_THREAD_MIN: usize = 512;
 
@@ -39,19 +44,55 @@ impl Leader {
     /// says how they grow the shadows. Otherwise that is found out here, and what changes nothing is left out.
     pub async fn fill(&self, mut fill: Fill, has_new_rows: bool) -> kv::Result<()> {
         let at = fill.at;
+        if let Some(view) = self.view_before(at).await? {
+            if !has_new_rows {
+                fill.parts = self.weigh_all(fill.parts, view).await.map_err(disk_error)?;
+            }
+            self.log_batch(format::encode_in(Format::TWELVE, &Command::Fill(fill))).await?;
+        }
+        self.check_taken(at).await
+    }
+
+    /// The same, for a step with a file.
+    pub async fn fill_file(&self, at: Shadowing, step: FileStep) -> kv::Result<()> {
+        if let Some(state) = self.view_before(at).await?.map(|it| it.state.clone()) {
+            let mut assembled = None;
+            if let FileStep::Ingest(file) = &step {
+                let (file, store) = (file.at(self.partition(), &state), self.store.clone());
+                // FILL-6. Its pieces are gone if an earlier call has got ahead of this one.
+                match self.env.offload_bulk(move || store.assemble(&file)).await {
+                    Ok(it) => assembled = Some(it),
+                    Err(error) => {
+                        self.env.sleep(OVERTAKEN_PAUSE).await;
+                        return self.check_taken(at).await.map_err(|it| match it {
+                            kv::Error::StaleLayout => kv::Error::Disk(error.to_string()),
+                            it => it,
+                        });
+                    }
+                }
+            }
+            let command = format::encode_in(Format::THIRTEEN, &Command::FillFile(at, step));
+            self.log_batch(command).await?;
+            drop(assembled);
+        }
+        self.check_taken(at).await
+    }
+
+    /// `None` unless that batch is the next.
+    async fn view_before(&self, at: Shadowing) -> kv::Result<Option<Arc<View>>> {
         if !self.state().shadowing.is_some_and(|it| it.is_same_move(at)) {
             self.await_rows().await?;
         }
         self.await_store().await;
-        let view = self.view(&mut *self.lock()?);
-        if view.state.shadowing == Some(at) {
-            if !has_new_rows {
-                fill.parts = self.weigh_all(fill.parts, view).await.map_err(disk_error)?;
-            }
-            let command = format::encode_in(Format::TWELVE, &Command::Fill(fill));
-            let applied = self.propose_locked(&mut *self.lock()?, command, OnApply::Nothing);
-            applied.await.map_err(|_| kv::Error::LeaderLost)?;
-        }
+        Ok(Some(self.view(&mut *self.lock()?)).filter(|it| it.state.shadowing == Some(at)))
+    }
+
+    async fn log_batch(&self, command: Vec<u8>) -> kv::Result<()> {
+        let applied = self.propose_locked(&mut *self.lock()?, command, OnApply::Nothing);
+        applied.await.map_err(|_| kv::Error::LeaderLost)
+    }
+
+    async fn check_taken(&self, at: Shadowing) -> kv::Result<()> {
         match self.state().shadowing.is_some_and(|it| it.is_beyond(at)) {
             true => Ok(()),
             false => self.confirm().await.and(Err(kv::Error::StaleLayout)),

@@ -95,7 +95,7 @@ impl DurableStore {
 }
 
 impl DurableBundle {
-    fn path(&self, file: FileId) -> PathBuf {
+    pub(super) fn path(&self, file: FileId) -> PathBuf {
         self.folder.join(file_name(file))
     }
 
@@ -105,6 +105,31 @@ impl DurableBundle {
         let link =
             |it: &StoreFile| fs::hard_link(self.path(it.id), folder.path().join(file_name(it.id)));
         files.iter().try_for_each(link).map(|()| folder)
+    }
+
+    /// Makes a file durable, and checks only that it is the one that was meant.
+    pub(super) fn seal(&self, file: &StoreFile) -> Result<()> {
+        self.disk.flush(0, || File::open(self.path(file.id))?.sync_data())?;
+        if identify(&self.path(file.id), file.bytes)? != file.id {
+            return Err(Error::Damaged(format!("{} is another file", file_name(file.id))));
+        }
+        Ok(())
+    }
+
+    /// RocksDB reads only whole databases, so they get one.
+    pub(super) fn open_alone<T>(
+        &self,
+        files: &[StoreFile],
+        read: impl FnOnce(&DB, &Tree) -> Result<T>,
+    ) -> Result<T> {
+        let (links, mut options) = (self.link_again(files)?, Options::default());
+        options.create_if_missing(true);
+        options.set_disable_auto_compactions(true);
+        options.set_stats_dump_period_sec(0);
+        options.set_stats_persist_period_sec(0);
+        options.set_max_file_opening_threads(1);
+        let db = Arc::new(DB::open(&options, links.path().join("database"))?);
+        read(&db, &Tree::import(&db, "files".into(), &options, links.path(), files)?)
     }
 }
 
@@ -132,21 +157,8 @@ impl Bundle for DurableBundle {
     }
 
     fn verify(&self, files: &[StoreFile]) -> Result<()> {
-        for file in files {
-            self.disk.flush(0, || File::open(self.path(file.id))?.sync_data())?;
-            if identify(&self.path(file.id), file.bytes)? != file.id {
-                return Err(Error::Damaged(format!("{} is another file", file_name(file.id))));
-            }
-        }
-        // RocksDB checks only whole databases, so they get one.
-        let (links, mut options) = (self.link_again(files)?, Options::default());
-        options.create_if_missing(true);
-        options.set_disable_auto_compactions(true);
-        options.set_stats_dump_period_sec(0);
-        options.set_stats_persist_period_sec(0);
-        options.set_max_file_opening_threads(1);
-        let db = Arc::new(DB::open(&options, links.path().join("database"))?);
-        Tree::import(&db, "files".into(), &options, links.path(), files)?.verify_database()
+        files.iter().try_for_each(|it| self.seal(it))?;
+        self.open_alone(files, |_, tree| tree.verify_database())
     }
 
     fn retain(&self, files: &[FileId]) -> Result<()> {

@@ -432,3 +432,81 @@ fn many_sorted_files_of_small_owners_do_not_fill_the_first_level_until_writers_a
     }
     assert!(store.count(c"rocksdb.num-files-at-level0") < 10 && all(&store) == all(&model));
 }
+
+/// Writes these rows of owner 9 as a file at `writer`, and puts its pieces in `taker`, to be `owner`'s.
+fn send_pieces(
+    writer: &dyn Store,
+    taker: &dyn Store,
+    owner: u64,
+    numbers: Range<usize>,
+) -> crate::PiecedFile {
+    let (bundle, mut batch) = (writer.new_bundle().unwrap(), StoreBatch::default());
+    let mut file = bundle.writer().unwrap();
+    numbers.clone().for_each(|it| file.put(&key(9, it), it.to_string().as_bytes()).unwrap());
+    let (file, pieces) = (file.finish().unwrap(), [key(7, 0), key(7, 1)]);
+    for (key, part) in pieces.iter().zip([0..file.bytes / 2, file.bytes / 2..file.bytes]) {
+        let value = &bundle.read(file.id, part.start, (part.end - part.start) as usize).unwrap();
+        batch.push(StoreWrite::Put { key, value });
+    }
+    taker.write(batch).unwrap();
+    let (first_key, renamed_bytes) = (key(owner, numbers.start), if owner == 9 { 0 } else { 8 });
+    crate::PiecedFile { file, pieces: pieces.into(), first_key, renamed_bytes }
+}
+
+#[test]
+fn a_file_that_came_in_pieces_is_ingested_under_any_name_and_outlasts_a_crash() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ([writer, real], model) = (directories.each_ref().map(|it| own_store(it.path())), model());
+    let ingested = |it: &dyn Store| rows(&*it.snapshot(), &key(8, 0)..b"\xff", Order::Ascending);
+    for (writer, store) in [(&writer as &dyn Store, &real as &dyn Store), (&model, &model)] {
+        store.expect(Owner(9), 1 << 30).unwrap();
+        for (owner, first, is_ahead) in
+            [(9, 0, true), (9, 1000, false), (8, 0, true), (8, 1000, false), (9, 0, false)]
+        {
+            let file = send_pieces(writer, store, owner, first..first + 1000);
+            let _held = is_ahead.then(|| store.assemble(&file).unwrap());
+            store.ingest_pieces(&file).unwrap();
+        }
+        let row = |owner, it: usize| (key(owner, it), it.to_string().into_bytes());
+        let expected = [8, 9].into_iter().flat_map(|owner| (0..2000).map(move |it| row(owner, it)));
+        assert!(ingested(store) == Vec::from_iter(expected));
+
+        let (file, mut batch) = (send_pieces(writer, store, 9, 2000..9000), StoreBatch::default());
+        let mut value = store.snapshot().get(&file.pieces[0], Reach::Disk).unwrap().unwrap();
+        value[100] ^= 1;
+        batch.push(StoreWrite::Put { key: &file.pieces[0], value: &value });
+        store.write(batch).unwrap();
+        assert!(matches!(store.assemble(&file), Err(Error::Damaged(_))));
+    }
+    real.flush().unwrap();
+    assert!(ingested(&crashed(&real).0) == ingested(&model));
+}
+
+/// S7. Meanwhile keys on both sides of them are written, flushed and compacted, and a snapshot is open.
+#[test]
+fn files_that_came_in_pieces_are_never_rewritten() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [writer, store] = directories.each_ref().map(|it| own_store(it.path()));
+    let write_both_ends = || {
+        let mut batch = StoreBatch::default();
+        for end in [0, 0xff] {
+            let key = &[&9_u64.to_be_bytes()[..], &[end]].concat();
+            batch.push(StoreWrite::Put { key, value: b"end" });
+        }
+        store.write(batch).and_then(|()| store.flush()).unwrap();
+        store.db().wait_for_compact(&Default::default()).unwrap();
+    };
+    write_both_ends();
+    store.expect(Owner(9), 1 << 30).unwrap();
+    assert_eq!(all(&store).len(), 2);
+    (0..4).for_each(|_| write_both_ends());
+    let open = store.snapshot();
+    let files = [0..1000, 1000..2000].map(|numbers| {
+        let file = send_pieces(&writer, &store, 9, numbers);
+        store.ingest_pieces(&file).map(|()| file.file.id).unwrap()
+    });
+    drop(open);
+    write_both_ends();
+    let kept = store.export(Owner(9)).unwrap().unwrap().files;
+    assert!(files.iter().all(|&id| kept.iter().any(|it| (it.id, it.level) == (id, 6))), "{kept:?}");
+}

@@ -159,6 +159,39 @@ impl DurableStore {
             && self.room().is_none_or(has_room)
     }
 
+    /// In one step, for which other writers wait. It does nothing to an owner that has more than a few rows.
+    pub(super) fn separate_at_once(&self, owner: Owner) -> Result<()> {
+        let (Range { start, end }, trees) = (&owner.keys(), &self.shared.trees);
+        let rows = || {
+            let (mut rows, is_shared) =
+                (StoreBatch::default(), !trees.routes().own.contains_key(&owner));
+            let is_few = |rows: &StoreBatch| is_shared && rows.size_bytes() < REPLAY_STEP_BYTES;
+            self.snapshot().scan(
+                start..end,
+                Order::Ascending,
+                Reach::Disk,
+                &mut |key, value| {
+                    rows.push(StoreWrite::Put { key, value });
+                    if is_few(&rows) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                },
+            )?;
+            Result::Ok(Some(rows).filter(is_few))
+        };
+        if rows()?.is_none() {
+            return Ok(());
+        }
+        let (tree, mut writer) = (trees.add(owner, None)?, self.writer.lock());
+        let is_under_way = writer.separation.as_ref().is_some_and(|it| it.is_of(owner));
+        let Some(rows) = rows()?.filter(|_| !is_under_way) else { return Ok(()) };
+        let (tree, mut copy) = (tree.into_tree(), WriteBatch::default());
+        rows.iter().for_each(|write| add_write(&mut copy, &tree, write));
+        self.db().write_opt(copy, &self.unlogged)?;
+        self.give_route(&mut writer, (owner, tree.clone()), self.new_batch())?;
+        drop(writer);
+        self.review_compactions_of(&tree);
+        Ok(())
+    }
+
     /// Returns false if it was given up. Files that are `final` are compressed as the last level's are.
     pub(super) fn separate(&self, owner: Owner, are_final: bool) -> Result<bool> {
         let (tree, boundary) = (self.shared.trees.add(owner, None)?, owner.keys().start.into());

@@ -72,6 +72,14 @@ impl Store for Thrifty<Arc<dyn Store>> {
         Arc::new(Thrifty { own: own.snapshot(), shared_mirrors, network })
     }
 
+    fn assemble(&self, file: &rookery_storage::PiecedFile) -> Result<rookery_storage::Assembled> {
+        self.own.assemble(file)
+    }
+
+    fn ingest_pieces(&self, file: &rookery_storage::PiecedFile) -> Result<()> {
+        self.own.ingest_pieces(file)
+    }
+
     fn allow_own_files(&self) {
         self.own.allow_own_files();
     }

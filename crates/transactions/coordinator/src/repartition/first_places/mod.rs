@@ -1,8 +1,10 @@
-//! Where each floating key was first sent, at about five bytes a key.
+//! Where each floating key was first sent, in `blocks` if it has many neighbours, and otherwise in a table.
 //!
-//! It keeps a fingerprint of a key, and not the key. A stranger may so be taken for a key that came before it.
+//! A table takes about five bytes a key. It keeps a fingerprint of a key, and not the key. A stranger may so be taken for a key that came before it.
 //! That only puts it somewhere else than it would have gone, and always in the same place: a cell never
 //! changes, and a table that is full takes no more.
+
+mod blocks;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -11,7 +13,9 @@ use rookery_layout::Slot;
 use rookery_storage::{self as storage, Store, TemporaryFile};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Of all a node's moves. Further tables lie in temporary files.
+use self::blocks::Blocks;
+
+/// Of all a node's moves. Further places lie in temporary files.
 const MEMORY_BYTES_MAX: usize = if cfg!(test) { 64 << 10 } else { 256 << 20 };
 /// The rest of a cell is a fingerprint, which is never zero.
 const SLOT_BITS: u32 = 7;
@@ -31,12 +35,25 @@ pub(crate) struct Room {
     pub memory_bytes: Arc<AtomicUsize>,
 }
 
+impl Room {
+    /// Says whether there was so much memory.
+    fn take(&self, bytes: usize) -> bool {
+        let take = |used| Some(used + bytes).filter(|&it| it <= MEMORY_BYTES_MAX);
+        self.memory_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    fn give_back(&self, bytes: usize) {
+        self.memory_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
 /// Its calls block.
 pub(crate) struct FirstPlaces {
     room: Room,
+    blocks: Blocks,
     /// All but the last are full.
     tables: Vec<Table>,
-    /// How many keys the next table is for.
+    /// How many keys the next table is for. The first is spared those that the blocks have taken.
     expected: usize,
 }
 
@@ -65,8 +82,7 @@ impl Table {
     fn new(keys: usize, room: &Room) -> storage::Result<Table> {
         let count = keys.div_ceil(KEYS_PER_BUCKET);
         let bytes = count * BUCKET_BYTES;
-        let take = |used| Some(used + bytes).filter(|&it| it <= MEMORY_BYTES_MAX);
-        let buckets = if room.memory_bytes.fetch_update(Relaxed, Relaxed, take).is_ok() {
+        let buckets = if room.take(bytes) {
             Buckets::InMemory(vec![Bucket::default(); count])
         } else {
             let (file, zeroes) = (room.store.temporary_file()?, vec![0; ZEROED_AT_ONCE]);
@@ -120,24 +136,43 @@ impl Table {
 
 impl FirstPlaces {
     pub fn new(expected: usize, room: Room) -> FirstPlaces {
-        FirstPlaces { room, tables: Vec::new(), expected: (expected + expected / 8).max(KEYS_MIN) }
+        let (blocks, expected) = (Blocks::new(expected, room.clone()), expected + expected / 8);
+        FirstPlaces { room, blocks, tables: Vec::new(), expected }
     }
 
     pub fn get(&self, key: &[u8]) -> storage::Result<Option<Slot>> {
+        if let Some(slot) =
+            self.blocks.find(key).map(|at| self.blocks.get(at)).transpose()?.flatten()
+        {
+            return Ok(Some(slot));
+        }
         let probe = self.probe(xxh3_64(key))?;
         Ok(if let Some(Probe::Found(slot)) = probe { Some(slot) } else { None })
     }
 
     /// The key's slot, which is `wanted` unless it has one already.
     pub fn settle(&mut self, key: &[u8], wanted: Slot) -> storage::Result<Slot> {
+        let in_block = self.blocks.find(key);
+        if let Some(slot) = in_block.map(|at| self.blocks.get(at)).transpose()?.flatten() {
+            return Ok(slot);
+        }
         let hash = xxh3_64(key);
         loop {
-            match (self.probe(hash)?, self.tables.last_mut()) {
-                (Some(Probe::Found(slot)), _) => return Ok(slot),
+            let probe = self.probe(hash)?;
+            // A table may have taken it before its block was begun.
+            if let Some(Probe::Found(slot)) = probe {
+                return Ok(slot);
+            }
+            if let Some(at) = if in_block.is_some() { in_block } else { self.blocks.add(key)? } {
+                return self.blocks.set(at, wanted).map(|()| wanted);
+            }
+            match (probe, self.tables.last_mut()) {
                 (Some(Probe::Free(number, place)), Some(last)) if last.keys_left > 0 => {
                     return last.set((number, place), hash, wanted).map(|()| wanted);
                 }
-                _ => {
+                (_, last) => {
+                    let spared = if last.is_none() { self.blocks.keys() } else { 0 };
+                    self.expected = self.expected.saturating_sub(spared).max(KEYS_MIN);
                     self.tables.push(Table::new(self.expected, &self.room)?);
                     // A second table is for the keys that came during the move, which are mostly few.
                     let is_first = self.tables.len() == 1;
@@ -166,9 +201,7 @@ impl FirstPlaces {
 impl Drop for FirstPlaces {
     fn drop(&mut self) {
         let in_memory = self.tables.iter().filter(|it| matches!(it.buckets, Buckets::InMemory(_)));
-        self.room
-            .memory_bytes
-            .fetch_sub(in_memory.map(|it| it.count * BUCKET_BYTES).sum(), Relaxed);
+        self.room.give_back(in_memory.map(|it| it.count * BUCKET_BYTES).sum());
     }
 }
 
@@ -178,22 +211,42 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_first_place_stands_in_memory_and_in_files() {
+    /// Returns whether its last table is in a file, if it has one.
+    fn settle_all(expected: usize, count: u32, key_of: fn(u32) -> u32) -> Option<bool> {
         let store = Arc::new(MemoryStore::new(rookery_kv::cells::merge));
         let room = Room { store, memory_bytes: Arc::default() };
-        let (mut places, keys) = (FirstPlaces::new(2000, room.clone()), 0..100_000_u32);
-        let wanted = |key: u32| Slot((key % 128) as u8);
-        let settle = |it: u32| places.settle(&it.to_be_bytes(), wanted(it)).unwrap();
+        let (mut places, keys) = (FirstPlaces::new(expected, room.clone()), 0..count);
+        let (wanted, key) = (|it: u32| Slot((it % 128) as u8), |it| key_of(it).to_be_bytes());
+        let settle = |it: u32| places.settle(&key(it), wanted(it)).unwrap();
         let first = Vec::from_iter(keys.clone().map(settle));
-        assert!(matches!(places.tables.last().unwrap().buckets, Buckets::InFile(_)));
         assert!(room.memory_bytes.load(Relaxed) <= MEMORY_BYTES_MAX);
         assert!(keys.clone().filter(|&it| first[it as usize] != wanted(it)).count() < 5);
-        for key in keys {
-            assert_eq!(places.settle(&key.to_be_bytes(), Slot(0)), Ok(first[key as usize]));
+        for it in keys {
+            assert_eq!(places.settle(&key(it), Slot(0)), Ok(first[it as usize]));
+            assert_eq!(places.get(&key(it)), Ok(Some(first[it as usize])));
         }
         assert_eq!(places.get(b"stranger"), Ok(None));
+        let is_in_file = places.tables.last().map(|it| matches!(it.buckets, Buckets::InFile(_)));
         drop(places);
         assert_eq!(room.memory_bytes.load(Relaxed), 0);
+        is_in_file
+    }
+
+    #[test]
+    fn a_first_place_stands_in_memory_and_in_files() {
+        assert_eq!(settle_all(2000, 100_000, |it| it.wrapping_mul(0x9e37_79b9)), Some(true));
+    }
+
+    /// The last has more blocks than fit in memory.
+    #[test]
+    fn neighbours_need_no_table_until_their_blocks_are_too_many() {
+        assert_eq!(settle_all(2000, 100_000, |it| it), None);
+        assert_eq!(settle_all(100_000, 100_000, |it| it % 2 * 50_000 + it / 2), None);
+        assert!(settle_all(2000, 400_000, |it| it).is_some());
+    }
+
+    #[test]
+    fn a_key_keeps_its_place_in_a_table_when_its_neighbours_get_a_block() {
+        assert!(settle_all(2000, 100_000, |it| it % 1000 * 256 + it / 1000).is_some());
     }
 }

@@ -29,7 +29,9 @@ Only the last was built.
 A serving partition can take files too, since its leader puts each together before it proposes the entry (FILL-6). That also keeps a file which the builder's disk has damaged from stopping three nodes.
 A key names its replica's generation, which differs among replicas. We considered a file for each generation, and chose to let the odd replica rewrite it, at about a compaction's cost.
 
-## Two smaller changes
+## Smaller changes
+- **Writers that swamp a move are slowed in every stage.** A story with other timing left 2 GB to replay for a tenant of 15 MB, all written before the first replay could be judged. Once more is left than the tenant has,
+  its writers are now slowed to 32 MiB a second, during the copy too.
 - **First places of neighbours take a byte.** At five bytes a key, the table left memory at 45 million rows, and each further row then cost a read and a write of a file. Serial ids now share blocks of 256, so
   about 200 million fit, and beyond that only reads go to the file. Random keys are as they were.
 - **A copy's threads yield.** They were those that apply commits, which wake ahead of workers. They now have a tenth of a worker's weight, as compactions do.

@@ -89,6 +89,8 @@ const SAMPLE_INTERVAL_DELAYS: u32 = 2;
 /// It is judged this often once it has more left to do than the tenant has, and than this.
 const SWAMPED_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const SWAMPED_BYTES_MIN: u64 = 32 << 20;
+/// Writers are then slowed to this, even while nothing is replayed.
+const SWAMPED_BYTES_PER_SECOND_MAX: f64 = (32 << 20) as f64;
 /// A builder that has not answered for this long is given up.
 const BUILDER_SILENCE_MAX: Duration = Duration::from_secs(3);
 const POLL_RETRY: Duration = Duration::from_millis(100);
@@ -166,6 +168,7 @@ struct Builder {
     node: NodeId,
     heard_at: Moment,
     stage: Stage,
+    is_swamped: bool,
     /// When its replay was last judged, and how much it had then spooled and replayed.
     sample: Option<(Moment, u64, u64)>,
 }
@@ -376,14 +379,16 @@ impl Coordinator {
 
 impl Builder {
     /// MOVE-8. It is a stall if the tenant writes about as fast as that is replayed. A replay that stands still
-    /// waits for something else.
+    /// waits for something else, and the writers are to blame only if they swamp it meanwhile.
     fn is_outrun(&mut self, status: &Status, delay: Duration) -> bool {
         let (now, spooled, replayed) = (self.heard_at, status.spooled_bytes, status.replayed_bytes);
         // A tenant that rewrites all it has, again and again, would leave ever more to replay.
         let is_swamped = spooled.saturating_sub(replayed) > status.bytes.max(SWAMPED_BYTES_MIN);
         let least = if is_swamped { SWAMPED_INTERVAL_MIN } else { SAMPLE_INTERVAL_MIN };
+        let is_catching_up = status.stage == Stage::CatchingUp;
+        self.is_swamped = is_swamped;
         match self.sample {
-            _ if status.stage != Stage::CatchingUp => self.sample = None,
+            _ if !is_catching_up && !is_swamped => self.sample = None,
             Some((then, ..)) if now - then < least.max(delay * SAMPLE_INTERVAL_DELAYS) => {}
             last => {
                 self.sample = Some((now, spooled, replayed));
@@ -391,7 +396,9 @@ impl Builder {
                 let (written, replayed) = since.unwrap_or_default();
                 // Then it is not enough to gain a little.
                 let fifths = if is_swamped { 2 } else { 4 };
-                return replayed > 0 && written * 5 >= replayed * fifths;
+                let seconds = last.map_or(0.0, |last| (now - last.0).as_secs_f64());
+                return is_catching_up && replayed > 0 && written * 5 >= replayed * fifths
+                    || is_swamped && written as f64 > seconds * SWAMPED_BYTES_PER_SECOND_MAX;
             }
         }
         false
@@ -428,9 +435,10 @@ impl Mover {
             && site.leader.layout().order < self.order
             && !site.leader.is_deposed()
         {
-            // A copy and a comparison end however fast the tenant writes.
-            let stage = self.builder.as_ref().map(|it| &it.stage);
-            let is_behind = matches!(stage, Some(Stage::CatchingUp | Stage::Ready));
+            // A copy and a comparison end however fast the tenant writes, unless that leaves too much to replay.
+            let is_behind = self.builder.as_ref().is_some_and(|it| {
+                it.is_swamped || matches!(it.stage, Stage::CatchingUp | Stage::Ready)
+            });
             let delay = self.delay * u32::from(is_behind);
             if !coordinator.while_throttling(&site, delay, Box::pin(self.go_on())).await? {
                 break;
@@ -472,7 +480,7 @@ impl Mover {
             }
         };
         let (heard_at, stage) = (coordinator.env.now(), Stage::Copying);
-        self.builder = Some(Builder { at, node, heard_at, stage, sample: None });
+        self.builder = Some(Builder { at, node, heard_at, stage, is_swamped: false, sample: None });
         Ok(true)
     }
 

@@ -26,6 +26,9 @@ Only the last was built.
 | one entry for each file, as CockroachDB has | Every tenant's commits would wait behind megabytes. Entries of 256 KiB would make a million files of 400 GB |
 | **the builder, and they go through the log in pieces** | No new way to fail: a piece is a row until its file is ingested, so crashes, snapshots and failovers need no case. Most are deleted before a flush |
 
+A file has a 32nd of its target's share, so that little waits at the builder. With shares under 128 MB that would be many small files for a tree that others share, so those go as rows.
+A story of a slow target showed how far ahead files let the builder read, and a test of loads what they do to such a tree.
+
 A serving partition can take files too, since its leader puts each together before it proposes the entry (FILL-6). That also keeps a file which the builder's disk has damaged from stopping three nodes.
 A key names its replica's generation, which differs among replicas. We considered a file for each generation, and chose to let the odd replica rewrite it, at about a compaction's cost.
 
@@ -37,7 +40,18 @@ A key names its replica's generation, which differs among replicas. We considere
 - **A copy's threads yield.** They were those that apply commits, which wake ahead of workers. They now have a tenth of a worker's weight, as compactions do.
 
 ## Figures
-Five nodes at a round trip of 1 ms, with wide rows. These are quick builds on a crowded machine, one run each, so only the bytes and the processor time mean much.
+`rookery-bench split --megabytes 2000 --rate 5000 --clients 256`, from 1 to 4, with wide rows. Shipped builds took turns on 32 quiet cores, with five nodes, a round trip of 1 ms and a flush of 2 ms.
+The p99 at rest was 26 to 29 ms. No writer was slowed, and every row was right.
+
+| three runs each | seconds | of which copying | comparing | p99, ms | fence before its commit, ms | longest pause, ms | CPU s a GB | GB written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 41.5, 41.6, 46.1 | 32 to 35 | 6 to 8 | 43 to 44 | 29 to 32 | 76 to 83 | 142 to 167 | 17.5 to 18.3 |
+| after | 21.3, 24.0, 23.3 | 14 to 17 | 6 to 7 | 40 to 44 | 28 to 34 | 71 to 83 | 53 to 61 | 6.9 to 8.0 |
+
+**So most of the 108 and 277 s that we had seen was the crowded machine,** which carried only 1,500 transfers a second at rest. The changes were not measured apart. The processor time includes replaying the tenant's writes.
+That run's build had our own cut of compacted files, which [the one for bulk loads](bulk-loads.md) has since replaced.
+
+The next are quick builds on a crowded machine, one run each, so only the bytes and the processor time mean much.
 
 | idle, 977 MB | CPU s a GB | MB written for each MB |
 | --- | --- | --- |
@@ -51,5 +65,8 @@ The files are 0.45 of the rows, and are written by the builder, in three logs an
 ## What is left
 - **A builder's failure starts the move again.** To go on, another node would need the commits since the cut, which only the builder has kept.
 - **Partitions that neither lose nor gain a row are rewritten,** once more than 1 MB moves.
+- Nothing over 2 GB has been split, and no tenant with narrow rows.
+- From 4 to 5 the p99 rose from 44 ms to 58, over the limit. The copy throttle allows one and a half times the calm latency once there is no room.
+- The comparison is a third of the time, and reads each index of a partition on one thread.
 - One builder compresses everything, and one thread places an index's rows.
 - A file that arrives while the flushed files of its tree are being compacted goes to the first level, and is rewritten like them.

@@ -178,8 +178,18 @@ fn a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_chang
 /// OVERFLOW-5. One target takes no batch for a while, so the others get only what is on its way already.
 #[test]
 fn a_builder_reads_large_rows_no_faster_than_its_slowest_target_takes_them() {
+    hold_a_target_up(|fleet| fleet.stack.limit_move_batches(usize::MAX));
+}
+
+#[test]
+fn a_builder_writes_files_no_faster_than_its_slowest_target_takes_them() {
+    hold_a_target_up(super::moves::slow_moves);
+}
+
+fn hold_a_target_up(prepare: fn(&crate::fleet::Fleet)) {
     const ROW_BYTES: u64 = 4 << 20;
-    once((Workload::Sql, 0), async |fleet| {
+    once((Workload::Sql, 0), async move |fleet| {
+        prepare(&fleet);
         let mut session = connect(&fleet, 3, "SELECT").await;
         for table in 0..4 {
             let fill = format!(

@@ -101,7 +101,7 @@ impl Attempt<'_> {
         let files = match sink {
             Sink::Shadows(shadows) if self.coordinator.format() >= Format::THIRTEEN => {
                 let bytes = indexes.iter().map(|it| bytes(*it.0, it.1)).sum();
-                Some(Files::begin(self, shadows, bytes).await?)
+                Files::begin(self, shadows, bytes).await?
             }
             _ => None,
         };

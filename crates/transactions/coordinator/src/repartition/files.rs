@@ -18,12 +18,14 @@ use tokio::sync::mpsc;
 use super::builder::{Attempt, Failure, Stretch};
 use super::shadows::{BATCH_BYTES, Queued, Shadows, cost_bytes, deal};
 
+/// With less for each target, all goes as rows. Its files would crowd the first level of a tree that others share.
+const SHARE_BYTES_MIN: u64 = 128 << 20;
 /// What the rows of a file cost. Writers on each replica's node wait while the store notes one.
 const FILE_BYTES_MIN: usize = 1 << 20;
 const FILE_BYTES_MAX: usize = 48 << 20;
 /// Within those bounds. Up to five wait on the builder's disk for a target that is slow.
 const FILES_PER_TARGET: u64 = 32;
-/// Under a limit for tests, a file has the rows of half a batch at least, and ends with those of so many.
+/// Under a limit for tests any tenant has files. One has the rows of half a batch at least, and ends with those of so many.
 const BATCHES_PER_FILE: usize = 3;
 const QUEUED_PARTS_MAX: usize = 2;
 /// Rows take about this many times as much as their files.
@@ -104,14 +106,17 @@ impl Draft {
 }
 
 impl<'a> Files<'a> {
-    /// For rows that take about so many bytes in all.
+    /// For rows that take about so many bytes in all. `None` if they are too few.
     pub async fn begin(
         attempt: &'a Attempt<'a>,
         shadows: &'a Shadows,
         bytes: u64,
-    ) -> kv::Result<Files<'a>> {
+    ) -> kv::Result<Option<Files<'a>>> {
         let targets = &attempt.placer.transition.to.partitions;
         let share = bytes / targets.len() as u64;
+        if share < SHARE_BYTES_MIN && attempt.coordinator.batch_rows_max() == usize::MAX {
+            return Ok(None);
+        }
         let file_bytes =
             ((share / FILES_PER_TARGET) as usize).clamp(FILE_BYTES_MIN, FILE_BYTES_MAX);
         let bytes = share / COMPRESSION;
@@ -119,7 +124,7 @@ impl<'a> Files<'a> {
         for &target in targets.iter().filter(|_| is_large) {
             shadows.queue(target, Queued::Expect(bytes)).await?;
         }
-        Ok(Files { attempt, shadows, file_bytes, deferred: is_large.then(Mutex::default) })
+        Ok(Some(Files { attempt, shadows, file_bytes, deferred: is_large.then(Mutex::default) }))
     }
 
     /// Deals all of an index's rows out. Each step's keys come after those of the last.

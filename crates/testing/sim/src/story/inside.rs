@@ -1,6 +1,7 @@
 //! Stories that reach inside a leader or begin before a stage is set, for which scripts have no words.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rookery_backend::resolve_layout;
@@ -238,9 +239,10 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
     });
 }
 
-/// The anchor still reaches that leader, which may have heard of no heir, and has values left.
+/// The anchor still reaches that leader, which has heard of no heir and has values left.
 #[test]
 fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
+    static OVERLAPS: AtomicUsize = AtomicUsize::new(0);
     on_stage(async |fleet| {
         spread(&fleet, Place::ByKey).await;
         reshape(&fleet, fleet.stack.partitions(0)[1], &[3, 0, 1]).await;
@@ -251,19 +253,28 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_has_been_replaced() {
             last = session.step_alone(step, Manner::Plain).await.ok();
         }
         let Some(Answer::Number(last)) = last else { panic!("{last:?}") };
-        // As long as it hears machine 2, it does not step down.
-        [(0, 1), (0, 2), (1, 0)].into_iter().for_each(|(from, to)| fleet.wires.cut(from, to));
-        let heir = || async {
-            _ = fleet.outside.timeout(CLOSURE, fleet.stack.voters(&fleet, HOME)).await;
-            fleet.leader_of(HOME).filter(|it| it.0 != 0)
+        // Each side gives the other up after a second. So it must be the later to notice, and not be told.
+        (1..3).for_each(|follower| fleet.wires.cut(0, follower));
+        fleet.outside.sleep(Duration::from_millis(750)).await;
+        (1..3).for_each(|follower| fleet.wires.cut(follower, 0));
+        let heir = loop {
+            let moment = Duration::from_millis(10);
+            let asking = fleet.outside.timeout(moment, fleet.stack.voters(&fleet, HOME));
+            _ = futures::join!(asking, fleet.outside.sleep(moment));
+            if let Some((1.., heir)) = fleet.leader_of(HOME) {
+                break heir;
+            }
         };
-        fleet.insist("elect an heir", heir).await;
+        // Its follower then has a word to give, though not the one that the old leader names.
+        _ = heir.confirm().await;
+        OVERLAPS.fetch_add(fleet.node(0).unwrap().cluster.leader(HOME).is_some().into(), Relaxed);
         let drawn = session.step_alone(&draw, Manner::Plain);
         let drawn = fleet.outside.timeout(Duration::from_millis(300), drawn).await;
         // The heir begins beyond all that the first had reserved.
         assert!(!matches!(drawn, Ok(Ok(Answer::Number(it))) if it <= last + 1), "{drawn:?}");
         (0..3).for_each(|machine| mend(&fleet, machine));
     });
+    assert!(OVERLAPS.load(Relaxed) > 0, "the old leader had always stepped down");
 }
 
 /// LOCAL-3. The commit keeps to its partition, and is in flight throughout.

@@ -340,7 +340,7 @@ fn workers_that_race_neither_fail_nor_hold_producers_up() {
 }
 
 #[test]
-fn a_batch_is_marked_as_done_in_one_round() {
+fn a_batch_is_taken_in_two_rounds_and_marked_as_done_in_one() {
     play(0, |it| async move {
         let worker = it.connect().await;
         let script = "CREATE TABLE t (id int PRIMARY KEY, due int); CREATE INDEX ON t (due);
@@ -350,13 +350,16 @@ fn a_batch_is_marked_as_done_in_one_round() {
         let tables = [("t".into(), by_id)].into_iter().collect();
         it.split(Cut::Layout(Declaration { tables, ..Declaration::default() })).await;
         let take = format!("BEGIN; {}", take(30).replace("BY id", "BY due"));
-        for round in 0..3 {
+        for round in 0..80 {
+            let at_first = it.requests(&["rows"]);
             let jobs = ask(&worker, &take).await.unwrap().join(",");
             let before = it.requests(&["rows"]);
             let finish = format!("UPDATE t SET due = due + 600 WHERE id = ANY('{{{jobs}}}')");
             ask(&worker, &finish).await.unwrap();
-            let requests = it.requests(&["rows"]) - before;
-            assert!(round == 0 || requests < PARTITIONS as u64, "{requests} requests");
+            let requests = [before - at_first, it.requests(&["rows"]) - before];
+            let rounds = requests.map(|it| it.div_ceil(PARTITIONS as u64 - 1));
+            // Until then its anchor may be wary.
+            assert!(round < 70 || rounds == [2, 1], "{requests:?} requests");
             ask(&worker, "COMMIT").await.unwrap();
         }
     });

@@ -235,7 +235,7 @@ fn values_keep_their_order_while_the_home_is_cut_off_from_its_followers() {
                 let (leader, home) = fleet.leader_of(stack.partitions(0)[0]).unwrap();
                 let follows = |&it: &usize| it != leader && home.voters().contains(&fleet.id(it));
                 let followers = Vec::from_iter(fleet.machines().filter(follows));
-                // In every other run it may not hear of its heir, and yet has no reason to step down.
+                // In every other run it does not hear one of them either.
                 let silent = (seed % 2 == 1).then_some((followers[0], leader));
                 let links = Vec::from_iter(followers.iter().map(|&it| (leader, it)).chain(silent));
                 links.iter().for_each(|it| fleet.wires.cut(it.0, it.1));

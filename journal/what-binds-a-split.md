@@ -67,3 +67,23 @@ So `documents` gained a fifth to a half, and `postings` nothing that shows throu
 `scripts/cuts ramp` on five nodes, from 480 to 2,400 tps in 195 s. The autopilot split `orm` in three at 800 tps, about half of what it can commit whole, and later in four. `strangers` stayed whole.
 **The split did not keep the limit.** The p99 was 614 ms while rows moved, against 83 without the autopilot, and both tenants fell behind by 1,600 tps. The worst minute committed 14% less than without.
 On three partitions a commit cost twice as much in all, and its busiest node as much as before. The cutter's prediction leaves out forwarding and followers, which is why it promised 7 times on eight nodes. It now also gives a figure for short transactions, with 0.9 of a transaction for each that is forwarded and 0.4 for the followers. Those were fitted to the runs above, and decide nothing.
+
+## Beside the reference
+Eight nodes, a `quick` build, and one run of 3 or 4 s for each figure. Two more runs ran out of time on a starved host. The whole tenant has 128 clients and the reference 384. The last three workloads were first split here, after all changes.
+
+| tps | whole | split: 384 clients; 1,000 | reference | share of it | cross | lock waits for a commit, ms: split; reference |
+| --- | --- | --- | --- | --- | --- | --- |
+| `orm` | 891 | 4,108; 2,936 | 7,010 | 59% | 2.2% | 2; 0 |
+| `clinics` | 2,137 | 8,592; 8,038 | 15,810 | 54% | 0% | 22; 0 |
+| `documents` | 960 | 4,659; 4,499 | 9,421 | 49% | 10% | 9; 0 |
+| `postings` | 688 | 1,988; 783 | 3,984 | 50% | 38% | 36; 5 |
+| `outbox` | 1,352 | 2,244; 1,967 | 8,136 | 28% | 2.5% | 64; 2 |
+| `rooms` | 1,095 | 3,811; 3,349 | 7,802 | 49% | 1.9% | 66; 3 |
+| `parcels` | 1,425 | 5,020; 5,430 | 10,630 | 47% | 1.7% | 6; 0 |
+| `meters` | 1,815 | 3,251; 3,070 | 12,284 | 26% | 1.7% | 172; 0 |
+
+**The goal of 85% is missed everywhere.** A commit costs 1.6 to 3.5 times the reference's processor time, also in `clinics`, where nothing crosses. Profiles of `tills` and `outbox` were flat, so that is not explained.
+The split tenant's busiest group has 4.5% of the load and the reference's 1.6%, which accounts for some of the waits. In `meters` a whole tenant waits for no lock, and a split one for 172 ms a commit. That was not traced.
+With 1,000 clients the requests for a commit rise again in `clinics`, `rooms` and `meters`, probably for snapshots. Before [readers](readers-of-one-partition.md) and [workers](skip-locked-without-waits.md#an-outbox) were mended, `outbox` made 0.7 to 1.4 times its whole rate, at 14 to 21 requests for a commit and not 2.2.
+
+`postings` was cut from five seconds of trace. Strays need no mechanism of their own there: with the autopilot on, at 400 tps on four nodes, two further cuts took it from 27% to 2.6% within a minute, where 1.9% is the best.

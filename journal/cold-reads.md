@@ -76,6 +76,8 @@ A row took 109 bytes. **No rate was held for five minutes, and PostgreSQL was no
   Feedback only ever raises an estimate, so the plan stayed. Such scans take turns, one at a time, and held the tenant's whole pool.
 - *The autopilot split a tenant* after three minutes, in both builds, for its working set. A node's ceiling for its cache is stretched while misses make nobody late, and that was taken for room.
   The move took 143 s, and that tenant's p99 was 14 to 21 s meanwhile. Room is now judged by the real cache.
+  **That is only partly mended.** A later quick build with the autopilot on passed eight trials in a row at 740 tps, with p99s of 29 to 45 ms and 3,400 to 3,900 µs, and split nothing in those five minutes.
+  But 13 to 52 s after the last trial it decided to split all three tenants, for the cache. Either the idle nodes seemed to have room, or the split only comes later. A longer run would tell.
 
 | for the plan | |
 | --- | --- |

@@ -53,9 +53,14 @@ pub async fn claim(
     context.kv.lock(IndexId::NAMES, &Name::new(table, "").key(), access, wait).await.sql()
 }
 
+/// It does not wait for that of a table which it has used: whoever has that waits for it, where no search for deadlocks looks.
+pub async fn take_claim(context: &mut Context<'_>, table: Oid) -> Result<bool> {
+    let wait = if context.has_locked_any_of_tree(table) { Wait::No } else { Wait::Yes };
+    claim(context, table, Access::EXCLUSIVE, wait).await
+}
+
 impl Editor<'_, '_> {
     /// Says whether any of `entries` is a large table. It takes their claims, in one order.
-    /// It goes without the claim of one that it has used: whoever has that waits for it, where no search for deadlocks looks.
     pub(in crate::ddl) async fn claim_large(&mut self, entries: &BTreeSet<Oid>) -> Result<bool> {
         let mut is_any_large = false;
         for &oid in entries {
@@ -63,9 +68,7 @@ impl Editor<'_, '_> {
             if table.is_some_and(|it| {
                 self.is_large(it) || it.is_partitioned() || it.logging.0.is_some()
             }) {
-                let wait =
-                    if self.context.has_locked_any_of_tree(oid) { Wait::No } else { Wait::Yes };
-                claim(self.context, oid, Access::EXCLUSIVE, wait).await?;
+                take_claim(self.context, oid).await?;
                 is_any_large = true;
             }
         }

@@ -23,7 +23,7 @@ mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Wait};
+use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
 use rookery_runtime::format::Format;
 use rookery_value::{Result, SqlState};
 
@@ -35,7 +35,7 @@ use crate::catalog::{Catalog, ChangeLog, ForeignKey, Index, Oid, Table, Timing};
 use crate::context::overtaken;
 use crate::error::KvResult;
 use crate::write::TableWriter;
-use locking::{Attempts, PAUSE, claim};
+use locking::{Attempts, PAUSE, take_claim};
 pub use logging::LogStep;
 use replay::Replay;
 
@@ -251,7 +251,9 @@ impl Editor<'_, '_> {
         let own = (old.oid, Replay::recorded(writer, &self.jobs));
         let followed = Vec::from_iter([own].into_iter().chain(parents));
         for &(table, _) in &followed {
-            claim(self.context, table, Access::EXCLUSIVE, Wait::Yes).await?;
+            if !take_claim(self.context, table).await? {
+                return Ok(None);
+            }
         }
         self.context.rely_on(&relied).await?;
         let mut logs = Logs::new();

@@ -169,6 +169,9 @@ fn only_a_voter_that_has_seen_no_later_term_is_a_witness() {
         let leader = leader(&fleet).await;
         let sworn = |machine| fleet.node(machine).unwrap().cluster.witness(HOME);
         fleet.outside.sleep(Duration::from_millis(200)).await;
+        // A follower swears when it is asked to confirm a term that it knows already.
+        leader.confirm().await.unwrap();
+        fleet.outside.sleep(Duration::from_millis(200)).await;
         let (word, term) = (sworn(1).unwrap(), leader.term());
         assert_eq!(sworn(3), None);
         mute(&fleet, 0);

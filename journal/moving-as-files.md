@@ -70,3 +70,7 @@ The files are 0.45 of the rows, and are written by the builder, in three logs an
 - The comparison is a third of the time, and reads each index of a partition on one thread.
 - One builder compresses everything, and one thread places an index's rows.
 - A file that arrives while the flushed files of its tree are being compacted goes to the first level, and is rewritten like them.
+
+## The question for separate machines
+Does a split's time grow in proportion from 2 GB to 20, on real disks and a real network, and does it end with every row right though a node dies meanwhile?
+One machine cannot say: its nodes share a disk, which has no room for three copies twice over, and their files travel by loopback. Eight servers and a client are the fewest for four partitions and then five, with a node to lose.

@@ -20,4 +20,4 @@ A fault that only the optimised build has now shows at a release, and not at eac
 - **Starting all three compilations at once.** Each would compile RocksDB, since ccache cannot serve what another is still compiling.
 - **An instrumented build without link-time optimisation.** Cargo puts the profile into each symbol's hash, so the counts would match no function. This was reasoned, and not tried.
 - **Putting `control`'s eight uses of `sql` behind a trait.** It would save about 40 s of each compilation, and add an indirection that only the compiler wants.
-- **Running the test programs side by side.** In turn they take about eight minutes, of which most is a few long tests on an idle machine. That is what keeps `make test` above half of its former 1,240 s.
+- **Running all test programs side by side.** Only the simulator's do, at the lowest priority, since they read no clock. The others start real clusters, whose timeouts a crowd could trip. `make test` is still above half of its former 1,240 s.

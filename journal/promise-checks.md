@@ -1086,3 +1086,27 @@ By someone who wrote none of the new mover, replicas as files, online changes of
 
 **Leads.** By reading, a flush that races the drop of a column family might stop a node. Three runs of `REINDEX` or other changes beside a merge ran out of time, though each step passed alone.
 Cells, zones, the nodes' budgets, slow buckets and the drivers' URLs have met no independent test.
+
+## The checks of format 13
+By testers who wrote none of it, on quick builds, one run each.
+
+| what | outcome |
+| --- | --- |
+| partitioned tables: 76 random rounds against PostgreSQL 15, and writers beside ATTACH, DETACH, DROP and splits | only refusals differed |
+| the change stream through splits, kills, moves between cells, DDL and 22 new subscriptions | copies were equal, and showed no half of a transaction |
+| encrypted restores to a moment (700,000 rows, split, a replaced key), allowed addresses, a database's log | passed |
+| 1,534 calls of committing procedures through seven kills; some 170 statements against PostgreSQL 18 | passed |
+
+**Found.** Two changes of a large table could wait for each other for ever, which is mended. Writes to over 1,024 subtables were twenty times slower, which is mended and has no test.
+Removing a former key of backups stopped them and the archive; the manual now says to keep it.
+
+**Changed tests.** The story of a sequence at a leader that may have been replaced was wrong, and its replacement was found as strict. These are less strict than before:
+- The packer stops packing when over a third of the nodes are tense, and not when one is.
+- The outbox's envelopes are bounded for each peer, and not for all eight together.
+- The builder's bound on rows in flight is held only under set limits of its batches.
+- `make compare` leaves `ctid` out on partitioned tables, and `make regress` knows 27 more differences.
+- A tenant that reads every catalog may get 42501 for one.
+
+**Leads.** The story `a_key_map_knows_each_key_that_a_carried_transaction_inserts` failed on two builds in between, because no map was in use a second after 40 inserts. The cause was not found, and the story is unchanged.
+By reading, a change of a large table can still wait for ever in a longer cycle, through a third transaction. The rules by which SKIP LOCKED's arbiter shares rows out have stories, and no model.
+The simulator knows neither subtables nor procedures that commit.

@@ -65,16 +65,20 @@ fn a_transaction_changes_a_large_table_while_another_change_waits_for_it() {
             let begin =
                 format!("set statement_timeout = '60s'; begin; delete from {used} where id = 1");
             holder.batch_execute(&begin).unwrap();
-            thread::scope(|scope| {
+            let change = format!("alter table {changed} add later int default 7; commit");
+            let outcome = thread::scope(|scope| {
                 scope.spawn(|| sql(url, &format!("create index {used}_code on {used} (code)")));
                 // The outcome is the same if this is too short.
                 thread::sleep(Duration::from_millis(500));
                 holder
-                    .batch_execute(&format!(
-                        "alter table {changed} add later int default 7; commit"
-                    ))
-                    .unwrap();
+                    .batch_execute(&change)
+                    .inspect_err(|_| holder.batch_execute("rollback").unwrap())
             });
+            // It may have to give way, but not by its timeout.
+            if let Err(error) = outcome {
+                assert_eq!(error.code().map(|it| it.code()), Some("40001"), "{error:?}");
+                holder.batch_execute(&format!("{begin}; {change}")).unwrap();
+            }
             assert_eq!(
                 sql(url, &format!("select min(id), sum(later) from {used} where code < 4")),
                 "2|14"

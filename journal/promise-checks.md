@@ -1095,15 +1095,23 @@ By testers who wrote none of it, on quick builds, one run each.
 | partitioned tables: 76 random rounds against PostgreSQL 15, and writers beside ATTACH, DETACH, DROP and splits | only refusals differed |
 | the change stream through splits, kills, moves between cells, DDL and 22 new subscriptions | copies were equal, and showed no half of a transaction |
 | encrypted restores to a moment (700,000 rows, split, a replaced key), allowed addresses, a database's log | passed |
+| five splits and merges of 520 MB, while the builder, sources, targets and all nodes were killed | every row, unique index, slot and restore was right |
+| queues and sequences of a split database, 68 faults | 14,605 jobs were each taken once, and 42,625 values were in order |
+| `rookery-bench chaos` for 200 s, and 728 new seeds of the simulator | passed |
+| the promises, with moves (57 faults), and with three nodes for 45 s | passed |
+| the promises with zones, shortened | **failed:** 12 kinds of fault were not reached, and seven sessions were lost to the reset of a frozen node. Nothing else in 100,014 transactions |
+| the promises with three nodes and with cells, whole | **no verdict:** `local start` found its port in use after a kill, on a crowded machine |
+| `scripts/upgrade` from 2b663087, on a crowded machine | **failed:** the audit of one tenant's indexes, which looks rows up across partitions, did not end in its 90 s. No other promise was broken, and the later stages did not run |
 | 1,534 calls of committing procedures through seven kills; some 170 statements against PostgreSQL 18 | passed |
 
 **Found.** Two changes of a large table could wait for each other for ever, which is mended. Writes to over 1,024 subtables were twenty times slower, which is mended and has no test.
 Removing a former key of backups stopped them and the archive; the manual now says to keep it.
+A gateway took up the clock of a reply that it could not read, and timestamps then wrapped (`--workload garbled`, seed 73110015). That is mended, and only the seed shows it.
 
 **Changed tests.** The story of a sequence at a leader that may have been replaced was wrong, and its replacement was found as strict. These are less strict than before:
 - The packer stops packing when over a third of the nodes are tense, and not when one is.
 - The outbox's envelopes are bounded for each peer, and not for all eight together.
-- The builder's bound on rows in flight is held only under set limits of its batches.
+- The builder's bound on rows in flight is held only under set limits of its batches. Files of the real size pass it.
 - `make compare` leaves `ctid` out on partitioned tables, and `make regress` knows 27 more differences.
 - A tenant that reads every catalog may get 42501 for one.
 

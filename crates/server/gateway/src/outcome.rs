@@ -771,10 +771,12 @@ impl RemoteTransaction {
             self.encode(if is_timed { Action::StepAfter(clock, step) } else { Action::Step(step) });
         *is_too_large = request.len() > REQUEST_BYTES_MAX;
         let (node, mut bytes) = self.send_step(request, watch).await?;
-        if is_timed && let Some(clock) = Reply::take_clock(&mut bytes) {
+        let clock = is_timed.then(|| Reply::take_clock(&mut bytes)).flatten();
+        let reply = Reply::decode(bytes).inspect_err(|_| cluster.network().sever(node));
+        // That of a reply which cannot be read may be anything, and every partition would take it up.
+        if let Some(clock) = clock.filter(|_| reply.is_ok()) {
             *self.clock.lock() = clock;
         }
-        let reply = Reply::decode(bytes).inspect_err(|_| cluster.network().sever(node));
         Ok((node, reply.unwrap_or_else(|_| unknown())))
     }
 

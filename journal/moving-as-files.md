@@ -65,7 +65,7 @@ The files are 0.45 of the rows, and are written by the builder, in three logs an
 ## What is left
 - **A builder's failure starts the move again.** To go on, another node would need the commits since the cut, which only the builder has kept.
 - **Partitions that neither lose nor gain a row are rewritten,** once more than 1 MB moves.
-- Nothing over 2 GB has been split, and no tenant with narrow rows.
+- Nothing over 8 GB has been split, and no tenant with narrow rows.
 - From 4 to 5 the p99 rose from 44 ms to 58, over the limit. The copy throttle allows one and a half times the calm latency once there is no room.
 - The comparison is a third of the time, and reads each index of a partition on one thread.
 - One builder compresses everything, and one thread places an index's rows.
@@ -74,3 +74,16 @@ The files are 0.45 of the rows, and are written by the builder, in three logs an
 ## The question for separate machines
 Does a split's time grow in proportion from 2 GB to 20, on real disks and a real network, and does it end with every row right though a node dies meanwhile?
 One machine cannot say: its nodes share a disk, which has no room for three copies twice over, and their files travel by loopback. Eight servers and a client are the fewest for four partitions and then five, with a node to lose.
+
+**The answer, as far as 8 GB.** Loading took 39 MB/s there, so 20 GB was not tried. These are quick builds on eight servers of four cores, which lost up to 37% of their time to their hosts, one run each. Every row was right.
+
+| | 2 GB | 8 GB, with a kill |
+| --- | --- | --- |
+| the load, s | 54 | 200 |
+| a new cut in four, idle, s | 45 | 80 |
+| 4 to 5 at 1,000 transfers a second, s | 62 | 191 |
+| p99 before and during that, ms | 443, 233 | 240, 192 |
+| the longest pause, ms | 112 | 107 |
+
+Four times the rows took 3.1 times as long. The p99 before came straight after the first move, so it is no baseline. A source's leader was destroyed 45 s into the move, which went on. The slowest transfer then took 3.5 s.
+In the smaller load, with no fault given, 32 COPYs were lost in failovers whose cause was not found. The stores stalled writes in both runs.

@@ -36,8 +36,9 @@ impl Format {
     /// What these added is written and sent only once it is in force (F3).
     pub const TWELVE: Format = Format(12);
     pub const THIRTEEN: Format = Format(13);
+    pub const FOURTEEN: Format = Format(14);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::THIRTEEN;
+    pub const NEWEST: Format = Format::FOURTEEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -141,6 +141,10 @@ regressions: prerequisites
 chaos: build
 	@scripts/chaos $(CHAOS)
 
+# Each feature at one size and at ten times that, beside a neighbour, on nodes of 512 MiB. For some: make tenfold TENFOLD="restore import"
+tenfold: build
+	@scripts/tenfold $(TENFOLD)
+
 # Random SQL, against PostgreSQL's answers. For other seeds: make compare COMPARE="--seed 500 --seeds 2000"
 compare: build
 	@scripts/compare $(COMPARE)

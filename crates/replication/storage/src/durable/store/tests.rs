@@ -177,3 +177,33 @@ fn a_read_that_misses_the_cache_fetches_only_a_part_of_a_filter_and_of_an_index(
     let cached = store.shared.blocks.get_usage();
     assert!(cached_before < cached && cached < 64 << 10, "{cached_before}, then {cached}");
 }
+
+/// The reclaimer is driven by hand, beside a store that deletes the range in its own way.
+#[test]
+fn the_room_of_a_range_comes_back_though_its_deletion_is_late_or_a_snapshot_outlasts_it() {
+    use rand::{Rng, SeedableRng};
+    for is_late in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, reclaimer) = (new_store(directory.path()), Reclaimer::default());
+        let (mut random, mut value) = (rand::rngs::StdRng::seed_from_u64(1), vec![0; 64 << 10]);
+        for number in 0..200 {
+            random.fill(&mut value[..]);
+            store.db().put(key(1, number), &value).unwrap();
+        }
+        store.db().put(key(1, 200), b"kept").unwrap();
+        store.flush().unwrap();
+        let (trees, keys) = (&store.shared.trees, key(1, 0)..key(1, 200));
+        let (tree, snapshot) =
+            (trees.routes().default.clone(), (!is_late).then(|| store.snapshot()));
+        assert!(reclaimer.note(&tree, None, keys.clone(), store.db().latest_sequence_number()));
+        assert!(!is_late || reclaimer.work(trees), "it was given up before its deletion");
+        store.db().delete_range_cf(&*tree, &keys.start, &keys.end).unwrap();
+        if let Some(snapshot) = snapshot {
+            assert!(reclaimer.work(trees) && reclaimer.work(trees), "it was given up");
+            assert!(snapshot.get(&key(1, 7), Reach::Disk).unwrap().is_some());
+        }
+        assert!(!reclaimer.work(trees));
+        assert!(tree.file_bytes() < 1 << 20, "{} bytes stay", tree.file_bytes());
+        assert_eq!(store.db().get(key(1, 200)).unwrap().unwrap(), b"kept");
+    }
+}

@@ -59,7 +59,7 @@ impl RoutedBatch {
 
 impl DurableStore {
     fn reclaim_soon(&self, tree: &Tree, owner: Option<Owner>, keys: Range<Vec<u8>>) {
-        if self.shared.reclaimer.note(tree, (owner, keys)) {
+        if self.shared.reclaimer.note(tree, owner, keys, self.db().latest_sequence_number()) {
             let shared = Arc::downgrade(&self.shared);
             std::thread::spawn(move || {
                 std::thread::sleep(reclaim::DELAY);

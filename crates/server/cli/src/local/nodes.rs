@@ -22,6 +22,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough to recover a large log.
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
+/// The guard of a node that was killed keeps its SQL port until it next runs.
+const GUARD_PATIENCE: Duration = Duration::from_secs(15);
+
 /// How far a node has to get.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
@@ -62,10 +65,18 @@ impl Home {
             check_port(self.shape.shared_api())?;
             self.shape.shared_dns().into_iter().try_for_each(check_port)?;
         }
-        let mut own = indexes.map(|index| self.shape.node(index));
-        own.try_for_each(|node| {
-            [node.peers, node.api, node.sql].into_iter().chain(node.dns).try_for_each(check_port)
-        })
+        let deadline = Instant::now() + GUARD_PATIENCE;
+        for index in indexes {
+            let (node, has_run) = (self.shape.node(index), self.pid_file(index).exists());
+            while has_run && check_port(node.sql).is_err() && Instant::now() < deadline {
+                sleep(POLL_PAUSE);
+            }
+            [node.peers, node.api, node.sql]
+                .into_iter()
+                .chain(node.dns)
+                .try_for_each(check_port)?;
+        }
+        Ok(())
     }
 
     pub fn start(&self, indexes: Range<u16>) -> Result<()> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Ports, connect, copy_dir, refusal, rookery, sql, text};
+use crate::harness::{Cluster, Ports, connect, copy_dir, eventually, refusal, rookery, sql, text};
 
 /// Returns the status and the body.
 pub fn http(cluster: &Cluster, call: &str, headers: &[(&str, &str)], body: &str) -> (u16, Value) {
@@ -155,6 +155,22 @@ fn bad_requests_are_refused_in_one_line_and_change_nothing() {
     assert!(connect(&shop.replace('@', "x@")).is_err(), "a wrong password");
     assert!(connect(&shop.replace("/shop", "/other")).is_err(), "another tenant's database");
     assert_eq!([sql(&shop, "SELECT 1"), sql(&other, "SELECT 2")], ["1", "2"]);
+}
+
+#[test]
+fn a_node_starts_though_its_port_is_held_for_a_while_after_its_kill() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let url = cluster.create("shop");
+    let port = cluster.url_at(&url, 0).parse::<postgres::Config>().unwrap().get_ports()[0];
+    cluster.kill(0);
+    let holder = eventually("the guard to end", || TcpListener::bind(("127.0.0.1", port)).ok());
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.restart(0));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        drop(holder);
+    });
+    cluster.await_up(0);
+    assert_eq!(sql(&url, "SELECT 1"), "1");
 }
 
 #[test]

@@ -30,7 +30,9 @@ Without a schedule, one listing for each partition that a node uses in a run. No
 Two entries said "until `fleet upgrade`", because a list had its serial, its ends and what it carries only from format 12. But 0.2.0 passes over whatever follows the fields that it knows, in a list and among the directory's rows.
 So the new build writes all of it at once. That bends the rule that nothing new is written before the upgrade, and keeps its purpose.
 
-What remains is a list that 0.2.0 itself wrote last. It has tenants, tokens, quotas, a time, and a cursor in its name. A list that lacks a token or a database looks the same whether the disks are old or the list is merely
-not yet written, as after a crash. The cursor does not settle that: it begins with a term, and old disks reach the same terms again. Nor does the time, which no row of 0.2.0's directory can be held against.
-Following such a list by a guess would stop healthy databases. It does prove a rewind, by an id at a URL that the directory has never heard of, and that rule stays (LIST-5).
-A leader of the new build replaces such a list within seconds of its election.
+What remained was a list that 0.2.0 itself wrote last. It has no serial, and we argued that nothing in it can tell old disks from a list that is merely stale: its name is a cursor, a cursor begins with a term,
+and old disks reach the same terms again. **That argument was wrong.** It holds for the directory as it is when it looks, and not as it was when this release began to lead it. A cursor is the version of a committed change,
+so one beyond all that the disks then had is of another history. Each leader of a fleet that has not been upgraded notes that version before its first change, and keeps its predecessor's unless 0.2.0 has made a change since (BEHIND-5).
+Such a list has no word on the suspensions of databases that it lacks, so following it lifts none. The cost is one commit and one reading of the feed for each election, until `fleet upgrade`.
+
+If 0.2.0 itself leads the old disks first, it serves what they have and replaces the list, as it always did. That has happened before this release runs.

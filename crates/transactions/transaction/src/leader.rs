@@ -360,6 +360,11 @@ impl Leader {
         self.draw_ids(1)
     }
 
+    /// In which the id was drawn, with those that a restore has skipped.
+    pub fn term_of(id: u64) -> u64 {
+        id >> COUNT_BITS
+    }
+
     /// Returns the last.
     fn draw_ids(&self, wanted: u64) -> kv::Result<u64> {
         let count = self.count.fetch_add(wanted, Ordering::SeqCst) + wanted;

@@ -289,7 +289,7 @@ impl DirectoryLeader {
             let has_version = format >= Format::TWELVE;
             list.carry(&previous, carried);
             if version > 0
-                && previous.sequel.serial > 0
+                && previous.has_serial()
                 && has_version == (previous.sequel.version > 0)
                 && list.digest() == previous.digest()
             {
@@ -359,15 +359,15 @@ impl DirectoryLeader {
         bytes.ok().map(|it| decode_list(&it)).transpose()
     }
 
-    /// This cell's, in the last of its cluster's branches that has one (WITNESS-4), with that one's archive.
-    pub(super) async fn last_list(&self, own: &Shelf) -> Result<Option<(Address, List)>> {
+    /// This cell's, in the last of its cluster's branches that has one (WITNESS-4), with that one's archive and the version in its name.
+    pub(super) async fn last_list(&self, own: &Shelf) -> Result<Option<(Address, u64, List)>> {
         let (backups, cell) = (&self.directory.backups, self.cell());
         let (mut parents, mut parent) = (backups.parent_archives(own.archive()), None);
         loop {
             let shelf = parent.as_ref().unwrap_or(own);
             if let Some(&version) = shelf.latest().get(&cell) {
                 let list = self.read_list(shelf, cell, version).await?;
-                return Ok(list.map(|it| (shelf.archive().clone(), it)));
+                return Ok(list.map(|it| (shelf.archive().clone(), version, it)));
             }
             match parents.pop().filter(|_| !own.cells().contains(&cell)) {
                 Some(archive) => parent = Some(backups.shelf(&archive).await?),
@@ -378,7 +378,7 @@ impl DirectoryLeader {
 
     /// What a branch's first list goes on from.
     async fn parents_list(&self, own: &Shelf) -> Result<List> {
-        let mut list = self.last_list(own).await?.map(|it| it.1).unwrap_or_default();
+        let mut list = self.last_list(own).await?.map(|it| it.2).unwrap_or_default();
         // Versions count from the start in each archive.
         list.sequel.version = 0;
         list.sequel.carried.values_mut().for_each(|it| it.version = 0);

@@ -8,12 +8,16 @@
 //! BEHIND-4. All else becomes what `fleet restore` would make it: tokens, quotas, suspensions, passwords, allowed
 //!           addresses, sizes and rates.
 //!           A tenant that it would not bring back is stopped (WITNESS-2), and nothing is erased.
+//! BEHIND-5. Release 0.2.0 gives a list no serial, and names it by the version of the last change that it has. So a directory
+//!           is also behind one whose name is beyond all that it had when it began to leave undo rows.
 
 use std::collections::BTreeMap;
 
 use rookery_backup::{Address, Shelf};
 use rookery_kv::{IndexId, KeyRange};
 use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
+use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
 use super::DirectoryLeader;
@@ -23,7 +27,7 @@ use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use crate::Result;
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::node_sync::PATIENCE;
-use crate::record::{BackupJob, Change, Subject, TenantRecord};
+use crate::record::{BackupJob, Change, Subject, TenantRecord, Version};
 
 /// Each [`Undo`], by its subject and then its term.
 const UNDOS: IndexId = IndexId(SUBJECTS.0 + 87);
@@ -36,6 +40,13 @@ struct Undo {
     term: u64,
     at: UnixMicros,
     former: Option<Change>,
+}
+
+/// BEHIND-5. The changes after `reached` have left undo rows, if the latest is of `term` or before.
+#[derive(Serialize, Deserialize)]
+struct Inherited {
+    reached: Version,
+    term: u64,
 }
 
 /// No subject's prefix begins another's.
@@ -105,15 +116,45 @@ impl TenantRecord {
 }
 
 impl DirectoryLeader {
+    /// BEHIND-5, before the first change of a term.
+    pub(super) async fn note_inheritance(&self) -> Result<()> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let settings = rows.latest(&Subject::FleetSettings, SHARED).await?;
+        let Some(Change::FleetSettings(settings)) = settings else { return Ok(()) };
+        if settings.backups.is_none() || settings.format >= Format::TWELVE {
+            return Ok(());
+        }
+        let latest = rows.reached().await?;
+        drop(rows);
+        let mut rows = Rows::locking(&self.leader).await?;
+        let term = Leader::term_of(rows.draw()?);
+        let renew = |former: Option<Inherited>| {
+            let former = former.filter(|it| Leader::term_of(latest.0) <= it.term);
+            Inherited { reached: former.map_or(latest, |it| it.reached), term }
+        };
+        rows.replace_single(Single::Inherited, renew).await?;
+        rows.commit().await
+    }
+
+    /// If it is behind `list`, the time after which undo rows are of changes that the list lacks.
+    async fn behind_since(&self, name: u64, list: &List) -> Result<Option<UnixMicros>> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        if !list.has_serial() {
+            let inherited = rows.single::<Inherited>(Single::Inherited).await?;
+            return Ok(inherited.filter(|it| it.reached.0 < name).map(|_| UnixMicros::default()));
+        }
+        let reached = rows.single(Single::Serial).await?.unwrap_or(0);
+        Ok((list.sequel.serial > reached).then_some(list.directory.saved_at))
+    }
+
     /// BEHIND-1 and BEHIND-2. Returns the serial of a list that is gathered from now on.
     pub(super) async fn draw_serial(&self, shelf: &Shelf) -> Result<u64> {
         let (feed, term, mut seen) = (&self.directory.feed, self.leader.term(), 0);
         let is_first = feed.is_in_doubt(term);
-        if is_first && let Some((archive, list)) = self.last_list(shelf).await? {
+        if is_first && let Some((archive, name, list)) = self.last_list(shelf).await? {
             seen = list.sequel.serial;
-            let reached = Rows::snapshot(&self.leader)?.single(Single::Serial).await?;
-            if seen > reached.unwrap_or(0) {
-                Box::pin(self.follow_lists(&archive, list.directory.saved_at)).await?;
+            if let Some(since) = self.behind_since(name, &list).await? {
+                Box::pin(self.follow_lists(&archive, since)).await?;
             }
         }
         // By the time, if it can be, so that newer disks which are put back are behind what old ones have listed.
@@ -124,6 +165,7 @@ impl DirectoryLeader {
             serial
         };
         rows.replace_single(Single::Serial, raise).await?;
+        rows.take_single::<Inherited>(Single::Inherited).await?;
         rows.commit().await?;
         if is_first {
             feed.end_doubt(term);
@@ -152,6 +194,7 @@ impl DirectoryLeader {
         for bytes in self.directory.backups.read_lists(archive).await?.into_iter().flatten() {
             lists.push(decode_list(&bytes)?);
         }
+        List::fill_in_sequels(&mut lists);
         let mirror = &self.agent().mirror;
         mirror.catch_up(PATIENCE).await?;
         let latest = lists.iter().max_by_key(|it| (it.edition, it.directory.saved_at));
@@ -175,6 +218,7 @@ impl DirectoryLeader {
         let mut own = BTreeMap::from_iter(own.filter(|it| it.subject().is_listed()).map(keyed));
         let mut changes = Vec::from_iter(list.fleet_wide());
         changes.retain(|it| own.remove(&it.subject().key()).as_ref() != Some(it));
+        own.retain(|_, it| list.is_complete_on(&it.subject()));
         let at = self.cluster().env().wall_clock();
         changes.extend(own.values().map(|it| Change::Removed { subject: it.subject(), at }));
         for change in changes {

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::root_sync::Edition;
 use crate::api::{AddressRange, RetirePolicy, Totals};
 use crate::credentials::{Inheritance, Verifier};
-use crate::record::{Change, LoginKey, TokenRecord, Version};
+use crate::record::{Change, LoginKey, Subject, TokenRecord, Version};
 
 /// The low bits of a version. They put a leader's list after one that its predecessor has yet to write.
 const TERM_MASK: u64 = 0xffff;
@@ -139,6 +139,27 @@ impl List {
         let Sequel { carried, ended, suspended, retire_policies, .. } = &self.sequel;
         let words = (carried, ended, suspended, retire_policies, &self.allowed_addresses);
         hash(&format::encode(&(tenants, tokens, quotas, self.edition, words)))
+    }
+
+    /// Those of release 0.2.0 have none, and no sequel.
+    pub(super) fn has_serial(&self) -> bool {
+        self.sequel.serial > 0
+    }
+
+    /// Whether a fleet-wide record that it lacks does not exist.
+    pub(super) fn is_complete_on(&self, subject: &Subject) -> bool {
+        self.has_serial() || matches!(subject, Subject::Token { .. } | Subject::Quota(_))
+    }
+
+    /// Gives those without a sequel the suspensions and policies of the tenants that any of them has.
+    pub(super) fn fill_in_sequels(lists: &mut [List]) {
+        let tenants = || lists.iter().flat_map(|it| &it.directory.tenants);
+        let suspended = BTreeSet::from_iter(tenants().filter(|it| it.is_suspended).map(|it| it.id));
+        let with_policies = tenants().filter(|it| it.retire_policy != RetirePolicy::default());
+        let policies = BTreeMap::from_iter(with_policies.map(|it| (it.id, it.retire_policy)));
+        for List { sequel, .. } in lists.iter_mut().filter(|it| !it.has_serial()) {
+            (sequel.suspended, sequel.retire_policies) = (suspended.clone(), policies.clone());
+        }
     }
 
     /// Its copies of the root's records.

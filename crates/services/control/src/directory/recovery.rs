@@ -56,6 +56,7 @@ impl DirectoryLeader {
         } else if !is_first {
             return Err(Error::no_directory());
         }
+        Box::pin(self.note_inheritance()).await?;
         Box::pin(self.recover()).await.map(|()| *recovered_in = term)
     }
 
@@ -71,10 +72,9 @@ impl DirectoryLeader {
             return Ok(());
         }
         let mut rows = Rows::snapshot(&self.leader)?;
-        let (feed, floor) = (rows.all_changes().await?, rows.floor().await?);
+        let (feed, reached) = (rows.all_changes().await?, rows.reached().await?);
         let roster = rows.members(SHARED).await?.into_iter().map(|member| member.info);
         drop(rows);
-        let reached = feed.last().map_or(floor, |(version, _)| floor.max(*version));
         let (latest, silent) = self.latest_mirror(reached, roster.collect()).await;
         self.await_mirrors(if is_salvaged { &silent } else { &[] })?;
         if !is_salvaged && latest.is_none() {

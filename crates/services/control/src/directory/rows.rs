@@ -72,6 +72,8 @@ pub enum Single {
     Bystanders = 64,
     /// `u64`: the last that was drawn for a list (BEHIND-1).
     Serial = 72,
+    /// `Inherited`, until the next serial is drawn (BEHIND-5).
+    Inherited,
     // A directory of format 4 may have a row at 56, and one of format 11 at 8, which nothing reads.
 }
 
@@ -208,6 +210,10 @@ impl Rows {
         self.put(SINGLES, &[single as u8], &value).await
     }
 
+    pub async fn take_single<T: DeserializeOwned>(&mut self, single: Single) -> Result<Option<T>> {
+        self.take(SINGLES, &[single as u8]).await
+    }
+
     pub async fn profiles(&mut self) -> Result<Vec<(PartitionId, Profile)>> {
         self.scan(PROFILES, KeyRange::ALL, SHARED, None).await
     }
@@ -261,6 +267,12 @@ impl Rows {
 
     pub async fn all_changes(&mut self) -> Result<Vec<(Version, Change)>> {
         self.scan(FEED, KeyRange::ALL, SHARED, None).await
+    }
+
+    /// The version of the latest change. It reads them all.
+    pub async fn reached(&mut self) -> Result<Version> {
+        let (feed, floor) = (self.all_changes().await?, self.floor().await?);
+        Ok(feed.last().map_or(floor, |(version, _)| floor.max(*version)))
     }
 
     /// The first changes after `after` and before `before`. None means that there are none.

@@ -373,11 +373,73 @@ fn a_list_of_the_last_release_stops_disks_from_before_a_rewind() {
     assert!(after_a_list_of_the_last_release(true).0);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a revoked token is back")]
 fn a_list_of_the_last_release_keeps_a_token_revoked() {
     assert_eq!(after_a_list_of_the_last_release(false).1, 0, "a revoked token is back");
+}
+
+/// While the place is away, the directory takes orders, and goes through elections, before it can tell.
+#[test]
+fn old_disks_follow_a_list_of_the_last_release_and_keep_what_has_been_changed_since() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.create("was-dropped").await;
+        bank.issue("kept").await;
+        let id: &str = bank.issue("revoked").await.about.id.leak();
+        let lost = async {
+            let renewed = bank.renew_password().await;
+            bank.call("retire", async |it| it.retire_passwords(&Operator, &name(0)).await).await;
+            bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+            bank.end("was-dropped", false).await;
+            bank.call("suspend", async |it| it.set_suspended(&name(0), true).await).await;
+            bank.wait(10).await;
+            bank.cut_sequels_off();
+            bank.stall_reads(true);
+            renewed
+        };
+        let mut logins = vec![bank.stack.listing.credentials(0)];
+        logins.push(bank.put_disks_back_after(lost).await);
+        bank.issue("since").await;
+        bank.hold_elections(3).await;
+        bank.stall_reads(false);
+        bank.wait(30).await;
+        assert!(bank.is_suspended().await, "it serves");
+        bank.call("resume", async |it| it.set_suspended(&name(0), false).await).await;
+        bank.wait(5).await;
+        let dropped = bank.call("show", async |it| it.show_database(&Operator, "was-dropped").await);
+        assert!(
+            dropped.await.database.failure.is_some_and(|it| it.contains("older than its drop"))
+        );
+        access(&bank, &logins).await
+    };
+    let expected = (["kept", "since"].map(String::from).into(), vec![false, true], 1002);
+    assert_eq!(play_in(Format::ELEVEN, 1, story), expected);
+}
+
+#[test]
+fn a_directory_that_is_ahead_of_a_list_of_the_last_release_keeps_what_that_lacks() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let id: &str = bank.issue("revoked").await.about.id.leak();
+        bank.wait(10).await;
+        bank.cut_sequels_off();
+        let stale = bank.lists();
+        bank.call("revoke", |it| async move { it.revoke_token(&Operator, id).await }).await;
+        bank.issue("later").await;
+        bank.create("later").await;
+        bank.fleet.machines().for_each(|it| bank.fleet.crash(it));
+        for (name, _) in bank.lists() {
+            bank.stack.listing.files.by_address.lock().remove(&name);
+        }
+        bank.stack.listing.files.by_address.lock().extend(stale);
+        bank.fleet.machines().for_each(|it| bank.fleet.start(it));
+        bank.wait(30).await;
+        let later = bank.call("show", async |it| it.show_database(&Operator, "later").await).await;
+        (access(&bank, &[]).await.0, later.database.failure)
+    };
+    assert_eq!(play_in(Format::ELEVEN, 1, story), (vec!["later".to_owned()], None));
 }
 
 #[test]

@@ -15,8 +15,12 @@ A check stores nothing, and has the present meaning. `NULLIF` of two kinds of mo
 **Cost.** An application with such an index or column from 0.2.0 gets 0A000 for the rows that differ until it makes that again. A refusing formula counts as fickle, so deleting such a row searches the index.
 
 ## The locale C
-A database of that locale that already has `citext`, trigrams or text search still folds all of Unicode. The fold of `citext` is in the type's own equality, hash and key, which know no database, and stored vectors hold folded words
-whose source may be gone. So neither the present meaning nor a refusal of only what differs can be had in the binder. Refusing those features outright would stop working databases. It stays a known issue, for those that 0.2.0 let begin.
+A database of that locale that already has `citext`, trigrams or text search still folds all of Unicode. No release can give it PostgreSQL's answers, and `tests/backups/ascii` shows why in two rows.
+
+- Its vector has `école`, which came from `École`. It would be the same had it come from `école`, and PostgreSQL's answer to a search for `École` differs between the two. The source need not be stored, so no migration can choose.
+- Its pupil `école` refers to the school `École`. Under PostgreSQL's rule that row breaks its foreign key, so a migration would have to change or drop it.
+
+What is left is to refuse or to go on. 0.2.0's manual states this folding, so a refusal would stop programs that follow it, and gain their users nothing. So they go on, no other database can begin, and it is listed as a limit.
 
 ## An index in doubt
 The first write built it again in its own session's settings, which a falsely immutable function may read. The database's default settings would be wrong for the many clients that set their zone when they connect.

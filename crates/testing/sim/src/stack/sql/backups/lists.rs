@@ -407,7 +407,8 @@ fn old_disks_follow_a_list_of_the_last_release_and_keep_what_has_been_changed_si
         assert!(bank.is_suspended().await, "it serves");
         bank.call("resume", async |it| it.set_suspended(&name(0), false).await).await;
         bank.wait(5).await;
-        let dropped = bank.call("show", async |it| it.show_database(&Operator, "was-dropped").await);
+        let dropped =
+            bank.call("show", async |it| it.show_database(&Operator, "was-dropped").await);
         assert!(
             dropped.await.database.failure.is_some_and(|it| it.contains("older than its drop"))
         );

@@ -73,7 +73,7 @@ impl Session {
         let client = database.connect_within(RECONNECT_PATIENCE).await?;
         let (change, record) = tokio::try_join!(
             client.prepare("UPDATE account SET balance = balance + $2 WHERE id = $1"),
-            client.prepare("INSERT INTO entry (account_id, transfer, note) VALUES ($1, $2, '')")
+            client.prepare("INSERT INTO entry (account_id, transfer, note) VALUES ($1, $2, $3)")
         )?;
         Ok(Session { client, change, record })
     }
@@ -87,12 +87,27 @@ impl Session {
             let rows = self.client.execute(&self.change, &[&account, &change]).await?;
             ensure!(rows == 1, "an update of account {account} found {rows} rows");
         }
-        self.client.execute(&self.record, &[&transfer.from, &transfer.id]).await?;
+        let payee = transfer.to.to_string();
+        self.client.execute(&self.record, &[&transfer.from, &transfer.id, &payee]).await?;
         transfer.outcome = Outcome::Unknown;
         self.client.batch_execute("COMMIT").await?;
         transfer.outcome = Outcome::Acknowledged;
         Ok(())
     }
+}
+
+/// Those of earlier runs, in order of id from zero, as their entries have them. The balances must still agree with these.
+pub async fn earlier_transfers(schema: Schema, database: &Database) -> Result<Vec<Transfer>> {
+    let client = database.connect_within(RECONNECT_PATIENCE).await?;
+    let query = "SELECT transfer, account_id, note::bigint FROM entry WHERE id >= $1";
+    let mut transfers = Vec::new();
+    for row in client.query(query, &[&schema.rows(Table::Entry)]).await? {
+        let (id, from, to): (i64, _, _) = (row.get(0), row.get(1), row.get(2));
+        let unentered = |id| Transfer { id, from: -1, to: -1, outcome: Outcome::Refused };
+        transfers.extend((transfers.len() as i64..=id).map(unentered));
+        transfers[id as usize] = Transfer { id, from, to, outcome: Outcome::Acknowledged };
+    }
+    Ok(transfers)
 }
 
 pub async fn serve(traffic: Arc<Traffic>, seed: u64) -> Result<History> {

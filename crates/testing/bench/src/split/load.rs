@@ -92,14 +92,18 @@ impl Load<'_> {
     }
 
     async fn copy_each(self, table: Table, next: impl Fn() -> Option<Range<i64>>) -> Result<()> {
-        let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
+        let mut client = self.database.connect_within(RECONNECT_PATIENCE).await?;
+        let first_row = format!("SELECT FROM {} WHERE id = $1", table.name());
         while let Some(ids) = next() {
             while let Err(error) = self.copy_anywhere(&client, table, ids.clone()).await {
                 match error.downcast_ref().map(Setback::of) {
-                    Some(Setback::Retryable) => eprintln!("a COPY is sent again: {error:#}"),
-                    _ => return Err(error),
+                    None | Some(Setback::Fatal) => return Err(error),
+                    _ => eprintln!("a COPY has failed: {error:#}"),
                 }
-                client.batch_execute("ROLLBACK").await?;
+                client = self.database.connect_within(RECONNECT_PATIENCE).await?;
+                if client.query_opt(&first_row, &[&ids.start]).await?.is_some() {
+                    break;
+                }
             }
         }
         Ok(())

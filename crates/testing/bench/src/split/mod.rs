@@ -35,7 +35,6 @@ use crate::report;
 
 const TENANT_SIZE_BYTES: u64 = 1 << 40;
 const TENANT_TPS: u32 = 100_000;
-const WARM_UP: Duration = Duration::from_secs(2);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -64,7 +63,10 @@ pub struct Options {
     note_bytes: usize,
     #[arg(long, default_value_t = 4)]
     entries_per_account: u32,
-    /// Load it into so many partitions, as a tenant that no one disk holds must be. Each has 256 families.
+    /// Go on with the tenant that an earlier run with the same sizes has left.
+    #[arg(long)]
+    loaded: bool,
+    /// Load it into so many partitions, by id, as a tenant that no one disk holds must be. Each has 256 families.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     load_into: u8,
     /// Connections that fill each table of a split tenant, and that check it at the end.
@@ -85,6 +87,9 @@ pub struct Options {
     /// With zero, the tenant is idle.
     #[arg(long, default_value_t = 128)]
     clients: u32,
+    /// How long it is served before each rest, without being measured.
+    #[arg(long, default_value_t = 2)]
+    settling_seconds: u64,
     /// How long the tenant is left alone before each order.
     #[arg(long, default_value_t = 15)]
     rest_seconds: u64,
@@ -144,7 +149,7 @@ impl Cluster {
 
 pub async fn run(options: Options) -> Result<Report> {
     let cluster = options.connect().await?;
-    let mut database = cluster.apis[0].create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
+    let mut database = cluster.apis[0].obtain(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     if !options.gateways.is_empty() {
         database = database.behind(&options.gateways)?;
     }
@@ -154,19 +159,20 @@ pub async fn run(options: Options) -> Result<Report> {
     let loaders = (partitions > 1).then_some(options.loaders.get());
     let patient = database.clone().waiting_out_silence();
     let load = Load { schema, database: &patient, loaders };
-    load.create().await?;
-    if loaders.is_some() {
-        options.split(&cluster, partitions, Schema::loading_layout()).await?;
-    }
-    load.run().await?;
-    if loaders.is_some() && !options.by_hash {
-        options.split(&cluster, partitions, Schema::layout()).await?;
+    if !options.loaded {
+        load.create().await?;
+        if loaders.is_some() {
+            options.split(&cluster, partitions, Schema::loading_layout()).await?;
+        }
+        load.run().await?;
     }
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
 
     let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
-    let (next_id, is_over, errors, second) = Default::default();
+    let earlier = client::earlier_transfers(schema, &patient).await?;
+    let (next_id, first_id) = ((earlier.len() as i64).into(), earlier.len());
+    let (is_over, errors, second) = Default::default();
     let traffic =
         Arc::new(Traffic { schema, database, arrivals, next_id, is_over, errors, second });
     if options.each_second {
@@ -185,7 +191,7 @@ pub async fn run(options: Options) -> Result<Report> {
     traffic.is_over.store(true, Ordering::Relaxed);
     let after_rests = orders.iter().skip(1).map(|it| it.spent[1]).chain([cluster.spent()?]);
 
-    let mut all = History::default();
+    let mut all = History { transfers: earlier, timings: Vec::new() };
     while let Some(history) = clients.join_next().await {
         let History { transfers, timings } = history??;
         all.transfers.extend(transfers);
@@ -194,7 +200,7 @@ pub async fn run(options: Options) -> Result<Report> {
     traffic.errors.lock().iter().for_each(|(error, count)| eprintln!("{count} times: {error}"));
     all.transfers.sort_unstable_by_key(|transfer| transfer.id);
     all.timings.sort_unstable_by_key(|timing| timing.ended);
-    let count = |outcome| all.transfers.iter().filter(|it| it.outcome == outcome).count();
+    let count = |outcome| all.transfers[first_id..].iter().filter(|it| it.outcome == outcome).count();
     let mut report = Report {
         load_seconds,
         orders: orders
@@ -227,7 +233,7 @@ impl Options {
     }
 
     async fn give(&self, cluster: &Cluster, partitions: usize) -> Result<Order> {
-        sleep(WARM_UP.min(Duration::from_secs(self.rest_seconds))).await;
+        sleep(Duration::from_secs(self.settling_seconds.min(self.rest_seconds))).await;
         let (rested, at_rest) = (self.sample(cluster).await?, cluster.spent()?);
         sleep(Duration::from_secs(self.rest_seconds)).await;
         let (at_order, ([given, running], ended)) =

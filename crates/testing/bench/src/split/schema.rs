@@ -5,7 +5,7 @@
 //!
 //! A tenant that no one disk holds must be loaded split, and only rows that are placed by their keys
 //! load in bulk. So each row's parent is one whose id hashes to the same partition. The families are
-//! then together already, and no row moves when [`Schema::layout`] replaces [`Schema::loading_layout`].
+//! then together already under [`Schema::loading_layout`], and the first order replaces that by [`Schema::layout`].
 
 use std::io::Write;
 use std::ops::Range;

@@ -36,7 +36,7 @@ use super::first_places::Room;
 use super::leader_asks::{BuilderAsk, Handover, PinEntry};
 use super::placer::Placer;
 use super::replay::{Ends, Length, read_through};
-use super::replicas::{Pinned, Shelf, is_placed};
+use super::replicas::{Pinned, Readers, Shelf, is_placed};
 use super::shadows::Shadows;
 use super::spool::{Round, Spool};
 use crate::Coordinator;
@@ -391,9 +391,10 @@ impl Build {
                 .await
             {
                 Ok(entries) => {
+                    let readers = Readers::default();
                     let pins = entries.into_iter().map(|entry| {
                         let shunned = shunned.get(&entry.partition).copied();
-                        Pinned::take(coordinator, self.at, entry, shunned)
+                        Pinned::take(coordinator, self.at, entry, shunned, &readers)
                     });
                     if let Ok(pinned) = try_join_all(Vec::from_iter(pins)).await {
                         return Ok(pinned);

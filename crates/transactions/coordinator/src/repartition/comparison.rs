@@ -21,7 +21,7 @@ use super::copy::{STREAMS_AT_ONCE, moved_shelves};
 use super::exchange::Exchange;
 use super::leader_asks::BuilderAsk;
 use super::replay::read_through;
-use super::replicas::{Pinned, Shelf, Sum};
+use super::replicas::{Pinned, Readers, Shelf, Sum};
 use super::spool::Round;
 
 /// What had been built at the cut.
@@ -44,9 +44,10 @@ impl Attempt<'_> {
         let built = match self.sink {
             Sink::Exchange(exchange) => Built::Exchange(exchange.lock().clone()),
             Sink::Shadows(_) => {
+                let readers = &Readers::default();
                 let pin = |&it| async move {
                     let entry = coordinator.ask_patiently(it, BuilderAsk::Pin(at)).await?;
-                    Pinned::take(coordinator, at, entry, None).await
+                    Pinned::take(coordinator, at, entry, None, readers).await
                 };
                 let pins = self.placer.transition.to.partitions.iter().map(pin);
                 match try_join_all(Vec::from_iter(pins)).await {

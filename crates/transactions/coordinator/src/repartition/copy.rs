@@ -18,6 +18,8 @@ use super::replicas::{Pinned, Shelf};
 
 /// With the limits on pages and queues, this bounds the memory that a copy takes.
 pub(crate) const STREAMS_AT_ONCE: usize = 4;
+/// Of one index, over all its sources.
+const PAGES_AHEAD_MAX: usize = 128;
 
 /// The rows that some partition is to get from this source.
 pub(crate) fn moved_shelves<'a>(
@@ -48,7 +50,12 @@ struct Cursor {
     taken_bytes: usize,
 }
 
-/// One page is read while the last is dealt.
+/// The merge waits for every source, and the more there are, the likelier it is that one is late.
+fn pages_ahead(sources: usize) -> usize {
+    (sources / 2).min(PAGES_AHEAD_MAX / sources).max(1)
+}
+
+/// The next pages are read while the last is dealt.
 async fn read_pages(source: &Pinned, shelf: Shelf, pages: mpsc::Sender<Page>) -> kv::Result<()> {
     let mut next = Some(ByteBuf::new());
     while let Some(start) = next {
@@ -131,9 +138,10 @@ impl Attempt<'_> {
         rows_seen: &AtomicU64,
     ) -> Result<(), Failure> {
         let (mut cursors, mut readers) = (Vec::new(), Vec::new());
+        let ahead = pages_ahead(sources.len());
         for source in sources {
             let ((sender, pages), page) =
-                (mpsc::channel(1), (Changes::default(), Some(ByteBuf::new())));
+                (mpsc::channel(ahead), (Changes::default(), Some(ByteBuf::new())));
             cursors.push(Cursor { source: source.partition(), pages, page, taken_bytes: 0 });
             readers.push(read_pages(source, Shelf::Rows(index), sender));
         }

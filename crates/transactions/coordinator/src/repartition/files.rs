@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
-use futures::{Stream, TryStreamExt};
+use futures::future::{try_join_all, try_join3};
+use futures::{Stream, StreamExt, TryStreamExt};
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::PartitionId;
 use rookery_runtime::panic::Mutex;
@@ -28,6 +28,8 @@ const FILES_PER_TARGET: u64 = 32;
 /// Under a limit for tests any tenant has files. One has the rows of half a batch at least, and ends with those of so many.
 const BATCHES_PER_FILE: usize = 3;
 const QUEUED_PARTS_MAX: usize = 2;
+/// About so much is dealt to each target at once, since each part takes a turn at another thread.
+const PART_BYTES: usize = 64 << 10;
 /// Rows take about this many times as much as their files.
 const COMPRESSION: u64 = 2;
 /// Partitions that are each to get so many bytes of files are told so.
@@ -73,7 +75,7 @@ impl Draft {
         Ok(Draft { bundle, writer, first_key, growth, cost_bytes: 0 })
     }
 
-    /// The part has a sorted run from each source, after all that the draft has. It blocks.
+    /// The part has sorted runs, which come after all that the draft has. It blocks.
     fn add(
         draft: Option<Draft>,
         part: &FillPart,
@@ -140,9 +142,28 @@ impl<'a> Files<'a> {
             queues.insert(target, sender);
             writers.push(self.write_for(target, index, queue));
         }
+        let (bytes_min, (sender, mut gathered)) = (PART_BYTES * writers.len(), mpsc::channel(1));
+        let gathering = async move {
+            let mut steps = std::pin::pin!(steps.fuse());
+            while let Ok(place) = sender.reserve().await {
+                let (mut stretches, mut bytes, mut rows) = (Vec::new(), 0, 0);
+                while bytes < bytes_min
+                    && rows < coordinator.batch_rows_max()
+                    && let Some(step) = steps.try_next().await?
+                {
+                    bytes += cost_bytes(step.iter().map(|it| &it.part));
+                    rows += step.iter().map(|it| it.part.changes.count()).sum::<usize>();
+                    stretches.extend(step);
+                }
+                if stretches.is_empty() {
+                    break;
+                }
+                place.send(stretches);
+            }
+            Ok(())
+        };
         let dealing = async move {
-            let mut steps = std::pin::pin!(steps);
-            while let Some(stretches) = steps.try_next().await? {
+            while let Some(stretches) = gathered.recv().await {
                 let placer = placer.clone();
                 let shares = coordinator.env.offload_bulk(move || deal(&placer, &stretches, true));
                 for (target, mut share) in shares.await? {
@@ -152,7 +173,7 @@ impl<'a> Files<'a> {
             }
             Ok(())
         };
-        try_join(try_join_all(writers), dealing).await.map(drop)
+        try_join3(try_join_all(writers), dealing, gathering).await.map(drop)
     }
 
     async fn write_for(

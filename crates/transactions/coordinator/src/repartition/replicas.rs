@@ -37,8 +37,8 @@ const READS_AT_ONCE: usize = 4;
 const PAGE_BYTES_MAX: usize = 1 << 20;
 /// It leaves room for the rest of a page, and of a batch.
 const SENDABLE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (4 << 20);
-/// Hashing a byte costs this many times less than copying it.
-const SUMMED_PER_COPIED_BYTE: usize = 4;
+/// To hash a byte, or to send it to a builder elsewhere, costs a node this many times less than to copy it.
+const READ_PER_COPIED_BYTE: usize = 4;
 /// For a follower to come as far as a pin. The leader keeps its own view for longer.
 const PIN_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that is silent holds a move up for this long, unless it has been chosen already.
@@ -117,6 +117,10 @@ pub(crate) struct Pins {
     views: Mutex<BTreeMap<PinId, Arc<View>>>,
     reads: Semaphore,
 }
+
+/// How many of some views each node has been chosen to read. Those of one node share its pace, and the slowest binds.
+#[derive(Default)]
+pub(crate) struct Readers(Mutex<BTreeMap<NodeId, usize>>);
 
 /// A builder's hold on one view. Dropping it releases that.
 pub(crate) struct Pinned {
@@ -235,11 +239,11 @@ impl Coordinator {
         if asks.is_empty() { None } else { select_ok(asks).await.ok().map(|it| it.0) }
     }
 
-    pub(crate) async fn answer_node_call(self: &Arc<Self>, call: NodeCall) -> Bytes {
+    pub(crate) async fn answer_node_call(self: &Arc<Self>, caller: NodeId, call: NodeCall) -> Bytes {
         match call {
             NodeCall::Pin(at, pin) => reply(self.keep_view(at, pin).await),
             NodeCall::Scan { pin, shelf, start, rows_max } => {
-                reply(self.scan(pin, shelf, start, rows_max).await)
+                reply(self.scan(pin, shelf, start, rows_max, caller).await)
             }
             NodeCall::Sum { pin, shelf, start } => reply(self.sum(pin, shelf, start).await),
             NodeCall::Log { at, partition, after, through } => {
@@ -271,18 +275,21 @@ impl Coordinator {
         self.env.offload(move || contents(&view)).await.map_err(disk_error)
     }
 
-    /// `read` is given the most that it may cost, and says what it did. It keeps to the node's pace.
+    /// `read` is given the most that it may cost, and says what it did. It keeps to the node's pace, in which
+    /// `discount` bytes count as one.
     async fn read_pinned<T: Send + 'static>(
         &self,
         pin: PinId,
+        discount: usize,
         read: impl FnOnce(&View, usize) -> storage::Result<(usize, T)> + Send + 'static,
     ) -> kv::Result<T> {
         let view = self.pins.views.lock().get(&pin).cloned().ok_or(kv::Error::SnapshotTooOld)?;
         let _turn = self.pins.reads.acquire().await;
         let (began, cost_max) = (self.env.now(), self.cluster.pace().burst_bytes());
-        let read = self.env.offload_bulk(move || read(&view, cost_max.min(PAGE_BYTES_MAX)));
+        let cost_max = cost_max.min(PAGE_BYTES_MAX) * discount;
+        let read = self.env.offload_bulk(move || read(&view, cost_max));
         let (cost, found) = read.await.map_err(disk_error)?;
-        self.cluster.rest_after_copying(began, cost).await;
+        self.cluster.rest_after_copying(began, cost / discount).await;
         Ok(found)
     }
 
@@ -292,17 +299,19 @@ impl Coordinator {
         shelf: Shelf,
         start: ByteBuf,
         rows_max: usize,
+        builder: NodeId,
     ) -> kv::Result<(Changes, Option<ByteBuf>)> {
-        let read = move |view: &View, cost_max| {
+        let read = move |view: &View, cost_max: usize| {
             let mut page = Changes::default();
             let (cost, next) =
-                shelf.read(view, start, (rows_max, cost_max), |key, row| match shelf {
+                shelf.read(view, start, (rows_max, cost_max.min(PAGE_BYTES_MAX)), |key, row| match shelf {
                     Shelf::Staged(..) => page.push(key, Change::from_staged(row)),
                     _ => page.push(key, Change::Put(row)),
                 })?;
             Ok((cost, (page, next)))
         };
-        let (page, next) = self.read_pinned(pin, read).await?;
+        let discount = if builder == self.me() { 1 } else { READ_PER_COPIED_BYTE };
+        let (page, next) = self.read_pinned(pin, discount, read).await?;
         // An earlier build let a row grow to any size, and its cells that are in line are sent together.
         match (page.size_bytes(), kv::ROW_BYTES_MAX) {
             (..=SENDABLE_BYTES_MAX, _) => Ok((page, next)),
@@ -319,15 +328,14 @@ impl Coordinator {
         start: ByteBuf,
     ) -> kv::Result<(Sum, Option<ByteBuf>)> {
         let read = move |view: &View, cost_max| {
-            let (mut sum, limits) =
-                (Sum::default(), (usize::MAX, cost_max * SUMMED_PER_COPIED_BYTE));
+            let (mut sum, limits) = (Sum::default(), (usize::MAX, cost_max));
             let (cost, next) = shelf.read(view, start, limits, |key, row| {
                 let size = size_of_stored(shelf.index(), key, row);
                 sum += Sum { size, hash: xxh3_64_with_seed(row, xxh3_64(key)) };
             })?;
-            Ok((cost / SUMMED_PER_COPIED_BYTE, (sum, next)))
+            Ok((cost, (sum, next)))
         };
-        self.read_pinned(pin, read).await
+        self.read_pinned(pin, READ_PER_COPIED_BYTE, read).await
     }
 
     /// `None` if this node's replica no longer has those entries.
@@ -371,10 +379,17 @@ impl Pinned {
         at: Shadowing,
         PinEntry { partition, id, leader, mut voters }: PinEntry,
         shunned: Option<NodeId>,
+        readers: &Readers,
     ) -> kv::Result<Pinned> {
         let id = PinId(partition, id);
         voters.retain(|&it| it != leader && coordinator.cluster.is_linked(it));
-        voters.sort_by_key(|&it| (Some(it) == shunned, it != coordinator.me()));
+        {
+            let mut views = readers.0.lock();
+            voters.sort_by_key(|&it| {
+                (Some(it) == shunned, views.get(&it).copied(), it != coordinator.me())
+            });
+            voters.first().inspect(|&&it| *views.entry(it).or_default() += 1);
+        }
         let call = NodeCall::Pin(at, id);
         for mut holders in [voters, vec![leader]] {
             // The others keep it too, if they can, and stand by.

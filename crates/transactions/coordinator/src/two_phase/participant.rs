@@ -415,10 +415,10 @@ async fn confirm(leader: &Arc<Leader>, asker: NodeId, witness: Option<u64>) -> k
 }
 
 impl Service for Services {
-    fn answer(&self, _: Caller, call: Bytes) -> BoxFuture<'_, Bytes> {
+    fn answer(&self, caller: Caller, call: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
             let Ok(call) = format::decode(&call) else { return Bytes::new() };
-            self.0.answer_node_call(call).await
+            self.0.answer_node_call(caller.node, call).await
         })
     }
 

@@ -60,8 +60,12 @@ impl Load<'_> {
         Ok(())
     }
 
-    /// After [`Load::create`].
+    /// After [`Load::create`]. It leaves out what an earlier run has done.
     pub async fn run(self) -> Result<()> {
+        let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
+        if !client.query("SELECT FROM pg_constraint WHERE contype = 'f'", &[]).await?.is_empty() {
+            return Ok(());
+        }
         try_join_all(Table::ALL.map(|table| self.fill(table))).await?;
         Ok(self
             .database
@@ -95,15 +99,14 @@ impl Load<'_> {
         let mut client = self.database.connect_within(RECONNECT_PATIENCE).await?;
         let first_row = format!("SELECT FROM {} WHERE id = $1", table.name());
         while let Some(ids) = next() {
-            while let Err(error) = self.copy_anywhere(&client, table, ids.clone()).await {
+            while client.query_opt(&first_row, &[&ids.start]).await?.is_none()
+                && let Err(error) = self.copy_anywhere(&client, table, ids.clone()).await
+            {
                 match error.downcast_ref().map(Setback::of) {
                     None | Some(Setback::Fatal) => return Err(error),
                     _ => eprintln!("a COPY has failed: {error:#}"),
                 }
                 client = self.database.connect_within(RECONNECT_PATIENCE).await?;
-                if client.query_opt(&first_row, &[&ids.start]).await?.is_some() {
-                    break;
-                }
             }
         }
         Ok(())

@@ -63,9 +63,9 @@ pub struct Options {
     note_bytes: usize,
     #[arg(long, default_value_t = 4)]
     entries_per_account: u32,
-    /// Go on with the tenant that an earlier run with the same sizes has left.
+    /// Go on with the tenant that an earlier run with the same sizes has left, even in the midst of a split load.
     #[arg(long)]
-    loaded: bool,
+    resume: bool,
     /// Load it into so many partitions, by id, as a tenant that no one disk holds must be. Each has 256 families.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     load_into: u8,
@@ -159,13 +159,13 @@ pub async fn run(options: Options) -> Result<Report> {
     let loaders = (partitions > 1).then_some(options.loaders.get());
     let patient = database.clone().waiting_out_silence();
     let load = Load { schema, database: &patient, loaders };
-    if !options.loaded {
+    if !options.resume {
         load.create().await?;
         if loaders.is_some() {
             options.split(&cluster, partitions, Schema::loading_layout()).await?;
         }
-        load.run().await?;
     }
+    load.run().await?;
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
 

@@ -200,7 +200,8 @@ pub async fn run(options: Options) -> Result<Report> {
     traffic.errors.lock().iter().for_each(|(error, count)| eprintln!("{count} times: {error}"));
     all.transfers.sort_unstable_by_key(|transfer| transfer.id);
     all.timings.sort_unstable_by_key(|timing| timing.ended);
-    let count = |outcome| all.transfers[first_id..].iter().filter(|it| it.outcome == outcome).count();
+    let count =
+        |outcome| all.transfers[first_id..].iter().filter(|it| it.outcome == outcome).count();
     let mut report = Report {
         load_seconds,
         orders: orders

@@ -239,7 +239,11 @@ impl Coordinator {
         if asks.is_empty() { None } else { select_ok(asks).await.ok().map(|it| it.0) }
     }
 
-    pub(crate) async fn answer_node_call(self: &Arc<Self>, caller: NodeId, call: NodeCall) -> Bytes {
+    pub(crate) async fn answer_node_call(
+        self: &Arc<Self>,
+        caller: NodeId,
+        call: NodeCall,
+    ) -> Bytes {
         match call {
             NodeCall::Pin(at, pin) => reply(self.keep_view(at, pin).await),
             NodeCall::Scan { pin, shelf, start, rows_max } => {
@@ -304,9 +308,11 @@ impl Coordinator {
         let read = move |view: &View, cost_max: usize| {
             let mut page = Changes::default();
             let (cost, next) =
-                shelf.read(view, start, (rows_max, cost_max.min(PAGE_BYTES_MAX)), |key, row| match shelf {
-                    Shelf::Staged(..) => page.push(key, Change::from_staged(row)),
-                    _ => page.push(key, Change::Put(row)),
+                shelf.read(view, start, (rows_max, cost_max.min(PAGE_BYTES_MAX)), |key, row| {
+                    match shelf {
+                        Shelf::Staged(..) => page.push(key, Change::from_staged(row)),
+                        _ => page.push(key, Change::Put(row)),
+                    }
                 })?;
             Ok((cost, (page, next)))
         };

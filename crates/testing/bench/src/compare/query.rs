@@ -96,9 +96,9 @@ impl Author {
             0 => {
                 let direction = self.pick(&DIRECTIONS);
                 format!(
-                    "with w as (select own.ctid as id, {one} as key, \
+                    "with w as (select own.tableoid as home, own.ctid as id, {one} as key, \
                     row_number() over (partition by {one} order by {other}{direction}) as n from {name} own) \
-                    select count(*) from w a join w b on a.key = b.key and a.n = 1 and b.n > 1 where a.id = b.id"
+                    select count(*) from w a join w b on a.key = b.key and a.n = 1 and b.n > 1 where a.home = b.home and a.id = b.id"
                 )
             }
             1 => {

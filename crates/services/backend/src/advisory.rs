@@ -92,6 +92,8 @@ pub(crate) struct AdvisoryLocks<'a> {
     pub repetition: Repetition,
     /// The session's own transaction, once the step has it, and the leader that it began at.
     pub transaction: Option<(GlobalTxnId, Arc<Leader>)>,
+    /// The transaction that has this step taken apart from it, and waits for it.
+    pub awaited_by: Option<GlobalTxnId>,
 }
 
 impl Freeing {
@@ -224,11 +226,12 @@ impl AdvisoryLocks<'_> {
         let held = self.holdings.iter().flat_map(|holdings| holdings.keys.values());
         let holders =
             held.map(|holding| &holding.transaction).chain(self.prolonged.values().map(|it| &it.0));
-        let idle = Vec::from_iter(holders.filter_map(|it| Some(it.try_lock().ok()?.owner())));
+        let holders = holders.filter_map(|it| Some(it.try_lock().ok()?.owner()));
+        let idle = Vec::from_iter(holders.chain(self.awaited_by));
         (!idle.is_empty()).then(|| self.bind(idle, own))
     }
 
-    fn own_transaction(&self) -> Option<GlobalTxnId> {
+    pub fn own_transaction(&self) -> Option<GlobalTxnId> {
         self.transaction.as_ref().map(|it| it.0)
     }
 

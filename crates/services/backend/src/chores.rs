@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_sql::kv_error;
-use rookery_transaction::Leader;
+use rookery_transaction::{GlobalTxnId, Leader};
 use rookery_value::Result;
 use tokio::sync::oneshot;
 
@@ -63,13 +63,15 @@ impl Backend {
         account: Account,
         part: DdlContinuation,
         failures: u32,
+        awaited_by: Option<GlobalTxnId>,
     ) -> BoxFuture<'static, Result<()>> {
         let ((sender, outcome), leader) = (oneshot::channel(), leader.clone());
         if let Some(backend) = self.me.upgrade() {
             self.env.spawn(async move {
                 let step = backend.own_step(None, Work::DdlContinuation(Box::new(part), failures));
-                let reply =
-                    backend.take_own_step(&leader, &backend.own_gateway, account, &step).await;
+                let reply = backend
+                    .take_own_step(&leader, &backend.own_gateway, account, &step, awaited_by)
+                    .await;
                 drop(sender.send(reply.result.map(drop)));
             });
         }
@@ -88,7 +90,7 @@ impl Backend {
             self.env.sleep(if failures == 0 { PAUSE } else { RETRY_PAUSE }).await;
             let step = self.own_step(None, Work::DdlContinuation(part.clone(), failures));
             let Reply { result, effects, .. } =
-                self.take_own_step(leader, &self.own_gateway, account, &step).await;
+                self.take_own_step(leader, &self.own_gateway, account, &step, None).await;
             (next, failures) = match result {
                 Ok(_) => (effects.sequel, 0),
                 Err(error)

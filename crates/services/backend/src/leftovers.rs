@@ -13,7 +13,7 @@ use rookery_cluster::Cluster;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
 use rookery_sql::Leftover;
-use rookery_transaction::{CommitToken, Leader};
+use rookery_transaction::{CommitToken, GlobalTxnId, Leader};
 use rookery_value::{Error, SqlState};
 
 use crate::Backend;
@@ -82,7 +82,7 @@ impl Backend {
         account: Account,
         step: Step<'_>,
     ) -> Option<Result<(), Error>> {
-        match self.take_own_step(leader, caller, account, &step).await.result {
+        match self.take_own_step(leader, caller, account, &step, None).await.result {
             Err(error) if is_passing(error.state) => None,
             result => Some(result.map(drop)),
         }
@@ -95,8 +95,9 @@ impl Backend {
         caller: &Caller,
         account: Account,
         step: &Step<'_>,
+        awaited_by: Option<GlobalTxnId>,
     ) -> Reply {
-        let reply = self.step(leader, caller, &account, step).await;
+        let reply = Box::pin(self.answer_step(leader, caller, &account, step, awaited_by)).await;
         drop((self.withdraw(step.id), self.open_txns.take_locks(step.id.session)));
         if reply.result.is_ok() && reply.fate != TxnOutcome::Committed {
             return Error::internal("a transaction of one step did not end with it").into();

@@ -407,7 +407,7 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn run_apart(&self, step: DdlContinuation, failures: u32) -> BoxFuture<'static, Result<()>> {
         let AdvisoryLocks { backend, leader, account, .. } = &*self.advisory_locks;
-        backend.run_apart(leader, *account, step, failures)
+        backend.run_apart(leader, *account, step, failures, self.advisory_locks.own_transaction())
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -254,15 +254,16 @@ impl Backend {
         account: &'a Account,
         step: &'a Step<'_>,
     ) -> BoxFuture<'a, Reply> {
-        boxed(|| self.answer_step(leader, caller, account, step))
+        boxed(|| self.answer_step(leader, caller, account, step, None))
     }
 
-    async fn answer_step(
+    pub(crate) async fn answer_step(
         &self,
         leader: &Arc<Leader>,
         caller: &Caller,
         &account: &Account,
         step: &Step<'_>,
+        awaited_by: Option<GlobalTxnId>,
     ) -> Reply {
         let began = self.env.now();
         let session = step.id.session;
@@ -282,6 +283,7 @@ impl Backend {
                 false => Repetition::Unasked,
             },
             transaction: None,
+            awaited_by,
         };
         let mut draft = Draft::new(step, began);
         let ending = {

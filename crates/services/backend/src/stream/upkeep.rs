@@ -77,7 +77,9 @@ impl Home<'_> {
     }
 
     pub async fn switch_capture(&self, step: CaptureStep) -> Result<()> {
-        self.backend.run_apart(self.leader, self.account, DdlContinuation::Capture(step), 0).await
+        self.backend
+            .run_apart(self.leader, self.account, DdlContinuation::Capture(step), 0, None)
+            .await
     }
 
     /// Runs `work` on a task of its own.

@@ -10,8 +10,8 @@
 //! "Distributed Deadlock Detection Algorithm", 1982). A queue for a hot row seldom has such a path.
 //!
 //! Nor can a lock table see that a session's advisory locks, each a transaction of its own, wait
-//! whenever the session does. A [`AdvisoryWaitEdge`] adds those waits to the graph. A leader that
-//! has handed over reports them to its successor, which has the locks.
+//! whenever the session does, or that a change of the schema waits for its transaction apart (ONLINE-7). An [`AdvisoryWaitEdge`]
+//! adds those waits to the graph. A leader that has handed over reports them to its successor, which has the locks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -53,7 +53,7 @@ pub async fn claim(
     context.kv.lock(IndexId::NAMES, &Name::new(table, "").key(), access, wait).await.sql()
 }
 
-/// It does not wait for that of a table which it has used: whoever has that waits for it, where no search for deadlocks looks.
+/// It does not wait for that of a table which it has used: whoever has that waits for it, so that would be a deadlock.
 pub async fn take_claim(context: &mut Context<'_>, table: Oid) -> Result<bool> {
     let wait = if context.has_locked_any_of_tree(table) { Wait::No } else { Wait::Yes };
     claim(context, table, Access::EXCLUSIVE, wait).await

@@ -16,6 +16,9 @@
 //! ONLINE-4. A log whose claim is free is left over, and whoever next uses the table has it removed in the background.
 //! ONLINE-5. No wait for a large table's lock is long, since all its writers would queue behind it. It is given up and tried again.
 //! ONLINE-6. Nobody enforces a foreign key that is being added. So its parent has a log too, which tells of the keys that it loses.
+//! ONLINE-7. The search for deadlocks knows that the statement waits for its transaction apart. If that one keeps losing
+//!           deadlocks, the statement fails with its error, and so lets go of its claims.
+//! ONLINE-8. An update can take a floating row from a partition that the pass has yet to read to one that it has. So each is logged.
 
 mod locking;
 mod logging;
@@ -25,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
 use rookery_runtime::format::Format;
-use rookery_value::{Result, SqlState};
+use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use super::DdlContinuation;
 use super::editor::{Editor, table_in};
@@ -40,15 +43,17 @@ pub use logging::LogStep;
 use replay::Replay;
 
 /// A smaller table is passed over in about the time that opening a log takes.
-const ROWS_MIN: i64 = 2000;
+pub(super) const ROWS_MIN: i64 = 2000;
 /// A round of no more changes than this is the last before the lock.
 const SHORT_ROUND_CHANGES: usize = 200;
 /// So is one that has gained this little on the writers.
 const ROUND_GAIN_MIN: f64 = 0.1;
-/// A transaction apart may be waiting for the statement's own, unseen. The likelier that is, the sooner it gives up.
+/// A transaction apart may be waiting for the statement's own. The likelier that is, the sooner it gives up.
 const ATTEMPTS_AFTER_OTHER_WORK: u32 = 3;
 const ATTEMPTS_IN_BLOCK: u32 = 400;
 const ATTEMPTS_PER_ROUND: u32 = 20;
+/// ONLINE-7. A single one may have been with writers that met its locks at two partitions.
+const DEADLOCKS_MAX: u32 = ATTEMPTS_AFTER_OTHER_WORK;
 
 /// Whether a pass could keep this index up from a log, for which it must get the same entries whenever it computes them.
 fn can_follow(index: &Index) -> bool {
@@ -63,8 +68,12 @@ pub(super) async fn refresh_sizes(context: &mut Context<'_>) {
 }
 
 /// ONLINE-1. Those who have prepared may have let go of the table's entry before their rows are in view everywhere.
-async fn await_writers(context: &mut Context<'_>, rows: IndexId) -> Result<()> {
+pub(super) async fn await_writers(context: &mut Context<'_>, rows: IndexId) -> Result<()> {
     context.kv.lock_range(rows, &KeyRange::ALL, Access::read(ColumnSet::UNMARKED)).await.sql()
+}
+
+fn is_deadlock(error: &Error) -> bool {
+    matches!(error.abort_cause(), Some(AbortCause::OrderDeadlock | AbortCause::UpgradeDeadlock))
 }
 
 fn is_enforced(table: &Table, key: &ForeignKey) -> bool {
@@ -276,12 +285,20 @@ impl Editor<'_, '_> {
 
     /// Says whether that is known to have been done.
     async fn set_log(&mut self, table: Oid, log: ChangeLog, attempts_max: u32) -> Result<bool> {
-        let (mut attempts, mut setbacks) = (Attempts::default(), 0);
+        let (mut attempts, mut setbacks, mut deadlocks) = (Attempts::default(), 0, 0);
         while attempts.failures < attempts_max {
             let step = DdlContinuation::Log(LogStep::Set(table, log));
             match self.context.session.run_apart(step, attempts.failures).await {
                 Ok(()) => return Ok(true),
                 Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    attempts.pause(self.context, error).await?;
+                }
+                Err(error) if is_deadlock(&error) => {
+                    deadlocks += 1;
+                    // A later round is simply left out, and the last lock then shows whether the deadlock stands.
+                    if deadlocks > DEADLOCKS_MAX && log.closed.is_none() {
+                        return Err(error);
+                    }
                     attempts.pause(self.context, error).await?;
                 }
                 Err(error) if !super::backfill::is_interruption(&error) => return Err(error),

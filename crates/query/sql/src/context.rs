@@ -496,6 +496,12 @@ impl Context<'_> {
         }
     }
 
+    /// Whether the index's keys do not say which partition has them.
+    pub(crate) fn may_be_anywhere(&mut self, index: IndexId) -> bool {
+        let any_key = kv::Stretch::Point(Vec::new());
+        self.kv.spread().is_some_and(|it| it.partitions_for(index, &any_key).len() > 1)
+    }
+
     /// Whether many reads are better announced than made one by one.
     pub(crate) fn gains_by_announcing(&mut self) -> bool {
         self.kv.is_cold() || self.kv.spread().is_some()

@@ -46,7 +46,10 @@ impl TableWriter {
         written: ColumnSet,
     ) -> Result<()> {
         let has_moved = row_key != old.key;
-        let is_minded = self.recorded().is_empty() || self.recorded().overlaps(written);
+        // ONLINE-8.
+        let is_minded = self.recorded().is_empty()
+            || self.recorded().overlaps(written)
+            || self.is_logged() && context.may_be_anywhere(self.table.rows);
         if !(has_moved || is_minded) && context.session.format() >= Format::THIRTEEN {
             return Ok(());
         }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use crate::harness::{Cluster, connect, eventually, sql, try_sql};
+use crate::harness::{Cluster, connect, eventually, open_write, sql, try_sql};
 
 /// Runs a story on a whole tenant, and on a split one.
 pub fn on_both(story: impl Fn(&str)) {
@@ -89,6 +89,69 @@ fn a_transaction_changes_a_large_table_while_another_change_waits_for_it() {
             assert_eq!(sql(url, &is_valid), "t");
         }
     });
+}
+
+/// The build has the table's claim, and waits for a writer. That waits for a row of one who wants the claim.
+#[test]
+fn a_deadlock_is_found_that_runs_through_a_change_and_two_others() {
+    on_both(|url| {
+        sql(url, "create table t as select n id, n code from generate_series(1, 6000) n");
+        sql(url, "create table other (id int primary key, n int); insert into other values (1, 0)");
+        let open = |write| open_write(url, &format!("set statement_timeout = '60s'; {write}"));
+        let (writer, changer) =
+            (open("delete from t where id = 1"), open("update other set n = 1"));
+        let waits = [(writer, "update other set n = 2"), (changer, "alter table t add later int")];
+        let states = thread::scope(|scope| {
+            scope.spawn(|| sql(url, "create index t_code on t (code)"));
+            // The outcome is the same if this is too short.
+            thread::sleep(Duration::from_millis(500));
+            let threads = waits.map(|(mut client, wait)| {
+                scope.spawn(move || client.batch_execute(&format!("{wait}; commit")).err())
+            });
+            threads.map(|it| it.join().unwrap().map(|it| it.code().unwrap().code().to_owned()))
+        });
+        let states = Vec::from_iter(states.into_iter().flatten());
+        assert!(states == ["40001"] || states == ["40P01"], "{states:?}");
+        assert_eq!(
+            sql(url, "select indisvalid from pg_index where indexrelid = 't_code'::regclass"),
+            "t"
+        );
+    });
+}
+
+/// Nearly all rows are in one partition, so a scan has read the others to their ends long before it.
+#[test]
+fn an_index_has_the_rows_that_changed_partitions_while_it_was_built() {
+    let cluster = Cluster::start();
+    let url = &cluster.create("shop");
+    sql(
+        url,
+        "create table t (id int primary key, owner int, code int);
+         insert into t select n, case when n % 1000 = 0 then n / 1000 else 0 end, n from generate_series(1, 60000) n",
+    );
+    let layout = serde_json::json!({"tables": {"t": {"by": {"columns": ["owner"]}}}});
+    cluster.run(&cluster.split_command("shop", &layout));
+    let is_built = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut mover = connect(url).unwrap();
+            for id in (1..60000).rev().take_while(|_| !is_built.load(Relaxed)) {
+                mover
+                    .batch_execute(&format!("update t set owner = id % 60 where id = {id}"))
+                    .unwrap();
+            }
+        });
+        let built =
+            try_sql(url, "create index one on t (code); commit; create index two on t ((-code))");
+        is_built.store(true, Relaxed);
+        built.unwrap();
+    });
+    for (index, key) in [("one", "code"), ("two", "-code")] {
+        let count = format!("select count(*) from t where {key} > -99999 and {key} < 99999");
+        let entries = format!("select reltuples from pg_class where relname = '{index}'");
+        eventually("an entry for each row", || (sql(url, &entries) == "60000").then_some(()));
+        assert_eq!(sql(url, &count), "60000");
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use super::{Appetite, Cursor, Frame, Operator, range};
 use crate::catalog::row;
 use crate::context::Context;
 use crate::error::KvResult;
+use crate::expr::Expr;
 use crate::plan::{Lookup, Over, Scan};
 
 const BATCH_ROWS_MAX: usize = 1024;
@@ -26,6 +27,8 @@ pub(super) struct ReadingAhead {
     /// Zero if that would gain nothing.
     batch_rows: usize,
     has_begun: bool,
+    /// All of its rows will be asked for, so whatever is computed for them early would be anyway.
+    is_read_out: bool,
     rows: usize,
     /// Their carried values, one row after another, and then once more those that the input goes on from.
     values: VecDeque<Value>,
@@ -49,6 +52,7 @@ impl ReadingAhead {
             input,
             batch_rows,
             has_begun: false,
+            is_read_out: matches!(appetite, Appetite::All),
             rows: 0,
             values: VecDeque::new(),
             states_ahead: VecDeque::new(),
@@ -63,14 +67,11 @@ impl ReadingAhead {
         let (mut stretches, mut bytes) = (vec![Vec::new(); lookups.len()], 0);
         while self.rows < self.batch_rows
             && bytes < BATCH_BYTES_MAX
-            && stretches[0].len() < STRETCHES_MAX
+            && stretches.iter().all(|it: &Vec<_>| it.len() < STRETCHES_MAX)
         {
             match self.input.next(context, frame).await {
                 Ok(true) => self.rows += 1,
-                // Only an error in a value leaves the transaction fit to go on.
-                Err(error) if !["21", "22"].contains(&&error.state.to_string()[..2]) => {
-                    return Err(error);
-                }
+                Err(error) if !is_in_a_value(&error) => return Err(error),
                 ended => {
                     self.error = ended.err();
                     break;
@@ -82,18 +83,32 @@ impl ReadingAhead {
             bytes += states.iter().map(Value::memory_bytes).sum::<usize>();
             self.states_ahead.push_back(states.to_vec());
             for (lookup, stretches) in lookups.iter().zip(&mut stretches) {
-                // The lookup itself will meet the error.
-                let own = range::stretches(&lookup.scan, context, frame).await.unwrap_or_default();
-                let own = own
-                    .into_iter()
-                    .take(STRETCHES_MAX)
-                    .filter(|it| it.start().len() <= kv::KEY_BYTES_MAX);
-                stretches.extend(own.inspect(|stretch| bytes += 2 * stretch.start().len()));
+                if lookup.unless.iter().all(Expr::is_pure) {
+                    bytes += lookup.add_stretches(stretches, context, frame).await?;
+                }
             }
         }
         self.values.extend(frame.copies(carried));
         self.batch_rows = (2 * self.batch_rows).min(BATCH_ROWS_MAX);
-        for (lookup, stretches) in lookups.iter().zip(stretches).filter(|it| it.1.len() > 1) {
+        for (lookup, mut stretches) in lookups.iter().zip(stretches) {
+            // Its conditions make lookups themselves, which have been announced by now.
+            let is_late = !lookup.unless.iter().all(Expr::is_pure);
+            let (mut row, mut bytes) = (0, 0);
+            while is_late
+                && self.is_read_out
+                && !lookup.is_only_preloaded
+                && row < self.rows
+                && stretches.len() < STRETCHES_MAX
+                && bytes < BATCH_BYTES_MAX
+            {
+                let values = self.values.range(row * carried.len()..).take(carried.len());
+                frame.fill(carried, values.cloned());
+                bytes += lookup.add_stretches(&mut stretches, context, frame).await?;
+                row += 1;
+            }
+            if stretches.len() <= 1 {
+                continue;
+            }
             let count =
                 lookup.count.as_ref().and_then(|count| count.eval(context, frame).ok()?.as_int());
             let limit = count.map(|count| count.max(1) as usize);
@@ -106,6 +121,35 @@ impl ReadingAhead {
             }
         }
         Ok(())
+    }
+}
+
+/// Only such an error leaves the transaction fit to go on.
+fn is_in_a_value(error: &Error) -> bool {
+    ["21", "22"].iter().any(|class| error.state.as_str().starts_with(class))
+}
+
+impl Lookup {
+    /// Adds what it will read for the row in `frame`, and gives the bytes of that. The row itself will meet an error in a value.
+    async fn add_stretches(
+        &self,
+        stretches: &mut Vec<Stretch>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<usize> {
+        for condition in &self.unless {
+            match condition.holds(context, frame).await {
+                Ok(false) => {}
+                Err(error) if !(condition.is_pure() || is_in_a_value(&error)) => return Err(error),
+                Ok(true) | Err(_) => return Ok(0),
+            }
+        }
+        let own = range::stretches(&self.scan, context, frame).await.unwrap_or_default();
+        let own =
+            own.into_iter().take(STRETCHES_MAX).filter(|it| it.start().len() <= kv::KEY_BYTES_MAX);
+        let mut bytes = 0;
+        stretches.extend(own.inspect(|stretch| bytes += 2 * stretch.start().len()));
+        Ok(bytes)
     }
 }
 

@@ -86,6 +86,12 @@ pub(super) struct Planned {
     pub ordered: bool,
 }
 
+/// Those that `relation` fills, if it can be read ahead of `conditions`, and they may gain by that.
+fn steady_slots(relation: impl FnOnce() -> Relation, conditions: &[Expr]) -> Option<SlotSet> {
+    let relation = conditions.iter().any(Expr::has_subquery).then(relation)?;
+    (!relation.is_volatile()).then(|| relation.defines())
+}
+
 impl<'a> Planner<'a> {
     pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
         let (is_deciding, read, dice, doubts, claims, effort, searched, caches) =
@@ -165,6 +171,7 @@ impl<'a> Planner<'a> {
                     return planned;
                 }
                 let ordered = source.plan.rows <= 1.0;
+                let own = steady_slots(|| Relation::Source(source.clone()), &demand.conditions);
                 let mut plan = source.plan.clone();
                 if let Step::Computed(computed) = &mut plan.step {
                     match computed.by_key(&demand.conditions, &demand.slots()) {
@@ -176,7 +183,11 @@ impl<'a> Planner<'a> {
                         None => self.reads_catalog |= computed.rows.reads_catalog(),
                     }
                 }
-                Planned { plan: plan.filter(demand.conditions), ordered }
+                let plan = match own {
+                    Some(own) => self.filter_ahead(plan, demand.conditions, (&own, &demand.needed)),
+                    None => plan.filter(demand.conditions),
+                };
+                Planned { plan, ordered }
             }
             Relation::Join { kind: JoinKind::Full, left, right, on } => {
                 self.full_join(*left, *right, on, demand)
@@ -202,6 +213,8 @@ impl<'a> Planner<'a> {
             .map(|test| stage.expose_indexed(test, &input))
             .partition(|test| self.crosses(&stage, (&input, &defined), test));
         early.extend(late.iter().find_map(|test| self.refutation(&stage, test)));
+        let own = steady_slots(|| input.clone().then(stage.clone()), &late);
+        let own = own.map(|own| (own, above.needed.clone()));
         let mut needed = above.needed;
         late.iter().for_each(|condition| condition.add_slots(&mut needed));
         stage.prune(&needed);
@@ -247,7 +260,11 @@ impl<'a> Planner<'a> {
         let is_sorted = stage.gives_order(above.wish.order);
         let step = stage.over(input, carried, presorted);
         let ordered = rows <= 1.0 || is_sorted || (keeps_order && ordered);
-        Planned { plan: Plan { step, rows }.filter(late), ordered }
+        let plan = match own {
+            Some((own, needed)) => self.filter_ahead(Plan { step, rows }, late, (&own, &needed)),
+            None => Plan { step, rows }.filter(late),
+        };
+        Planned { plan, ordered }
     }
 
     /// Plans what a grouping reads. If it only wants minima and maxima that indexes have at their

@@ -324,13 +324,32 @@ impl Planner<'_> {
         best
     }
 
-    /// Reads a table. If that gives several rows, its probes become joins.
+    /// Reads a table. Conditions that look something up for each row come last, where that can be announced.
     pub(super) fn table(&mut self, source: &TableSource, mut demand: Demand) -> Planned {
         if demand.conditions.iter().all(Expr::is_pure)
             || demand.conditions.iter().any(Expr::is_volatile)
         {
             return self.read_table(source, demand);
         }
+        let own = source.row.slots();
+        let is_looking = |test: &mut Expr| {
+            self.claims.is_empty()
+                && existence(test).is_none()
+                && !matches!(test.as_apply(), Some((Op::Or, terms)) if terms.iter().all(may_use_index))
+                && Lookup::depends_on(test, &own)
+        };
+        let looking = Vec::from_iter(demand.conditions.extract_if(.., is_looking));
+        if looking.is_empty() {
+            return self.probed_table(source, demand);
+        }
+        let needed = demand.needed.clone();
+        looking.iter().for_each(|test| test.add_slots(&mut demand.needed));
+        let Planned { plan, ordered } = self.probed_table(source, demand);
+        Planned { plan: self.filter_ahead(plan, looking, (&own, &needed)), ordered }
+    }
+
+    /// If the table gives several rows, its probes become joins.
+    fn probed_table(&mut self, source: &TableSource, mut demand: Demand) -> Planned {
         let own = source.row.slots();
         let is_probe = |test: &Expr| test.reads_any(&own) && existence(test).is_some();
         let (probes, others): (Vec<_>, Vec<_>) =
@@ -399,6 +418,11 @@ impl Planner<'_> {
             None => self.scan(source, path, demand),
         }
     }
+}
+
+/// For one term of an OR.
+fn may_use_index(term: &Expr) -> bool {
+    term.is_pure() || matches!(term.as_apply(), Some((Op::And, _)))
 }
 
 /// The relation of an EXISTS, and whether it is negated.

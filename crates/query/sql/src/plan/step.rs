@@ -69,6 +69,8 @@ pub struct Lookup {
     pub count: Option<Expr>,
     /// Its statement claims rows, so no lock may be taken ahead of its turn.
     pub is_only_preloaded: bool,
+    /// It is not run for a row of which one of these holds. They are computed in turn.
+    pub unless: Vec<Expr>,
 }
 
 /// A plan, and what to make of each of its rows.

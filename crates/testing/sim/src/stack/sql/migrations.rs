@@ -239,6 +239,32 @@ fn on_both(story: impl AsyncFn(&Shop) + Copy + Send + 'static) {
     [1, 3].into_iter().for_each(|partitions| play(partitions as u64, story, partitions));
 }
 
+/// Each row's lookup would take at least one round trip.
+#[test]
+fn the_lookups_of_a_condition_share_their_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    let story = async |shop: &Shop| {
+        shop.fleet.wires.set_round_trip(Some(ROUND_TRIP));
+        let [a, b] = ["a", "b"].map(|it| format!("(SELECT {it} FROM twin WHERE twin.id = t.id)"));
+        for (query, count) in [
+            (format!("t WHERE a = {a}"), 2400),
+            (format!("t WHERE a < 5 OR b <> {b}"), 1200),
+            (format!("t WHERE a <> {a} OR b = {b} AND a = 0"), 240),
+            (format!("t WHERE CASE WHEN {a} = 1 THEN {b} = b END"), 240),
+            (format!("(SELECT id, max(a) a FROM t GROUP BY id) t WHERE a = {a}"), 2400),
+            (format!("(SELECT * FROM t LIMIT 9999) t WHERE coalesce(nullif(a, a), {a}) = a"), 2400),
+        ] {
+            let (mut session, query) = (shop.session(), format!("SELECT count(*) FROM {query}"));
+            session.run_script("").await.unwrap();
+            let began = shop.fleet.world.now();
+            assert_eq!(session.query(&query, false).await.unwrap()[0][0], Some(count.to_string()));
+            let trips = (shop.fleet.world.now() - began).div_duration_f64(ROUND_TRIP);
+            assert!(trips < 150.0, "{trips} round trips for {query}");
+        }
+    };
+    play(0, story, 3);
+}
+
 #[test]
 fn a_migration_misses_no_write_that_is_made_beside_it() {
     on_both(async |shop| {

@@ -16,6 +16,8 @@ enum Command {
     Write(char, String, String),
     /// Write locks on this many keys that begin with the prefix.
     Load(char, String, usize),
+    /// The same in each of so many indexes, one after another.
+    LoadMany(char, u32, usize),
     End(char),
     /// The transaction has waited as long as a writer does for readers.
     Insist(char),
@@ -60,6 +62,17 @@ fn claim(keys: &str, columns: &str, writes: bool) -> LockRequest {
 }
 
 impl Runner {
+    fn load(&mut self, name: char, indexes: u32, prefix: &str, keys: usize) -> String {
+        let mut told = String::new();
+        for index in (0..indexes).map(|it| IndexId(IndexId::FIRST_USER.0 + it)) {
+            for key in 0..keys {
+                let claim = claim(&format!("{prefix}{key:09}"), "*", true);
+                told = self.acquire(name, LockRequest { index, ..claim });
+            }
+        }
+        told
+    }
+
     fn acquire(&mut self, name: char, claim: LockRequest) -> String {
         if claim.class().1 && !self.0.is_writer(owner(name)) {
             self.0.set_role(owner(name), Role::Writer);
@@ -91,11 +104,8 @@ impl goldenscript::Runner for Runner {
             Command::Write(name, keys, columns) => {
                 told = self.acquire(*name, claim(keys, columns, true))
             }
-            Command::Load(name, prefix, keys) => {
-                for key in 0..*keys {
-                    told = self.acquire(*name, claim(&format!("{prefix}{key:09}"), "*", true));
-                }
-            }
+            Command::Load(name, prefix, keys) => told = self.load(*name, 1, prefix, *keys),
+            Command::LoadMany(name, indexes, keys) => told = self.load(*name, *indexes, "m", *keys),
             Command::End(name) => self.0.release(owner(*name)),
             Command::Insist(name) => self.0.clear_readers_before(owner(*name), Duration::ZERO),
             Command::Query(name, keys, columns) => {

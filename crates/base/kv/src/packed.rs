@@ -45,6 +45,13 @@ impl PackedRows {
         self.places.get(count).map(|&[key, row, _]| &self.bytes[key..row])
     }
 
+    /// That key, with its row.
+    #[inline]
+    pub fn get(&self, count: usize) -> Option<(&[u8], &[u8])> {
+        let &[key, row, end] = self.places.get(count)?;
+        Some((&self.bytes[key..row], &self.bytes[row..end]))
+    }
+
     /// In the order of their keys, unless two have the same.
     pub fn sorted(&self) -> Option<Vec<(&[u8], &[u8])>> {
         let mut rows: Vec<_> = self.iter().collect();
@@ -62,7 +69,12 @@ impl PackedRows {
     }
 
     pub fn is_full(&self) -> bool {
-        self.places.len() >= ROWS_MAX || self.bytes.len() >= BYTES_MAX
+        self.fills(1)
+    }
+
+    /// Whether each of so many equal shares would be full.
+    pub fn fills(&self, shares: usize) -> bool {
+        self.places.len() >= shares * ROWS_MAX || self.bytes.len() >= shares * BYTES_MAX
     }
 
     pub fn clear(&mut self) {

@@ -10,7 +10,8 @@ use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, PackedRows, Rea
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::former_table::FormerTable;
-use super::reading::{ParentSearch, Rows};
+use super::online::{ROWS_MIN, await_writers};
+use super::reading::{ParentSearch, Rows, UnorderedRows};
 use super::subtable::BoundTest;
 use crate::Context;
 use crate::bind::Clause;
@@ -25,6 +26,8 @@ use crate::write::{IndexWriter, TableWriter, Uniqueness, describe_key, on_table}
 const DOUBTFUL_DUPLICATES_MAX: usize = 10_000;
 /// Fewer rows than this are not worth a log entry of their own.
 const ASCENDING_ROWS_MIN: i64 = 16;
+/// Dealing more out at once would hold the thread for too long.
+const SHARES_MAX: usize = 4;
 
 pub struct Job {
     pub table: Oid,
@@ -171,22 +174,28 @@ impl Job {
             }
             task @ (Task::NotNull(_) | Task::Check(_) | Task::Bound(_)) => {
                 let Some(test) = RowTest::of(context, table, task)? else { return Ok(()) };
-                let mut rows = pass.rows(table, table.rows, test.inputs);
-                while rows.next(context).await?.is_some() {
-                    test.require(context, table, &rows.values)?;
+                let mut rows = UnorderedRows::from(pass.rows(table, table.rows, test.inputs));
+                while let Some((_, values)) = rows.next(context).await? {
+                    test.require(context, table, values)?;
                 }
             }
             Task::ForeignKey(oid) => {
                 let Some(link) = writer.parents.iter().find(|it| it.key.oid == *oid) else {
                     return Ok(());
                 };
-                if pass.beside.is_none() {
-                    return link.verify(context).await;
+                let is_large = context.kv.size(table.rows).rows >= ROWS_MIN;
+                match pass.beside {
+                    Some(_) => {}
+                    None if is_large && link.has_plain_parent() => {
+                        await_writers(context, link.parent_entries()).await?;
+                    }
+                    None => return link.verify(context).await,
                 }
-                let mut rows = pass.rows(table, table.rows, link.child_columns);
+                let mut rows =
+                    UnorderedRows::from(pass.rows(table, table.rows, link.child_columns));
                 let mut search = ParentSearch::new(context, table, link);
-                while let Some((key, _)) = rows.next(context).await? {
-                    search.add(context, &key, &rows.values).await?;
+                while let Some((key, values)) = rows.next(context).await? {
+                    search.add(context, key, values).await?;
                 }
                 search.finish(context).await?;
             }
@@ -316,12 +325,15 @@ struct Fresh {
     greatest: Vec<u8>,
     /// Not yet inserted. Each had the greatest key so far.
     ascending: PackedRows,
+    /// They are dealt out to so many partitions.
+    shares: usize,
 }
 
 impl Fresh {
     async fn open(context: &mut Context<'_>, index: IndexId) -> Result<Fresh> {
         context.kv.lock_range(index, &KeyRange::ALL, Access::EXCLUSIVE).await.sql()?;
-        Ok(Fresh { index, greatest: Vec::new(), ascending: PackedRows::default() })
+        let shares = context.kv.spread().map_or(1, |it| it.partition_count().min(SHARES_MAX));
+        Ok(Fresh { index, greatest: Vec::new(), ascending: PackedRows::default(), shares })
     }
 
     /// Whether `key` is about to be added a second time. Rows were often loaded in the order of
@@ -341,7 +353,7 @@ impl Fresh {
         }
         key.clone_into(&mut self.greatest);
         self.ascending.push(key, row);
-        if self.ascending.is_full() { self.flush(context).await } else { Ok(()) }
+        if self.ascending.fills(self.shares) { self.flush(context).await } else { Ok(()) }
     }
 
     /// Must precede a read of the index.
@@ -439,13 +451,13 @@ async fn fill_index(
     index: &IndexWriter,
     pass: &mut Pass,
 ) -> Result<()> {
-    let mut rows = pass.rows(table, table.rows, index.inputs);
+    let mut rows = UnorderedRows::from(pass.rows(table, table.rows, index.inputs));
     let mut fresh = Fresh::open(context, index.index.entries).await?;
     let (mut key, mut sorter) = (Vec::new(), ByteSorter::new(context));
-    while let Some((row_key, _)) = rows.next(context).await? {
-        index.require_executable(context, &rows.values)?;
-        let terms = index.term_entries(context, &rows.values, &row_key)?;
-        let unique_bytes = index.entry(context, &rows.values, &row_key, &mut key)?.map(|entry| {
+    while let Some((row_key, values)) = rows.next(context).await? {
+        index.require_executable(context, values)?;
+        let terms = index.term_entries(context, values, row_key)?;
+        let unique_bytes = index.entry(context, values, row_key, &mut key)?.map(|entry| {
             if matches!(entry.uniqueness, Uniqueness::Free | Uniqueness::Exclusive) {
                 0
             } else {
@@ -453,9 +465,8 @@ async fn fill_index(
             }
         });
         for key in terms.iter().chain(unique_bytes.is_some().then_some(&key)) {
-            let entry =
-                NewEntry { key, row_key: &row_key, unique_bytes: unique_bytes.unwrap_or(0) };
-            sorter.push(&[key, &row_key, &entry.lengths()], context).await?;
+            let entry = NewEntry { key, row_key, unique_bytes: unique_bytes.unwrap_or(0) };
+            sorter.push(&[key, row_key, &entry.lengths()], context).await?;
         }
     }
     let mut pointer = Vec::new();

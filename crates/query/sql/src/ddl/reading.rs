@@ -2,16 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees};
+use futures::future::BoxFuture;
+use rookery_kv::{
+    self as kv, Access, ColumnSet, Direction, IndexId, IndexSize, KeyRange, PackedRows, Pair,
+    RangeStart, Read, Scan, Sees,
+};
+use rookery_runtime::format::Format;
 use rookery_value::{Result, Value};
 
 use crate::Context;
 use crate::catalog::{Table, row};
 use crate::error::KvResult;
-use crate::execute::{ByteSorter, fetching};
+use crate::execute::{ByteSorter, fetch_some, fetching, packing, read_pack, read_packed};
 use crate::write::{Link, WRITE_STEPS};
 
 const BATCH_CHILDREN: usize = 4096;
+const AHEAD_MAX: IndexSize = IndexSize { rows: 16 << 10, bytes: 1 << 20 };
+/// To decode a few of a row's columns, and to test or sort them.
+const ROW_STEPS: usize = WRITE_STEPS / 4;
 
 fn scan(index: IndexId, range: KeyRange, access: Access) -> Scan {
     Scan {
@@ -69,6 +77,76 @@ impl<'a> Rows<'a> {
     }
 }
 
+/// The same in any order, which is several times as quick: another thread reads ahead, or all partitions read at once.
+pub struct UnorderedRows<'a> {
+    table: &'a Table,
+    wanted: ColumnSet,
+    scan: Scan,
+    ahead: Option<BoxFuture<'static, kv::Result<RangeStart>>>,
+    rests: Vec<(u64, KeyRange)>,
+    answers: Vec<Pair>,
+    batch: PackedRows,
+    given: usize,
+    pub values: Vec<Value>,
+}
+
+impl<'a> From<Rows<'a>> for UnorderedRows<'a> {
+    fn from(Rows { table, wanted, scan, values, .. }: Rows<'a>) -> UnorderedRows<'a> {
+        let (ahead, rests, answers, batch, given) = Default::default();
+        UnorderedRows { table, wanted, scan, ahead, rests, answers, batch, given, values }
+    }
+}
+
+impl UnorderedRows<'_> {
+    /// Gives the next row's key, and its values.
+    pub async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<(&[u8], &[Value])>> {
+        context.take_turns(ROW_STEPS).await;
+        while self.batch.get(self.given).is_none() {
+            let Some(batch) = Box::pin(self.read(context)).await? else { return Ok(None) };
+            (self.batch, self.given) = (batch, 0);
+        }
+        let (key, stored) = self.batch.get(self.given).expect("it has more");
+        self.given += 1;
+        row::decode(self.table, stored, self.wanted, &mut self.values)?;
+        Ok(Some((key, &self.values)))
+    }
+
+    async fn read(&mut self, context: &mut Context<'_>) -> Result<Option<PackedRows>> {
+        let Scan { index, access, .. } = self.scan;
+        // Without locks, only a merged scan finds a row that moves with its parent.
+        let may_fold = context.session.format() >= Format::FOURTEEN
+            && !(access == Access::UNLOCKED && context.may_be_anywhere(index));
+        if let Some(spread) = context.kv.spread()
+            && may_fold
+            && spread.is_remote(index, &KeyRange::ALL)
+        {
+            if self.answers.is_empty() {
+                let fragment = packing(self.wanted);
+                self.answers = spread.fold(&self.scan, &fragment, &mut self.rests).await.sql()?;
+            }
+            return self.answers.pop().map(|it| read_pack(&it.1)).transpose();
+        }
+        let rows = match self.ahead.take() {
+            _ if self.scan.range.is_empty() => return Ok(None),
+            None => read_packed(context.kv, &mut self.scan).await.sql()?,
+            Some(ahead) => {
+                let (rows, next) = ahead.await.sql()?;
+                self.scan.range =
+                    next.map_or(KeyRange::EMPTY, |start| KeyRange { start, end: None });
+                rows
+            }
+        };
+        if !self.scan.range.is_empty()
+            && let Some(reader) = context.kv.share(&self.scan).await.sql()?
+            && !reader.is_among_neighbours()
+        {
+            let rest = self.scan.range.clone();
+            self.ahead = Some(Box::pin(context.aside(move || reader.read(&rest, AHEAD_MAX, true))));
+        }
+        Ok(Some(rows))
+    }
+}
+
 /// The rows that have some of `keys`, which ascend, read without locks. A split tenant's partitions look them all up at once.
 pub async fn fetch(
     context: &mut Context<'_>,
@@ -76,16 +154,16 @@ pub async fn fetch(
     mut keys: Vec<Vec<u8>>,
 ) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
     let (all, mut rows) = (scan(index, KeyRange::ALL, Access::UNLOCKED), BTreeMap::new());
+    let rounds = if context.may_be_anywhere(index) { 2 } else { 1 };
     let Some(spread) = context.kv.spread().filter(|it| it.is_remote(index, &all.range)) else {
-        for key in keys {
-            context.take_turns(WRITE_STEPS).await;
-            let row = context.kv.get(index, &key, all.access, all.sees).await.sql()?;
-            rows.extend(row.map(|row| (key, row)));
+        let mut rest = all;
+        while !rest.range.is_empty() {
+            rows.extend(fetch_some(&keys, context.kv, &mut rest).await.sql()?);
         }
         return Ok(rows);
     };
-    // A row that follows its parent may be missed at both ends. What had left by the first round has arrived by the second.
-    for _ in 0..2 {
+    // A row that floats may be missed at both ends. What had left by the first round has arrived by the second.
+    for _ in 0..rounds {
         let mut rest = &keys[..];
         while !rest.is_empty() {
             let ((fragment, count), mut ranges) = (fetching(rest), Vec::new());
@@ -99,7 +177,7 @@ pub async fn fetch(
     Ok(rows)
 }
 
-/// Checks rows against a foreign key that writers already keep. It locks only a row that seems to be an orphan.
+/// Checks rows against a foreign key, in the order of their parents. It locks only a row that seems to be an orphan.
 pub struct ParentSearch<'a> {
     table: &'a Table,
     link: &'a Link,

@@ -5,8 +5,10 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use rookery_value::Result;
+use serde_bytes::ByteBuf;
 
 use super::frame::Charge;
+use super::spill::BLOCK_BYTES;
 use super::{Frame, Shape, SpillQueue};
 use crate::context::Context;
 
@@ -25,23 +27,32 @@ pub struct ByteSorter {
 }
 
 /// A record's first bytes, by which most comparisons are decided, and where it starts and ends.
-type Place = (u64, usize, usize);
+type Place = (u128, usize, usize);
 
 #[derive(Default)]
 struct Merge {
     runs: Vec<Run>,
     /// The first record of each run.
-    heads: BinaryHeap<Reverse<(u64, Vec<u8>, usize)>>,
+    heads: BinaryHeap<Reverse<(u128, Vec<u8>, usize)>>,
     last: Vec<u8>,
 }
 
-enum Run {
-    InMemory(Vec<u8>, std::vec::IntoIter<Place>),
-    OnDisk(SpillQueue),
+/// Records in order, each after its length. They are read as they lie, a block at a time.
+#[derive(Default)]
+struct Run {
+    block: Vec<u8>,
+    read_bytes: usize,
+    later: SpillQueue,
 }
 
-fn first_bytes(record: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|at| record.get(at).copied().unwrap_or(0)))
+fn push_record(block: &mut Vec<u8>, record: &[u8]) {
+    block.extend_from_slice(&(record.len() as u32).to_le_bytes());
+    block.extend_from_slice(record);
+}
+
+fn first_bytes(record: &[u8]) -> u128 {
+    let padded = || std::array::from_fn(|at| record.get(at).copied().unwrap_or(0));
+    u128::from_be_bytes(record.first_chunk().copied().unwrap_or_else(padded))
 }
 
 impl ByteSorter {
@@ -70,28 +81,37 @@ impl ByteSorter {
             self.close_run().await?;
         }
         while let Some(run) = self.spilled.pop() {
-            self.merge.add(Run::OnDisk(run)).await?;
+            self.merge.add(Run { later: run, ..Run::default() }).await?;
         }
         self.frame.take_turns(context).await;
         self.merge.pop().await
     }
 
     async fn close_run(&mut self) -> Result<()> {
-        let (bytes, mut places) =
-            (std::mem::take(&mut self.bytes), std::mem::take(&mut self.places));
-        self.charge.add(&mut self.frame, bytes.capacity() + size_of_val(&places[..]))?;
+        let ByteSorter { bytes, places, .. } = self;
+        let block_bytes = bytes.len() + size_of::<u32>() * places.len();
+        self.charge.add(&mut self.frame, block_bytes)?;
         places.sort_unstable_by(|a, b| {
             a.0.cmp(&b.0).then_with(|| bytes[a.1..a.2].cmp(&bytes[b.1..b.2]))
         });
-        self.merge.add(Run::InMemory(bytes, places.into_iter())).await
+        let mut block = Vec::with_capacity(block_bytes);
+        places.drain(..).for_each(|it| push_record(&mut block, &bytes[it.1..it.2]));
+        bytes.clear();
+        self.merge.add(Run { block, ..Run::default() }).await
     }
 
     async fn spill(&mut self, context: &mut Context<'_>) -> Result<()> {
         let (mut merge, mut run) = (std::mem::take(&mut self.merge), SpillQueue::default());
+        let mut block = ByteBuf::new();
         while let Some(record) = merge.pop().await? {
-            run.push(&record, context).await?;
+            if block.len() >= BLOCK_BYTES {
+                run.push(&block, context).await?;
+                block.clear();
+            }
+            push_record(&mut block, record);
             self.frame.take_turns(context).await;
         }
+        run.push(&block, context).await?;
         run.flush(context).await?;
         self.spilled.push(run);
         self.charge = Charge::default();
@@ -123,12 +143,15 @@ impl Merge {
 
 impl Run {
     async fn read(&mut self, record: &mut Vec<u8>) -> Result<bool> {
-        Ok(match self {
-            Run::InMemory(bytes, places) => {
-                places.next().map(|it| bytes[it.1..it.2].clone_into(record))
-            }
-            Run::OnDisk(records) => records.pop().await?.map(|next| *record = next),
+        if self.read_bytes == self.block.len() {
+            let next: Option<ByteBuf> = Box::pin(self.later.pop()).await?;
+            (self.block, self.read_bytes) = (next.unwrap_or_default().into_vec(), 0);
         }
-        .is_some())
+        let Some((length, rest)) = self.block[self.read_bytes..].split_first_chunk() else {
+            return Ok(false);
+        };
+        rest[..u32::from_le_bytes(*length) as usize].clone_into(record);
+        self.read_bytes += length.len() + record.len();
+        Ok(true)
     }
 }

@@ -32,6 +32,9 @@ const CALL_BYTES_MAX: usize = 1 << 20;
 /// Morsels are so much quicker to make that a call reads this many times as much, in as many turns.
 const CALL_TURNS_MAX: usize = 4;
 const KEYS_PER_TURN: usize = 128;
+/// A scan of so many rows takes about as long as looking up so many keys.
+const SCANNED_ROWS: usize = 256;
+const SCANNED_KEYS_MIN: usize = 24;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fragment {
@@ -60,6 +63,8 @@ pub(super) enum Task {
     },
     /// From format 12. Sends the rows that have these keys, which ascend.
     Fetch(Vec<Vec<u8>>),
+    /// From format 14. Sends these cells of all rows, as [`PackedRows`], each as one row.
+    Pack(ColumnSet),
 }
 
 impl Fragment {
@@ -94,7 +99,8 @@ pub fn evaluate_fragment<'a>(
                 sift(pipeline(Covered::default(), None), shown, Some((order, count)), kv, scan)
                     .await
             }
-            Task::Fetch(keys) => fetch(keys, kv, scan).await,
+            Task::Fetch(keys) => fetch_some(&keys, kv, scan).await,
+            Task::Pack(shown) => pack(shown, kv, scan).await,
             Task::Morsels { covered, reduction, groups } => {
                 let pipeline = pipeline(covered, reduction);
                 let run = |entries: &_| pipeline.run(entries, groups, Until::TurnEnds);
@@ -121,29 +127,77 @@ pub fn fetching(keys: &[Vec<u8>]) -> (Vec<u8>, usize) {
     (format::encode(&Fragment { columns: Vec::new(), filter: Vec::new(), task }), count)
 }
 
-async fn fetch(
-    keys: Vec<Vec<u8>>,
+/// Reads the rows that have some of `keys`, which ascend, without locks. It moves `scan` past those that it has looked for.
+///
+/// Keys that lie close together are found by a scan. That is quicker, above all for a transaction that was carried.
+pub async fn fetch_some(
+    keys: &[Vec<u8>],
     kv: &mut dyn Transaction,
     scan: &mut Scan,
 ) -> kv::Result<Vec<Pair>> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
-    for (number, key) in keys.into_iter().enumerate() {
+    let (mut keys, mut left_to_get) =
+        (&keys[keys.partition_point(|it| *it < scan.range.start)..], 0);
+    while let Some((first, last)) = keys.first().zip(keys.last()) {
         if bytes > CALL_BYTES_MAX {
-            scan.range.start = key;
+            scan.range.start.clone_from(first);
             return Ok(rows);
         }
-        if number % KEYS_PER_TURN == 0 {
+        if left_to_get % KEYS_PER_TURN == 0 {
             kv.yield_now().await;
         }
-        if scan.range.contains(&key)
-            && let Some(row) = kv.get(scan.index, &key, scan.access, scan.sees).await?
-        {
-            bytes += row.len();
-            rows.push((key, row));
+        let (earlier, mut count) = (rows.len(), 1);
+        if left_to_get > 0 || keys.len() < SCANNED_KEYS_MIN {
+            let row = kv.get(scan.index, first, scan.access, scan.sees).await?;
+            rows.extend(row.map(|row| (first.clone(), row)));
+            left_to_get = left_to_get.checked_sub(1).unwrap_or(SCANNED_KEYS_MIN);
+        } else {
+            let range = KeyRange { start: first.clone(), end: Some(KeyRange::successor(last)) };
+            let mut part = Scan { range, limit: Some(SCANNED_ROWS), ..scan.clone() };
+            let scanned = kv.scan(&mut part).await?;
+            rows.extend(scanned.into_iter().filter(|it| keys.binary_search(&it.0).is_ok()));
+            count = keys.partition_point(|it| part.range.is_empty() || *it < part.range.start);
+            left_to_get = if count < SCANNED_KEYS_MIN { 2 * SCANNED_ROWS } else { 0 };
         }
+        bytes += rows[earlier..].iter().map(|it| it.1.len()).sum::<usize>();
+        keys = &keys[count..];
     }
     scan.range = KeyRange::EMPTY;
     Ok(rows)
+}
+
+/// The fragment that reads these columns of every row. [`read_pack`] takes its answers.
+pub fn packing(shown: ColumnSet) -> Vec<u8> {
+    format::encode(&Fragment { columns: Vec::new(), filter: Vec::new(), task: Task::Pack(shown) })
+}
+
+pub fn read_pack(answer: &[u8]) -> Result<PackedRows> {
+    format::decode(answer).map_err(|error| Error::internal(error.to_string()))
+}
+
+async fn pack(
+    shown: ColumnSet,
+    kv: &mut dyn Transaction,
+    scan: &mut Scan,
+) -> kv::Result<Vec<Pair>> {
+    let (mut answers, mut bytes, mut row) = (Vec::new(), 0, Vec::new());
+    while !scan.range.is_empty() && answers.len() < CALL_TURNS_MAX && bytes < CALL_BYTES_MAX {
+        kv.yield_now().await;
+        let mut rows = PackedRows::default();
+        for (key, stored) in read_packed(kv, scan).await?.iter() {
+            row.clear();
+            strip(stored, shown, &mut row);
+            rows.push(key, &row);
+        }
+        bytes += rows.size().bytes as usize;
+        answers.push((Vec::new(), format::encode(&rows)));
+    }
+    Ok(answers)
+}
+
+fn strip(stored: &[u8], shown: ColumnSet, stripped: &mut Vec<u8>) {
+    let cells = cells::iter(stored).filter(|cell| shown.overlaps(ColumnSet::of(cell.0)));
+    cells.for_each(|cell| cells::push(stripped, cell));
 }
 
 async fn morsels(
@@ -177,7 +231,7 @@ async fn morsels(
 }
 
 /// The next rows of a scan, for one turn.
-async fn read_packed(kv: &mut dyn Transaction, scan: &mut Scan) -> kv::Result<PackedRows> {
+pub async fn read_packed(kv: &mut dyn Transaction, scan: &mut Scan) -> kv::Result<PackedRows> {
     let size_max = IndexSize { rows: CALL_ROWS_MAX as i64, bytes: CALL_BYTES_MAX as i64 };
     if scan.direction == kv::Direction::Forward
         && let Some(reader) = kv.share(scan).await?
@@ -281,11 +335,10 @@ async fn sift(
     }
     // An empty answer would say that the scan is over.
     let placeholder = rejected.filter(|_| kept.is_empty() && !scan.range.is_empty());
-    let strip = |(key, stored): Pair| {
+    let stripped = |(key, stored): Pair| {
         let mut stripped = Vec::new();
-        let cells = cells::iter(&stored).filter(|cell| shown.overlaps(ColumnSet::of(cell.0)));
-        cells.for_each(|cell| cells::push(&mut stripped, cell));
+        strip(&stored, shown, &mut stripped);
         (key, stripped)
     };
-    Ok(kept.into_iter().map(|(.., pair)| pair).chain(placeholder).map(strip).collect())
+    Ok(kept.into_iter().map(|(.., pair)| pair).chain(placeholder).map(stripped).collect())
 }

@@ -50,7 +50,7 @@ use rookery_value::{Result, Value};
 
 pub use byte_sort::ByteSorter;
 pub use explain::describe;
-pub use fragment::{evaluate_fragment, fetching};
+pub use fragment::{evaluate_fragment, fetch_some, fetching, packing, read_pack, read_packed};
 pub use frame::{Frame, Shape};
 pub use search::{Searches, Wariness};
 pub use snapshot::EarlierRows;

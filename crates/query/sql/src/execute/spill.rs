@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::error::KvResult;
 
 /// A block ends with the row that takes it past this.
-const BLOCK_BYTES: usize = 64 << 10;
+pub(super) const BLOCK_BYTES: usize = 64 << 10;
 const LENGTH_BYTES: usize = size_of::<u64>();
 
 /// Rows come out in the order that they went in. It keeps at most two blocks in memory, and frees

@@ -219,6 +219,11 @@ impl Link {
         self.to_parent.entries
     }
 
+    /// Whether those entries are all that there is to know of its parents.
+    pub fn has_plain_parent(&self) -> bool {
+        !self.is_in_doubt && self.parent.partitioning.is_none()
+    }
+
     pub async fn require_parent(&self, context: &mut Context<'_>, values: &[Value]) -> Result<()> {
         match self.is_orphan(context, values).await? {
             true => Err(self.orphan_error(context, &self.parent_key(context, values)?)),

@@ -9,7 +9,7 @@
 //! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
 //!          has overwritten since. So a partition's open transactions may stage only so much between
 //!          them.
-//! STAGE-6. While others commit, one batch of rows at a time is on its way, since each of their entries is applied after it.
+//! STAGE-6. While others commit, one batch of rows is logged while the last is applied, and no more, since their entries come after those.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -236,7 +236,7 @@ impl LocalTransaction {
         let near: BTreeSet<_> = near.filter(|_| is_doubted).map(|run| run.id).collect();
         if self.staging.has_company(&self.leader) {
             // STAGE-6.
-            while self.staging.await_oldest().await? {}
+            while self.staging.in_flight.len() > 1 && self.staging.await_oldest().await? {}
         }
         if !self.claim_unbuffered(index, &keys, &range).await?
             || is_doubted && !self.are_absent(index, &keys, &range, &near).await?

@@ -18,7 +18,7 @@ const FULL_UTILIZATION: f32 = 0.7;
 /// Of the work at which tenants suffered.
 const KNEE_SHARE: f32 = 0.95;
 const KNEE_MIN: f32 = 0.35;
-const COSTLY_MISSES_PER_TRANSACTION: f32 = 0.1;
+pub const COSTLY_MISSES_PER_TRANSACTION: f32 = 0.1;
 /// How full a node's cache counts as while its misses cost nothing.
 const UNFELT_FULLNESS: f32 = 0.6;
 

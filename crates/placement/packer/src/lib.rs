@@ -27,7 +27,7 @@ use rookery_runtime::NodeId;
 pub use demand::{Amounts, Capacity, Demand, NOW, Resource, SLOTS, processor_knee};
 pub use disk::{DiskLearner, DiskModel, SavedDiskModel, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
-pub use knees::{Experience, Knees};
+pub use knees::{COSTLY_MISSES_PER_TRANSACTION, Experience, Knees};
 pub use planner::Planner;
 pub use prices::{CpuUse, FORWARDING, Prices, Work};
 pub use profile::{Load, PooledProfile, Profile, Second};

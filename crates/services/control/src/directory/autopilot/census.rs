@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{
-    Amounts, Capacity, Experience, FORWARDING, Knees, Load, PooledProfile, Prices, Profile,
-    Resource, Second, Work, processor_knee,
+    Amounts, COSTLY_MISSES_PER_TRANSACTION, Capacity, Experience, FORWARDING, Knees, LIMIT_SECONDS,
+    Load, PooledProfile, Prices, Profile, Resource, Second, Work, processor_knee,
 };
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
@@ -52,6 +52,8 @@ const DISK_RATIO: std::ops::RangeInclusive<f32> = 0.3..=1.0;
 const TRANSACTIONS_AS_SAMPLE: f32 = 30.0;
 /// What each round keeps of the earlier ones' sums.
 const MEMORY: f64 = 0.8;
+/// The same for the rounds in which misses made a partition late. Seven in a row are most, which a cold start is not.
+const MISSES_MEMORY: f32 = 0.9;
 
 #[derive(Default)]
 pub struct Census {
@@ -99,6 +101,8 @@ struct Counted {
     /// It had a reading in the round before that, too.
     has_lasted: bool,
     cache_misses: u64,
+    /// The share of its latest rounds in which it missed the cache, and was over the limit.
+    late_with_misses: f32,
     leader: Option<NodeId>,
     /// Its transactions, and those that crossed partitions, at the last reading.
     tally: Option<(u64, u64)>,
@@ -149,6 +153,13 @@ impl Census {
     pub fn has_traffic(&self, partition: PartitionId) -> bool {
         let latest = self.partitions.get(&partition).filter(|it| it.has_lasted).map(|it| it.latest);
         latest.is_some_and(|(load, at)| at == self.now && !load.is_bulk())
+    }
+
+    /// Whether misses of the cache keep making it late.
+    pub(super) fn suffers_from_misses(&self, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|it| {
+            it.late_with_misses > 0.5 && self.now.0 - it.latest.1.0 < PRESENT_SECONDS
+        })
     }
 
     /// Of all partitions with lasting traffic that is no bulk load.
@@ -459,14 +470,21 @@ impl Counted {
         }
         let rate = |amount: f64| (amount / seconds) as f32;
         let own = (usage.billed_bytes as f64 / usage.log_bytes.max(1) as f64).min(1.0);
-        Load {
+        let load = Load {
             leader_cores: rate(usage.busy.as_secs_f64()) * believed,
             replica_cores: 0.0,
             transactions: rate(transactions as f64),
             commits: rate(usage.entries as f64 * own),
             log_bytes: rate(usage.log_bytes as f64 * own),
             rows_written: rate(usage.rows_written as f64 * own),
-        }
+        };
+        let suffers = !load.is_bulk()
+            && !reading.is_staging
+            && usage.cache_misses as f32 > COSTLY_MISSES_PER_TRANSACTION * transactions as f32
+            && reading.latencies.quantile(0.99).is_some_and(|it| it as f32 > LIMIT_SECONDS);
+        self.late_with_misses +=
+            (f32::from(suffers) - self.late_with_misses) * (1.0 - MISSES_MEMORY);
+        load
     }
 }
 
@@ -587,7 +605,7 @@ impl Autopilot {
 #[cfg(test)]
 mod tests {
     use rookery_packer::CpuUse;
-    use rookery_transaction::{Tally, Usage};
+    use rookery_transaction::{LatencyCounter, Tally, Usage};
 
     use super::*;
 
@@ -595,9 +613,13 @@ mod tests {
 
     /// Two seconds in which the tenant commits so many transactions of so many rows, each in a millisecond.
     fn round(census: &mut Census, transactions: u64, rows: u64) {
+        round_with(census, transactions, rows, |_| ());
+    }
+
+    fn round_with(census: &mut Census, transactions: u64, rows: u64, amend: impl Fn(&mut Reading)) {
         let (busy, elapsed) = (Duration::from_millis(transactions), Duration::from_secs(2));
         let before = census.partitions.get(&TENANT).and_then(|it| it.tally).unwrap_or_default();
-        let reading = Reading {
+        let mut reading = Reading {
             partition: TENANT,
             voters: vec![NodeId(1)],
             usage: Usage {
@@ -616,6 +638,7 @@ mod tests {
             is_staging: false,
             reprieve: Duration::ZERO,
         };
+        amend(&mut reading);
         let readings = Readings {
             elapsed,
             cpu_time: busy,
@@ -635,6 +658,32 @@ mod tests {
                 census.has_traffic(TENANT)
             });
         assert_eq!(seen, [false, false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_working_set_is_split_for_only_while_its_misses_keep_making_it_late() {
+        let is_split_after = |rounds: &[(usize, u64, u64, u64)]| {
+            let mut census = Census::default();
+            for &(count, rows, misses, millis) in rounds {
+                let amend = |reading: &mut Reading| {
+                    let latencies = LatencyCounter::default();
+                    (0..50).for_each(|_| latencies.count(Duration::from_millis(millis)));
+                    (reading.latencies, reading.usage.cache_misses) = (latencies.take(), misses);
+                    (reading.stored_bytes, reading.working_set_bytes) = (1 << 30, Some(1 << 30));
+                };
+                (0..count).for_each(|_| round_with(&mut census, 50, rows, amend));
+            }
+            let ceilings = Amounts([1.0, 1e8, 1e8, 1e12, 1e5]);
+            let measures =
+                super::super::resizing::measure(&census, &[TENANT], 1000, ceilings, true);
+            let measures = measures.unwrap();
+            assert!(measures.peak_strain > 1.0, "or it would be merged once it has been helped");
+            measures.is_remarkable()
+        };
+        assert!(is_split_after(&[(10, 2, 100, 90)]));
+        assert!(!is_split_after(&[(30, 2, 100, 9)]), "its misses cost nothing");
+        assert!(!is_split_after(&[(30, 2, 0, 90)]), "it waits for something else");
+        assert!(!is_split_after(&[(30, 1000, 100, 900), (4, 2, 100, 90)]), "it was only loaded");
     }
 
     #[test]

@@ -169,7 +169,8 @@ impl Autopilot {
         let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len() + off, record.is_held(now));
-            let measures = measure(&census, &record, ceilings, is_crowded)?;
+            let partitions = Vec::from_iter(record.serving().map(|it| it.id));
+            let measures = measure(&census, &partitions, record.quota.tps, ceilings, is_crowded)?;
             if !measures.is_remarkable() {
                 return None;
             }
@@ -295,23 +296,28 @@ fn is_neighbour<'a>(profiles: impl Iterator<Item = &'a Profile>, now: Second) ->
 }
 
 /// All but what is the same for every tenant. `None` until each partition has a profile.
-fn measure(
+pub(super) fn measure(
     census: &Census,
-    record: &TenantRecord,
+    partitions: &[PartitionId],
+    declared_tps: u32,
     ceilings: Amounts,
     is_crowded: bool,
 ) -> Option<Measures> {
-    let profiles: Option<Vec<_>> = record.serving().map(|it| census.profile(it.id)).collect();
+    let profiles: Option<Vec<_>> = partitions.iter().map(|&it| census.profile(it)).collect();
     let (profiles, now) = (profiles?, census.now());
     let rate = |profile: &Profile| profile.mean(now, PRESENT_SECONDS).transactions;
     let transactions: f32 = profiles.iter().map(|it| rate(it)).sum();
-    let planned = (record.quota.tps as f32 * RATE_PLANNED_FOR / transactions).min(1.0);
-    let strain = |profile: &Profile, load| {
-        let working_set_bytes = profile.working_set_bytes.min(profile.stored_bytes);
+    let planned = (declared_tps as f32 * RATE_PLANNED_FOR / transactions).min(1.0);
+    let strain = |profile: &Profile, load, counts_cache: bool| {
+        let working_set_bytes =
+            profile.working_set_bytes.min(profile.stored_bytes) * u64::from(counts_cache);
         let demand = Demand::new(profile.stored_bytes, working_set_bytes, [(0, load)].into_iter());
         demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
     };
-    let present = |it: &&Profile| strain(it, load_to_split_for(it, now, planned, is_crowded));
+    // A working set is a reason for a split only if it is felt, and one against a merge in any case.
+    let suffers = partitions.iter().any(|&it| census.suffers_from_misses(it));
+    let present =
+        |it: &&Profile| strain(it, load_to_split_for(it, now, planned, is_crowded), suffers);
     let strains: Vec<_> = profiles.iter().map(present).collect();
     let (busiest, all) =
         (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
@@ -323,7 +329,7 @@ fn measure(
     };
     // Among neighbours, it is not split for what it would send beyond its rate.
     let growth_max =
-        if is_crowded { record.quota.tps as f32 * RATE_PLANNED_FOR / all } else { f32::MAX };
+        if is_crowded { declared_tps as f32 * RATE_PLANNED_FOR / all } else { f32::MAX };
     Some(Measures {
         nodes_with_room: 0,
         growth: growth(&profiles, now).min(growth_max).max(1.0),
@@ -335,7 +341,7 @@ fn measure(
         is_held: false,
         tightest: strains.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1))?,
         strain: strains.iter().map(|it| it.1).sum(),
-        peak_strain: profiles.iter().map(|it| strain(it, it.peak(now)).1).sum(),
+        peak_strain: profiles.iter().map(|it| strain(it, it.peak(now), true).1).sum(),
         transactions,
         crossing: profiles.iter().map(|it| it.crossing * rate(it)).sum::<f32>() / all,
         unevenness: busiest * profiles.len() as f32 / all,

@@ -57,6 +57,8 @@ pub struct Flight {
     /// One for each tenant and window in which it sent anything.
     tenant_windows: usize,
     tenant_windows_over: usize,
+    /// The same two, for each class of tenants.
+    classes: BTreeMap<Class, (usize, usize)>,
 }
 
 impl fmt::Display for Flight {
@@ -83,7 +85,10 @@ impl fmt::Display for Flight {
             ""
         )?;
         f.write_str(if kept < 99.0 { ", which is TOO FEW" } else { "" })?;
-        write!(f, "; {} of the fleet's {windows} did not {windows_over:?}", windows_over.len())
+        write!(f, "; {} of the fleet's {windows} did not {windows_over:?}", windows_over.len())?;
+        let classes =
+            self.classes.iter().map(|(class, (all, over))| format!("{class} {over} of {all}"));
+        write!(f, "\n{:12}over the limit: {}", "", Vec::from_iter(classes).join(", "))
     }
 }
 
@@ -260,6 +265,12 @@ impl Run<'_> {
         host.attend(cluster, self.rig, clock).await?;
         let (tenants, samples) = running.samples().await?;
         let (tenant_windows, last_straws) = tenant_windows(&samples);
+        let mut classes = BTreeMap::<_, (usize, usize)>::new();
+        for (tenant, samples) in tenants.iter().zip(&samples).filter(|it| !it.1.is_empty()) {
+            let (all, over) = self::tenant_windows(std::slice::from_ref(samples));
+            let sums = classes.entry(tenant.class).or_default();
+            *sums = (sums.0 + all, sums.1 + over.len());
+        }
         let length = trial.surge_second.map_or(WINDOW_SECONDS, |_| SURGE_WINDOW_SECONDS);
         let (windows, mut windows_over) = (trial.seconds / length, Vec::new());
         for window in (0..windows).map(|it| it * length..(it + 1) * length) {
@@ -286,6 +297,7 @@ impl Run<'_> {
             windows_over,
             tenant_windows,
             tenant_windows_over: last_straws.len(),
+            classes,
         })
     }
 }

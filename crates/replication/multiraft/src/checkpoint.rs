@@ -19,12 +19,15 @@ const REPLAY_BYTES: std::ops::Range<usize> = 24 << 20..128 << 20;
 const SPARE_BYTES_PER_LOGGED_BYTE: u64 = 4;
 /// On a disk that has no room, this keeps flushes apart.
 const URGENT_BYTES_MIN: u64 = 2 << 20;
+/// Each snapshot wants a flush, and each flush makes a file. A store that has too many to compact holds all writes up.
+const PAUSE_WHILE_BEHIND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
     last: Moment,
     next_look: Moment,
     logged_bytes_at_look: usize,
+    rests_until: Moment,
     /// On the disk, after the last flush.
     pub spare_bytes: Option<u64>,
 }
@@ -56,6 +59,15 @@ impl Checkpoints {
     pub fn start(&mut self, now: Moment) {
         (self.last, self.next_look, self.logged_bytes_at_look) = (now, now + INTERVAL_MIN, 0);
     }
+
+    pub fn finish(&mut self, now: Moment, is_store_behind: bool) {
+        self.rests_until = now + PAUSE_WHILE_BEHIND * is_store_behind.into();
+    }
+
+    /// Whether there may be one before it is due.
+    pub fn may_hurry(&self, now: Moment) -> bool {
+        now >= self.rests_until
+    }
 }
 
 #[cfg(test)]
@@ -71,6 +83,18 @@ mod tests {
             checkpoints.is_due(Moment(Duration::from_secs(second)), logged_bytes, || stored_bytes)
         };
         (1..).find(is_due).unwrap()
+    }
+
+    #[test]
+    fn snapshots_have_a_store_that_is_behind_flushed_only_once_a_second() {
+        let flushes_in_ten_seconds = |is_behind| {
+            let mut checkpoints = Checkpoints::default();
+            let moments = (0..100).map(|it| Moment(Duration::from_millis(100 * it)));
+            let flush =
+                |now| checkpoints.may_hurry(now).then(|| checkpoints.finish(now, is_behind));
+            moments.filter_map(flush).count()
+        };
+        assert_eq!([false, true].map(flushes_in_ten_seconds), [100, 10]);
     }
 
     #[test]

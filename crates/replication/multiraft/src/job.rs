@@ -64,6 +64,7 @@ pub(crate) enum Outcome {
     StoreFlushed {
         /// On the disk, or the most there is if that is not known.
         spare_bytes: u64,
+        is_behind: bool,
     },
     Applied {
         /// For each partition, its new view and how many commands that includes.
@@ -191,7 +192,10 @@ impl Job {
             Work::FlushStore => {
                 store.flush()?;
                 log.reclaim()?;
-                Outcome::StoreFlushed { spare_bytes: spare_bytes(store) }
+                Outcome::StoreFlushed {
+                    spare_bytes: spare_bytes(store),
+                    is_behind: store.is_behind(),
+                }
             }
             Work::Apply(applications) => {
                 let (batch, take_views) = apply(&applications, log, store)?;

@@ -793,8 +793,9 @@ impl Host {
                 self.answer_questions();
                 self.truncate_some();
             }
-            Outcome::StoreFlushed { spare_bytes } => {
+            Outcome::StoreFlushed { spare_bytes, is_behind } => {
                 self.flushing_store = false;
+                self.checkpoints.finish(self.out.now, is_behind);
                 self.checkpoints.spare_bytes = Some(spare_bytes);
                 self.held_bytes_each = self.held_bytes_max(spare_bytes);
                 self.truncating = Vec::from_iter(self.untruncated.iter().copied());
@@ -919,7 +920,8 @@ impl Host {
     fn checkpoint(&mut self) {
         self.truncate_some();
         let is_under_way = self.flushing_store || !self.truncating.is_empty();
-        if is_under_way || !(self.out.flush_wanted || self.is_checkpoint_due()) {
+        let is_wanted = self.out.flush_wanted && self.checkpoints.may_hurry(self.out.now);
+        if is_under_way || !(is_wanted || self.is_checkpoint_due()) {
             return;
         }
         self.checkpoints.start(self.out.now);

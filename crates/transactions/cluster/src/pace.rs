@@ -8,12 +8,13 @@
 //! What tenants were promised is a limit, though, and not calm. So while nearly all transactions commit well
 //! within it there is *room*, and the rate grows whatever the statements' p99 does. It grows by as much as
 //! their latency could, which is safe unless latency rises faster than the rate: at 20 ms of 40 it doubles.
+//! A *crowded* node has no such room. Most of its tenants send so little that one late transaction takes them over the limit.
 //!
 //! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
 //! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
 //! higher least rate.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ const TRANSACTION_WITH_ROOM_MAX: Duration = Duration::from_millis(40);
 /// There is room if no more than one in so many transactions takes longer.
 const TRANSACTIONS_PER_SLOW_ONE: u32 = 200;
 const GROWTH_MAX: f64 = 2.0;
+/// A node is crowded if it leads more partitions in use.
+const PARTITIONS_WITH_ROOM_MAX: usize = 16;
 
 /// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
 const LEVELS_PER_DOUBLING: u32 = 8;
@@ -63,6 +66,7 @@ struct Histogram([AtomicU32; LEVELS]);
 pub struct CopyThrottle {
     statements: Histogram,
     transactions: Histogram,
+    is_crowded: AtomicBool,
     throttle: Mutex<Throttle>,
 }
 
@@ -92,6 +96,7 @@ impl Default for CopyThrottle {
         CopyThrottle {
             statements: Histogram([const { AtomicU32::new(0) }; LEVELS]),
             transactions: Histogram([const { AtomicU32::new(0) }; LEVELS]),
+            is_crowded: false.into(),
             throttle: throttle.into(),
         }
     }
@@ -138,6 +143,11 @@ impl CopyThrottle {
         self.transactions.add(latency);
     }
 
+    /// Notes how many of the partitions that the node leads have lately had a transaction.
+    pub fn observe_partitions(&self, in_use: usize) {
+        self.is_crowded.store(in_use > PARTITIONS_WITH_ROOM_MAX, Relaxed);
+    }
+
     /// How much a copy should take in one go. Statements may wait behind all of it.
     pub fn burst_bytes(&self) -> usize {
         let bytes = self.throttle.lock().bytes_per_second * BURST.as_secs_f64();
@@ -172,8 +182,8 @@ impl CopyThrottle {
         let copied = std::mem::take(&mut throttle.window_bytes) as f64 / window.as_secs_f64();
         throttle.window_began = now;
         let room = |level: f64| TRANSACTION_WITH_ROOM_MAX.as_micros() as f64 / micros(level + 1.0);
-        let room =
-            self.transactions.take_tail(TRANSACTIONS_PER_SLOW_ONE).map(room).filter(|&it| it > 1.0);
+        let room = self.transactions.take_tail(TRANSACTIONS_PER_SLOW_ONE).map(room);
+        let room = room.filter(|&it| it > 1.0 && !self.is_crowded.load(Relaxed));
         throttle.bytes_per_second = match samples {
             ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
             _ => throttle.next_rate(p99_level, copied, room),
@@ -293,6 +303,16 @@ mod tests {
         let rate = rates.iter().sum::<f64>() / 100.0;
         assert!(rate > 200.0 && rates[6] > 200.0, "{rates:?}");
         assert!(rates.iter().all(|&it| latency_ms(it) < 42.0), "{rates:?}");
+    }
+
+    #[test]
+    fn a_copy_among_many_tenants_stays_far_from_the_limit() {
+        let (mut node, latency_ms) = (Node::default(), |mib: f64| 4.0 + mib / 8.0);
+        node.run(10, false, latency_ms);
+        node.commits = true;
+        node.pace.observe_partitions(100);
+        let rates = Vec::from_iter((0..100).map(|_| node.run(1, true, latency_ms)));
+        assert!(rates.iter().all(|&it| it > 10.0 && latency_ms(it) < 20.0), "{rates:?}");
     }
 
     #[test]

@@ -275,6 +275,9 @@ impl Agent {
                 working_set_bytes: leader.meter().working_set_bytes(),
             })
         });
+        let partitions = Vec::from_iter(partitions);
+        let in_use = partitions.iter().filter(|it| it.latencies.transactions() > 0);
+        self.cluster.pace().observe_partitions(in_use.count());
         Readings {
             elapsed: now.at - last.at,
             cpu_time: now.cpu_time.saturating_sub(last.cpu_time),
@@ -286,7 +289,7 @@ impl Agent {
             commits: self.cluster.delays().commits.take(),
             sessions: self.connections.counts().sessions,
             entered: self.connections.take_entered(),
-            partitions: partitions.collect(),
+            partitions,
         }
     }
 }

@@ -13,17 +13,35 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::threads::priority;
 
+/// The store's flushes and compactions count by their mean over about so long.
+const UPKEEP_MEMORY_SECONDS: f32 = 120.0;
+const STORE_THREADS: &str = "rocksdb:";
+
 pub struct CpuMeter {
     cores: usize,
     last: Mutex<Option<Counters>>,
+    upkeep: Mutex<Upkeep>,
+}
+
+/// The store's threads take all that is idle for seconds at a time, and give way to any other. So only their mean fills the node.
+#[derive(Default)]
+struct Upkeep {
+    mean_cores: f32,
 }
 
 struct Counters {
     at: Instant,
     own: Duration,
     ticks: Ticks,
-    /// By thread, since those that block come and go.
+    threads: Threads,
+}
+
+#[derive(Default)]
+struct Threads {
+    /// How long each has been ready to run and not running. By thread, since those that block come and go.
     waited_nanos: BTreeMap<OsString, u64>,
+    /// How long the store's have run.
+    upkeep: Duration,
 }
 
 /// Sums over some processors.
@@ -37,7 +55,7 @@ struct Ticks {
 
 impl CpuMeter {
     pub fn new(cores: usize) -> CpuMeter {
-        CpuMeter { cores, last: Mutex::default() }
+        CpuMeter { cores, last: Mutex::default(), upkeep: Mutex::default() }
     }
 
     /// A container's limit can change while it runs.
@@ -52,22 +70,33 @@ impl CpuMeter {
         let is_allowed = |number| number < CpuSet::MAX_CPU && allowed.is_set(number);
         let ticks = Ticks::parse(&fs::read_to_string("/proc/stat").ok()?, is_allowed);
         let mut last = self.last.lock();
-        let now = Counters { at: Instant::now(), own, ticks, waited_nanos: waited_nanos() };
+        let now = Counters { at: Instant::now(), own, ticks, threads: Threads::read() };
         let (then, now) = (last.replace(now)?, last.as_ref()?);
         let seconds = (now.at - then.at).as_secs_f32();
         let all = ticks.all.checked_sub(then.ticks.all).filter(|&all| all > 0)? as f32;
-        let waited = now.waited_nanos.iter().map(|(thread, nanos)| {
-            nanos.saturating_sub(then.waited_nanos.get(thread).copied().unwrap_or(0))
+        let waited = now.threads.waited_nanos.iter().map(|(thread, nanos)| {
+            nanos.saturating_sub(then.threads.waited_nanos.get(thread).copied().unwrap_or(0))
         });
         let idle_share = ticks.idle.saturating_sub(then.ticks.idle) as f32 / all;
+        let cores = |now: Duration, then| now.saturating_sub(then).as_secs_f32() / seconds;
+        let upkeep = cores(now.threads.upkeep, then.threads.upkeep);
+        let burst = self.upkeep.lock().burst(upkeep, seconds);
         (ticks.processors == then.ticks.processors).then(|| CpuUse {
             cores: self.cores(),
             processors: ticks.processors as f32,
-            own_cores: own.saturating_sub(then.own).as_secs_f32() / seconds,
+            own_cores: (cores(own, then.own) - burst).max(0.0),
             idle_cores: idle_share * ticks.processors as f32,
             stolen_share: ticks.stolen.saturating_sub(then.ticks.stolen) as f32 / all,
             waiting_threads: waited.sum::<u64>() as f32 / 1e9 / seconds,
         })
+    }
+}
+
+impl Upkeep {
+    /// Notes that it has taken `cores` for so long, and returns how far that is above its mean.
+    fn burst(&mut self, cores: f32, seconds: f32) -> f32 {
+        self.mean_cores += (cores - self.mean_cores) * (seconds / UPKEEP_MEMORY_SECONDS).min(1.0);
+        (cores - self.mean_cores).max(0.0)
     }
 }
 
@@ -93,18 +122,23 @@ impl Ticks {
     }
 }
 
-/// How long each thread has been ready to run and not running. Empty if the kernel does not count that.
-fn waited_nanos() -> BTreeMap<OsString, u64> {
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let waited = threads.filter_map(|thread| {
-        let id = Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)?;
-        if priority::is_demoted(id) {
-            return None;
+impl Threads {
+    /// Empty if the kernel does not count that.
+    fn read() -> Threads {
+        let mut threads = Threads::default();
+        for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            let (name, read) =
+                (thread.file_name(), |file| fs::read_to_string(thread.path().join(file)));
+            let nanos = |column| read("schedstat").ok()?.split(' ').nth(column)?.parse().ok();
+            let id = name.to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
+            if !id.is_some_and(priority::is_demoted) {
+                threads.waited_nanos.extend(nanos(1).map(|it| (name, it)));
+            } else if read("comm").is_ok_and(|it| it.starts_with(STORE_THREADS)) {
+                threads.upkeep += Duration::from_nanos(nanos(0).unwrap_or(0));
+            }
         }
-        let text = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-        Some((thread.file_name(), text.split(' ').nth(1)?.parse().ok()?))
-    });
-    waited.collect()
+        threads
+    }
 }
 
 /// The least quota of this process's cgroup and those above it, in either version of cgroups.
@@ -129,6 +163,14 @@ fn cgroup_cores() -> Option<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_compaction_hardly_fills_a_node_and_compactions_that_go_on_do() {
+        let mut upkeep = Upkeep::default();
+        let counted = Vec::from_iter((0..300).map(|_| 0.4 - upkeep.burst(0.4, 2.0)));
+        assert!(counted[5] < 0.05 && counted[299] > 0.39, "{counted:?}");
+        assert_eq!(upkeep.burst(0.0, 2.0), 0.0);
+    }
 
     #[test]
     fn only_the_processors_that_the_node_may_run_on_are_counted() {

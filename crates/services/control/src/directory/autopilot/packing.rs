@@ -4,6 +4,7 @@
 //! way counted as done, so whatever has changed meanwhile is simply part of the next picture.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,9 +26,9 @@ const ANNOUNCEMENT_LASTS: Duration = Duration::from_secs(60);
 const QUIET_PAUSE: Duration = Duration::from_secs(20);
 /// The copies that may run at once, of small partitions and again of large or busy ones, counted in those of small partitions that nobody is using.
 const MOVES_RUNNING_MAX: u64 = 256;
-/// Emptying a node can wait. So each round in which a node is pressed halves its share of those, down to
-/// this, and each other round adds as much (AIMD).
-const EMPTYING_MOVES_MIN: u64 = 32;
+/// Emptying a node can wait. So each round in which a node is pressed halves its share of those, and each other
+/// round adds twice the least (AIMD). Only small partitions go beyond the number above, since a node may have thousands.
+const EMPTYING_MOVES: Range<u64> = 32..2 * MOVES_RUNNING_MAX;
 const BUSY_MOVE_WEIGHT: u64 = 16;
 const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
@@ -250,13 +251,16 @@ impl Autopilot {
             (self.pace_emptying(plan), Vec::new(), Vec::new());
         for planned in &plan.moves {
             let Some((record, id)) = owners.get(planned.partition).cloned() else { continue };
+            let kind = kind(planned.partition);
             let (most, orders) = match planned.reason {
-                Reason::Empty(_) | Reason::Secure => (emptying_max, &mut emptying),
+                Reason::Empty(_) | Reason::Secure => {
+                    ([emptying_max, emptying_max.min(MOVES_RUNNING_MAX)][kind], &mut emptying)
+                }
                 // It has the emptying ones to reckon with, which were begun before it was needed.
                 _ => (2 * MOVES_RUNNING_MAX, &mut urgent),
             };
             // A move that copies nothing is over at once, and need not wait behind those that do.
-            let running = &mut running[kind(planned.partition)];
+            let running = &mut running[kind];
             if planned.copies > 0 && *running >= most {
                 continue;
             }
@@ -303,8 +307,8 @@ impl Autopilot {
     fn pace_emptying(&self, plan: &Plan) -> u64 {
         let slows = plan.moves.is_empty() || self.monitor().is_any_node_pressed();
         let moves = &mut self.packing().emptying_moves;
-        let next = if slows { *moves / 2 } else { *moves + EMPTYING_MOVES_MIN };
-        *moves = next.clamp(EMPTYING_MOVES_MIN, MOVES_RUNNING_MAX);
+        let next = if slows { *moves / 2 } else { *moves + 2 * EMPTYING_MOVES.start };
+        *moves = next.clamp(EMPTYING_MOVES.start, EMPTYING_MOVES.end);
         *moves
     }
 

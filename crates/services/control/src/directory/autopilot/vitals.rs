@@ -20,7 +20,8 @@ const LOG_WRITES_MIN: u64 = 5;
 const ROUND_TRIP_MEMORY: f32 = 0.7;
 /// A node is tense while a tenant is nearer to the limit than this.
 const QUICK_SECONDS: f32 = 0.8 * LIMIT_SECONDS;
-const PRESSED_SHARE: f32 = 0.7;
+/// A descent ends near the knee, so below this a node is pressed only if its tenants feel it.
+const PRESSED_SHARE: f32 = 0.85;
 
 /// What the autopilot knows of how its nodes serve, in the present term.
 #[derive(Default)]
@@ -44,7 +45,8 @@ impl Monitor {
     /// Whether any node kept a tenant over the limit in the last round, or had little time left for copies.
     pub(super) fn is_any_node_pressed(&self) -> bool {
         self.nodes.values().any(|Latest { vitals, cpu, .. }| {
-            vitals.over_limit > 0.0 && vitals.is_to_blame()
+            let is_busy = cpu.own_cores > processor_knee(cpu.cores) * cpu.cores;
+            vitals.is_to_blame() && (vitals.over_limit > 0.0 || is_busy)
                 || cpu.own_cores > PRESSED_SHARE * cpu.cores
         })
     }

@@ -79,6 +79,7 @@ impl Monitor {
             self.health.has_long_been_strained(node) || self.tails.of(node).stays_over_limit;
         Experience {
             utilization: vitals.utilization,
+            stolen: vitals.stolen,
             is_late: late_share.min(vitals.over_limit) > 0.0,
             is_strained: has_lasted && vitals.over_limit > 0.0 && vitals.is_to_blame(),
             is_quick: self.condition(node) == Condition::Sound,

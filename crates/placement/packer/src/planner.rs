@@ -188,6 +188,7 @@ impl Planner {
         {
             wanted += 1;
             self.wanted = (wanted, now + CALM);
+            self.disturb(now);
         }
         let spare = (0..nodes.len())
             .filter(|it| !serving.contains(it) && (is_open(it) || nodes[*it].is_spare));
@@ -394,7 +395,8 @@ impl Planner {
         if is_short && chosen.len() >= least {
             self.wanted = (chosen.len(), now + CALM);
         }
-        if chosen.len() > serving.len() {
+        // Nodes that are only still wanted do not put the calm off, or it would come twice in a row.
+        if chosen.len() > serving.len() && (is_short || self.emptied_at.is_some()) {
             self.regret(now);
         }
         serving.extend(

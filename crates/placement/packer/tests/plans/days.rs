@@ -437,6 +437,14 @@ fn larkspurs_day_takes_at_most_a_quarter_more_than_an_oracles_nodes_and_keeps_th
 }
 
 #[test]
+fn after_an_overload_that_no_machine_was_left_for_the_calm_is_awaited_only_once() {
+    let mut world = World::new(Machines { count: 8, ..USUAL }, 0);
+    world.run(10, |_| 9.0);
+    world.run(70, |_| 1.2);
+    assert!(world.in_use() < 8);
+}
+
+#[test]
 fn no_node_is_emptied_in_the_first_seconds_of_a_ramp() {
     let mut world = World::new(Machines { count: 7, ..USUAL }, 0);
     world.run(36, |_| 0.75);

@@ -500,6 +500,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A foreign key from a timestamp to a date was said to be impossible](foreign-key-between-dates.md)
 - [A node that lost 40% of its processor to another task was not found slow](robbed-node-was-not-slow.md)
 - [A flood was spread over more nodes once its neighbour had slowed down](slowed-neighbour-was-overlooked.md)
+- [A database was split for a working set that made nobody late](working-set-was-split-for-unfelt.md)
 - [A new fleet put all its first tenants in the second cell](first-cell-thought-itself-full.md)
 - [A prepared DELETE removed another row after SET TIME ZONE](prepared-literal-was-read-again.md)
 - [A setting was forgotten, and a stale statement was never prepared again](settings-and-stale-statements.md)

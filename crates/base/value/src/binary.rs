@@ -9,7 +9,7 @@ use crate::search::{CONFIGURATIONS, Query, Vector};
 use crate::text::{self, char_byte, char_value};
 use crate::types::{oid_alias, range_type};
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
-use crate::{Category, Network, Range, Time, Timestamp, Type, Value};
+use crate::{Category, Embedding, Network, Range, Time, Timestamp, Type, Value};
 
 const JSONB_VERSION: u8 = 1;
 const NULL_LENGTH: i32 = -1;
@@ -75,6 +75,12 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
         {
             range.write_binary(ty, out)
         }
+        Value::Bytea(_)
+            if ty == Type::Vector
+                && let Some(own) = Embedding::of(value) =>
+        {
+            own.write_binary(out)
+        }
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Uuid(bytes) => out.extend(bytes),
         Value::Xid8(id) => out.extend(id.to_be_bytes()),
@@ -106,7 +112,9 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
 fn write_text(text: &str, ty: Type, out: &mut Vec<u8>) {
     match ty {
         Type::Bit | Type::Varbit => bits::write(text, out),
-        Type::Jsonpath => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
+        Type::Jsonpath | Type::Ltree | Type::Lquery => {
+            out.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+        }
         Type::Tsvector => Vector::parse(text).unwrap_or_default().write(out),
         Type::Tsquery => Query::parse(text).unwrap_or_default().write(out),
         Type::Hstore => Hstore::parse(text).unwrap_or_default().write(out),
@@ -217,9 +225,10 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Tsquery => Query::take(bytes)?.into_value()?,
         Type::Hstore => Hstore::take(bytes)?.into(),
         Type::Regconfig => crate::search::configuration(&take_i32(bytes)?.to_string())?.into(),
-        Type::Jsonb | Type::Jsonpath => match take(bytes)? {
+        Type::Vector => Embedding::take(bytes)?.into(),
+        Type::Jsonb | Type::Jsonpath | Type::Ltree | Type::Lquery => match take(bytes)? {
             [JSONB_VERSION] => take_text(bytes)?,
-            [other] => return Err(invalid(format!("unsupported jsonb version number {other}"))),
+            [other] => return Err(invalid(format!("unsupported {ty} version number {other}"))),
         },
         Type::Unknown | Type::Text | Type::Varchar | Type::Bpchar | Type::Name | Type::Json => {
             take_text(bytes)?

@@ -112,7 +112,9 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             u32::from_be_bytes(take(&mut bytes).ok()?),
             str::from_utf8(bytes).ok()?.into(),
         ),
-        Type::Bytea | Type::Inet | Type::Cidr | crate::types::range_type!() => bytes.into(),
+        Type::Bytea | Type::Inet | Type::Cidr | Type::Vector | crate::types::range_type!() => {
+            bytes.into()
+        }
         Type::Uuid | Type::Xid8 | Type::PgLsn | Type::Interval | Type::Jsonb | Type::Void => {
             binary::parse(bytes, ty).ok()?
         }

@@ -126,7 +126,8 @@ impl crate::Type {
     pub fn is_binary_converted(self, encoding: Encoding) -> Result<bool> {
         use crate::Type::*;
         let is_text = |ty: crate::Type| {
-            ty.is_string() || matches!(ty, Unknown | Json | Jsonb | Jsonpath | Enum(_))
+            ty.is_string()
+                || matches!(ty, Unknown | Json | Jsonb | Jsonpath | Ltree | Lquery | Enum(_))
         };
         match self.element().unwrap_or(self) {
             _ if encoding == Encoding::Utf8 => Ok(false),

@@ -254,7 +254,7 @@ impl<'b> Reader<'_, 'b> {
                 let (bytes, mask) = (self.bytes.split_off(..17)?, self.mask);
                 Value::Uuid(bytes.last_chunk()?.map(|byte| byte ^ mask))
             }
-            Type::Bytea | Type::Inet | Type::Cidr | crate::types::range_type!() => {
+            Type::Bytea | Type::Inet | Type::Cidr | Type::Vector | crate::types::range_type!() => {
                 self.bytea()?.into()
             }
             Type::Interval => self.interval()?.into(),

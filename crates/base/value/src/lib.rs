@@ -14,10 +14,12 @@ pub mod cell;
 pub mod hstore;
 pub mod json_path;
 pub mod key;
+pub mod ltree;
 pub mod search;
 pub mod text;
 
 mod datetime;
+mod embedding;
 mod encoding;
 mod error;
 mod error_kind;
@@ -38,6 +40,7 @@ pub use datetime::{
     DAYS_PER_MONTH, Date, Interval, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE,
     MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,
 };
+pub use embedding::Embedding;
 pub use encoding::Encoding;
 pub use error::{Error, Notice, Report, Result, Severity};
 pub use error_kind::ErrorKind;

@@ -204,6 +204,10 @@ types! {
     DateRange    3912  3913,  -1 Range    "daterange"    "daterange";
     TsRange      3908  3909,  -1 Range    "tsrange"      "tsrange";
     TstzRange    3910  3911,  -1 Range    "tstzrange"    "tstzrange";
+    // Since format 14.
+    Ltree       15004 15005,  -1 User     "ltree"        "ltree";
+    Lquery      15006 15007,  -1 User     "lquery"       "lquery";
+    Vector      15008 15009,  -1 User     "vector"       "vector";
 }
 
 /// The pattern of every type that [`Type::is_oid_alias`].
@@ -237,6 +241,8 @@ macro_rules! canonical_text {
             | Type::Tsquery
             | Type::Regconfig
             | Type::Hstore
+            | Type::Ltree
+            | Type::Lquery
     };
 }
 pub(crate) use canonical_text;
@@ -384,15 +390,15 @@ impl Type {
 
     /// Whether values can be compared, and so sorted, grouped and indexed.
     pub const fn is_ordered(self) -> bool {
-        !matches!(self.base(), Element::Json | Element::Void | Element::Jsonpath)
+        !matches!(self.base(), Element::Json | Element::Void | Element::Jsonpath | Element::Lquery)
     }
 
     /// The name of the extension that it, or the type of its items, belongs to.
     pub const fn extension(self) -> Option<&'static str> {
-        if matches!(self.base(), Element::Citext | Element::Hstore) {
-            Some(self.entry().name)
-        } else {
-            None
+        match self.base() {
+            Element::Citext | Element::Hstore | Element::Vector => Some(self.entry().name),
+            Element::Ltree | Element::Lquery => Some("ltree"),
+            _ => None,
         }
     }
 }

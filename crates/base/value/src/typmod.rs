@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::embedding::DIMENSIONS_MAX;
 use crate::{Error, Result, SqlState, Type};
 
 /// PostgreSQL counts a value's length word in the modifier of strings and numerics.
@@ -58,6 +59,12 @@ impl Typmod {
             (Type::Bit | Type::Varbit, _) => {
                 invalid(format!("length for type {name} must be between 1 and {CHARACTERS_MAX}"))
             }
+            (Type::Vector, &[count @ 1..=i32::MAX]) if count as usize <= DIMENSIONS_MAX => {
+                Ok(Typmod(count))
+            }
+            (Type::Vector, _) => invalid(format!(
+                "dimensions for type vector must be between 1 and {DIMENSIONS_MAX}"
+            )),
             (Type::Numeric, &[precision]) => Typmod::new(ty, &[precision, 0]),
             (Type::Numeric, &[precision, scale]) => {
                 let max = NUMERIC_PRECISION_MAX;
@@ -124,7 +131,9 @@ impl Type {
             (Type::Array(element), ..) => element.ty().format(typmod) + "[]",
             (Type::Varchar | Type::Bpchar, Some(length), _) => format!("{self}({length})"),
             (Type::Bpchar, None, _) => "bpchar".into(),
-            (Type::Bit | Type::Varbit, ..) if !typmod.is_none() => format!("{self}({})", typmod.0),
+            (Type::Bit | Type::Varbit | Type::Vector, ..) if !typmod.is_none() => {
+                format!("{self}({})", typmod.0)
+            }
             (Type::Bit, ..) => "\"bit\"".into(),
             (Type::Numeric, _, Some((precision, scale))) => format!("numeric({precision},{scale})"),
             (Type::Time, ..) => format!("time{digits} without time zone"),

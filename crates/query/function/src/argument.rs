@@ -65,6 +65,7 @@ arguments! {
     &'a [u8]: Value::Bytea(bytes) => &**bytes;
     Network: packed @ Value::Bytea(_) => Network::of(packed)?;
     rookery_value::Range: packed @ Value::Bytea(_) => rookery_value::Range::of(packed)?;
+    rookery_value::Embedding: packed @ Value::Bytea(_) => rookery_value::Embedding::of(packed)?;
     Date: Value::Date(date) => *date;
     Time: Value::Time(time) => *time;
     ZonedTime: Value::Int(packed) => ZonedTime::unpack(*packed);

@@ -37,6 +37,12 @@ pub const ALL: &[Extension] = &[
             populate_record skeys slice svals",
     },
     Extension {
+        name: "ltree",
+        version: "1.2",
+        comment: "data type for hierarchical tree-like structures",
+        functions: "index lca ltree2text nlevel subltree subpath text2ltree",
+    },
+    Extension {
         name: "pg_trgm",
         version: "1.6",
         comment: "text similarity measurement and index searching based on trigrams",
@@ -65,13 +71,27 @@ pub const ALL: &[Extension] = &[
         functions: "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 \
             uuid_generate_v5 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500",
     },
+    Extension {
+        name: "vector",
+        version: "0.8.1",
+        comment: "vector data type and ivfflat and hnsw access methods",
+        functions: "binary_quantize cosine_distance hamming_distance inner_product jaccard_distance \
+            l1_distance l2_distance l2_norm l2_normalize subvector vector_dims vector_norm",
+    },
 ];
 
-/// That of an operator on text. Those on an extension's own types need no telling.
+/// The types of these extensions that are not supported.
+pub const ABSENT_TYPES: [(&str, &str); 3] =
+    [("ltree", "ltxtquery"), ("vector", "halfvec"), ("vector", "sparsevec")];
+
+/// That of an operator on text, or on arrays of paths. Those on an extension's own types need no telling.
 pub fn of_operator(call: &crate::Call) -> Option<&'static Extension> {
     let is_of_trigrams = call.arguments == [rookery_value::Type::Text; 2]
         && (call.name().contains('%') || call.name().contains("<->"));
-    named("pg_trgm").filter(|_| is_of_trigrams)
+    let mut items = call.signature().parameter_types().flatten().filter_map(|ty| ty.element());
+    named("pg_trgm")
+        .filter(|_| is_of_trigrams)
+        .or_else(|| named(items.find_map(|ty| ty.extension())?))
 }
 
 pub fn named(name: &str) -> Option<&'static Extension> {
@@ -83,6 +103,11 @@ pub fn of_function(name: &str) -> Option<&'static Extension> {
 }
 
 impl Extension {
+    /// Nodes that know only earlier formats lack it.
+    pub fn first_format(&self) -> u8 {
+        if matches!(self.name, "ltree" | "vector") { 14 } else { 1 }
+    }
+
     /// Whether a function of its own is there without it too.
     pub fn shares(&self, function: &str) -> bool {
         function == "gen_random_uuid"

@@ -91,7 +91,6 @@ pub(crate) struct Function {
 }
 
 impl Function {
-    #[allow(dead_code, reason = "not every format adds a function")]
     pub fn since(&mut self, format: u8) -> &mut Function {
         self.first_format = format;
         self

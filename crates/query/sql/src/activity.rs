@@ -12,6 +12,7 @@ use rookery_value::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::advisory;
+use crate::catalog::Oid;
 
 /// All the sessions of one database, but for those that cannot be reached.
 pub trait Sessions {
@@ -21,6 +22,12 @@ pub trait Sessions {
     fn statements(&mut self) -> BoxFuture<'_, Result<Arc<[StatementStatistics]>>>;
 
     fn reset_statements(&mut self) -> BoxFuture<'_, Result<()>>;
+
+    /// Notes that an index is searched, or that a table is read without one.
+    fn count_scan(&mut self, relation: Oid);
+
+    /// How often all sessions have done so.
+    fn scans(&mut self, relation: Oid) -> BoxFuture<'_, Result<u64>>;
 
     /// Says whether the database has such a session.
     fn interrupt(&mut self, pid: i32, how: Interruption) -> BoxFuture<'_, Result<bool>>;
@@ -130,8 +137,8 @@ impl SessionStatus {
         self.application_name.split('\0').next().unwrap_or_default()
     }
 
-    pub fn role(&self) -> crate::catalog::Oid {
+    pub fn role(&self) -> Oid {
         let oid = self.application_name.split_once('\0').and_then(|it| it.1.parse().ok());
-        oid.map_or(crate::catalog::Roles::OWNER, crate::catalog::Oid)
+        oid.map_or(crate::catalog::Roles::OWNER, Oid)
     }
 }

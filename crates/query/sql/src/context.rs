@@ -71,6 +71,7 @@ pub struct TransactionState {
     /// For the caller to take, and send along with the commit.
     pub notifications: crate::notification::Notifications,
     pub(crate) described: crate::write::Described,
+    pub(crate) tids: crate::tid::Tids,
     /// Each with how many it had taken before.
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
@@ -174,6 +175,7 @@ impl TransactionState {
             && self.searches.is_empty()
             && self.notifications.is_empty()
             && self.advisory.is_empty()
+            && self.tids.is_empty()
             && !self.asked_for_lock
     }
 

@@ -104,7 +104,10 @@ impl Action {
     fn bind(binder: &mut Binder<'_>, statement: &Statement, is_nested: bool) -> Result<Action> {
         Ok(match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
-                let query = binder.query(select, &[])?;
+                let mut query = binder.query(select, &[])?;
+                if !is_nested && !select.locking_clause.is_empty() {
+                    crate::bind::show_tids(&mut query.outputs);
+                }
                 binder.order_writes(select.larg.is_some());
                 Action::Query(Arc::new(query))
             }

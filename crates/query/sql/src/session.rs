@@ -47,7 +47,7 @@ pub trait Session:
     fn lasting_change(&self, name: &str) -> Option<Option<String>>;
 
     /// The name and the value of each, as SHOW ALL gives them.
-    fn all_settings(&self) -> Vec<(&str, &str)>;
+    fn all_settings(&self) -> Vec<DescribedSetting>;
 
     /// The names of the application's own that it has.
     fn custom_settings(&self) -> Vec<String>;
@@ -136,4 +136,17 @@ pub trait Session:
 pub struct Drawn {
     pub(crate) values: BTreeMap<Oid, i64>,
     pub(crate) last: Option<Oid>,
+}
+
+/// A row of `pg_settings`.
+pub struct DescribedSetting {
+    pub name: &'static str,
+    /// These two are bare numbers, if there is a unit.
+    pub value: String,
+    pub default: String,
+    pub unit: Option<&'static str>,
+    /// `vartype`.
+    pub kind: &'static str,
+    pub choices: Vec<&'static str>,
+    pub is_fixed: bool,
 }

@@ -133,6 +133,7 @@ impl Gateway {
             registry: registry.clone(),
             statistics: statistics.clone(),
             owners: backend.owners().clone(),
+            scans: backend.scans().clone(),
             queues: Default::default(),
         };
         cluster.network().serve(ServiceId::Survey, Arc::new(surveys));

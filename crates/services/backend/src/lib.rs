@@ -41,6 +41,7 @@ pub mod replay_log;
 pub mod resend;
 mod roles;
 mod rows;
+mod scans;
 mod session;
 pub mod settings;
 mod step;
@@ -72,6 +73,7 @@ pub use leftovers::discard_leftovers;
 use open_txns::OpenTransactions;
 pub use owners::Owners;
 use protocol::{Action, Reply, Request, Step, Verdict};
+pub use scans::Scans;
 use trace::Traces;
 
 pub struct Backend {
@@ -87,6 +89,7 @@ pub struct Backend {
     waiters: advisory::Waiters,
     hubs: channels::Hubs,
     owners: Arc<Owners>,
+    scans: Arc<Scans>,
     crashes: Arc<Crashes>,
     network: SharedNetwork,
     /// This node's own gateway, whose link never breaks.
@@ -127,6 +130,7 @@ impl Backend {
             waiters,
             hubs,
             owners: Arc::default(),
+            scans: Arc::default(),
             crashes: Arc::new(Crashes::new(cluster.env().clone())),
             own_gateway: Caller { node: network.me(), link: Default::default() },
             network,
@@ -144,6 +148,10 @@ impl Backend {
     /// Who its transactions belong to, for a [`survey`].
     pub fn owners(&self) -> &Arc<Owners> {
         &self.owners
+    }
+
+    pub fn scans(&self) -> &Arc<Scans> {
+        &self.scans
     }
 
     pub fn coordinator(&self) -> &Arc<Coordinator> {

@@ -1,6 +1,7 @@
 //! The session as SQL sees it during one step, read in place from the request.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::format;
 use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
+use rookery_sql::catalog::Oid;
 use rookery_sql::{AdvisoryLock, DdlContinuation, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, Severity, SqlState, Timestamp};
 
@@ -40,9 +42,10 @@ pub(crate) struct Session<'a, 'k> {
     latest_tick: i64,
     /// Of other notices, and of warnings.
     notice_bytes: [usize; 2],
-    /// These two are surveyed when the step first needs them.
+    /// These three are surveyed when the step first needs them.
     activity: Option<Arc<Activity>>,
     statements: Option<Arc<[StatementStatistics]>>,
+    scans: Option<BTreeMap<Oid, u64>>,
     /// Set while a statement begins whose gateway keeps it: its reading, if it has one yet.
     pub prepared: Option<Option<Box<Reading>>>,
     /// Those of such a statement, or of one that is being described.
@@ -95,6 +98,7 @@ impl<'a, 'k> Session<'a, 'k> {
             notice_bytes: [0; 2],
             activity: None,
             statements: None,
+            scans: None,
             prepared: None,
             labels: None,
             bound_search_path: None,
@@ -122,7 +126,8 @@ impl<'a, 'k> Session<'a, 'k> {
     /// After one of the same step, which `took` this long.
     pub fn begin_next_statement(&mut self, took: Duration) {
         self.statement_start.0 += took.as_micros() as i64;
-        (self.activity, self.statements, self.effects.rejected) = (None, None, false);
+        (self.activity, self.statements, self.scans) = (None, None, None);
+        self.effects.rejected = false;
     }
 
     pub fn coordinator(&self) -> &rookery_coordinator::Coordinator {
@@ -300,8 +305,13 @@ impl rookery_sql::Session for Session<'_, '_> {
         Ok(())
     }
 
-    fn all_settings(&self) -> Vec<(&str, &str)> {
-        self.view.settings.all()
+    fn all_settings(&self) -> Vec<rookery_sql::DescribedSetting> {
+        self.view
+            .settings
+            .all()
+            .into_iter()
+            .filter_map(|(name, value)| settings::describe(name, value))
+            .collect()
     }
 
     fn custom_settings(&self) -> Vec<String> {
@@ -462,6 +472,19 @@ impl Sessions for Session<'_, '_> {
             }
             let statements = self.accept(self.survey().statements().await?);
             Ok(self.statements.insert(statements.into()).clone())
+        })
+    }
+
+    fn count_scan(&mut self, relation: Oid) {
+        self.advisory_locks.backend.scans.count(self.advisory_locks.account.tenant, relation);
+    }
+
+    fn scans(&mut self, relation: Oid) -> BoxFuture<'_, Result<u64>> {
+        Box::pin(async move {
+            if self.scans.is_none() {
+                self.scans = Some(self.accept(self.survey().scans().await?));
+            }
+            Ok(self.scans.iter().filter_map(|all| all.get(&relation)).sum())
         })
     }
 

@@ -13,6 +13,7 @@ use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{Network, NodeInfo, ServiceId, format};
 use rookery_sql::activity::{Activity, Lock, LockWait};
 pub use rookery_sql::activity::{Interruption, SessionState, SessionStatus, StatementStatistics};
+use rookery_sql::catalog::Oid;
 use rookery_transaction::{GlobalTxnId, ListedLock};
 use rookery_value::{Abort, Error, Result, SqlState};
 use serde::de::DeserializeOwned;
@@ -42,6 +43,8 @@ pub enum SurveyQuestion {
     Interrupt(i32, Interruption),
     /// `Vec<AbortCount>`
     Aborts,
+    /// `BTreeMap<Oid, u64>`. Since format 14.
+    Scans,
 }
 
 /// How often clients were told to retry, for one reason and at one statement.
@@ -186,6 +189,14 @@ impl Survey<'_> {
         }));
         counts.sort_by_key(|(it, _)| Reverse(it.count));
         Ok(Surveyed { found: counts, is_partial: answers.is_partial })
+    }
+
+    pub(crate) async fn scans(self) -> Result<Surveyed<BTreeMap<Oid, u64>>> {
+        let (answers, mut sums) = (self.ask(SurveyQuestion::Scans).await?, BTreeMap::new());
+        for (relation, count) in answers.decode::<BTreeMap<Oid, u64>>().flat_map(|it| it.1) {
+            *sums.entry(relation).or_default() += count;
+        }
+        Ok(Surveyed { found: sums, is_partial: answers.is_partial })
     }
 
     pub(crate) async fn reset_statements(self) -> Result<Surveyed<()>> {

@@ -4,7 +4,7 @@ use super::{context, is_oid, is_relabel};
 use crate::datetime::ZonedTime;
 use crate::text::{self, char_byte, char_value};
 use crate::value::unpadded;
-use crate::{Array, Network, Timestamp, Type, Value, bits};
+use crate::{Array, Embedding, Network, Timestamp, Type, Value, bits};
 use crate::{Error, Interval, Json, MICROS_PER_DAY, Numeric, Result, Settings, SqlState, Time};
 
 pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<Value> {
@@ -65,16 +65,28 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
             Ok(Time(interval.micros.rem_euclid(MICROS_PER_DAY)).into())
         }
         (Value::Jsonb(json), _) if is_number || to == Type::Bool => from_jsonb(json, to, settings),
-        (Value::Array(array), Type::Array(element)) => {
-            let (from, to) = (from.element().unwrap_or(array.element), element.ty());
-            let items = array.items.iter().map(|item| cast(item.clone(), from, to, settings));
-            Array::gather(array.lower_bound, to, items)
+        (Value::Array(array), _) if to.element().is_some() || to == Type::Vector => {
+            from_array(array, from, to, settings)
         }
-        (Value::Array(array), Type::Int2Vector | Type::OidVector) => to_vector(array, to),
+        (_, Type::Array(_)) if from == Type::Vector => {
+            Ok(Embedding::of(&value).map(|it| it.to_array()).into())
+        }
         _ if context(from, to).is_some() => {
             text::parse(&text::to_string(&value, from, settings), to, settings)
         }
         _ => Err(Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}"))),
+    }
+}
+
+fn from_array(array: &Array, from: Type, to: Type, settings: &Settings) -> Result<Value> {
+    match to {
+        Type::Array(element) => {
+            let (from, to) = (from.element().unwrap_or(array.element), element.ty());
+            let items = array.items.iter().map(|item| cast(item.clone(), from, to, settings));
+            Array::gather(array.lower_bound, to, items)
+        }
+        Type::Vector => Ok(Embedding::of_array(array, settings)?.into()),
+        _ => to_vector(array, to),
     }
 }
 

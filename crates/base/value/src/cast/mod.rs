@@ -5,7 +5,7 @@ mod modify;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Category, Error, Result, SqlState, Type};
+use crate::{Category, Element, Error, Result, SqlState, Type};
 
 pub use convert::{cast, fit_int};
 pub use modify::apply_typmod;
@@ -55,6 +55,10 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
         (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) | (Jsonb, Bool) => Explicit,
         (Jsonb, _) if rung(to).is_some() => Explicit,
+        (Vector, Array(Element::Float4)) => Implicit,
+        (Array(Element::Int4 | Element::Float4 | Element::Float8 | Element::Numeric), Vector) => {
+            Assignment
+        }
         (Array(_) | Int2Vector | OidVector, Array(to)) => context(from.element()?, to.ty())?,
         _ if from.is_string() && to.is_string() => Implicit,
         _ if to.is_string() => Assignment,

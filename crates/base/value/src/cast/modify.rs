@@ -41,6 +41,9 @@ pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext
                 value
             }
         }
+        Value::Bytea(bytes) if ty == Type::Vector => {
+            crate::Embedding::fit(bytes, typmod).map(|()| value)?
+        }
         Value::Numeric(numeric) => match typmod.precision_and_scale() {
             Some((precision, scale)) => numeric.fit(precision, scale)?.into(),
             None => value,

@@ -14,7 +14,7 @@ use crate::Lsn;
 use crate::datetime::ZonedTime;
 use crate::scan::{Scanner, trim};
 use crate::types::{oid_alias, range_type};
-use crate::{Category, Network, Range};
+use crate::{Category, Embedding, Network, Range};
 use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
 
 pub use composite::split_record;
@@ -79,6 +79,9 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Tsquery => crate::search::Query::parse(text)?.into_value()?,
         Type::Regconfig => crate::search::configuration(text)?.into(),
         Type::Hstore => crate::hstore::Hstore::parse(text)?.into(),
+        Type::Ltree => crate::ltree::parse_path(text)?,
+        Type::Lquery => crate::ltree::PathPattern::parse(text)?.to_string().into(),
+        Type::Vector => Embedding::parse(text)?.into(),
         Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
         Type::Array(element) => composite::parse_array(text, element.ty(), settings)?,
         Type::Int2Vector => composite::parse_vector(text, Type::Int2, settings)?,
@@ -134,6 +137,12 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
                 && let Some(range) = Range::of(value) =>
         {
             range.write_text(ty, settings, out)
+        }
+        Value::Bytea(_)
+            if ty == Type::Vector
+                && let Some(own) = Embedding::of(value) =>
+        {
+            own.write_text(out)
         }
         Value::Bytea(bytes) if settings.escapes_bytes => bytes::write_escaped(bytes, out),
         Value::Bytea(bytes) => bytes::write_bytea(bytes, out),

@@ -278,3 +278,34 @@ fn assign(
         (first..=last).map(|at| if at == subscript { item.clone() } else { old(at).into() });
     Array::gather(first as i32, element, items.map(Ok))
 }
+
+pub fn register_later(r: &mut Registry) {
+    r.function(
+        "_pg_text_of_arrays(_record) -> text",
+        with!(_, cx, |rows: &Array| text_of_arrays(rows, cx.settings())?),
+    )
+    .stable();
+}
+
+/// The text of an array of two dimensions. Each of the `rows` has one array.
+fn text_of_arrays(rows: &Array, settings: &rookery_value::Settings) -> Result<String> {
+    let mut length = None;
+    let texts = rows.items.iter().map(|row| {
+        let Value::Record(fields, _) = row else { return Err(crate::argument::mistyped()) };
+        let [(ty, value @ Value::Array(array))] = &fields[..] else {
+            return Err(Error::new(
+                SqlState::NULL_VALUE_NOT_ALLOWED,
+                "cannot accumulate null arrays",
+            ));
+        };
+        if array.items.is_empty() || *length.get_or_insert(array.items.len()) != array.items.len() {
+            let message = "cannot accumulate arrays that are empty or of different dimensionality";
+            return Err(Error::new(SqlState::ARRAY_SUBSCRIPT_ERROR, message));
+        }
+        if array.lower_bound != 1 {
+            return Err(Error::unsupported("an array of several dimensions"));
+        }
+        Ok(rookery_value::text::to_string(value, *ty, settings))
+    });
+    Ok(format!("{{{}}}", limit::join(texts, ",")?))
+}

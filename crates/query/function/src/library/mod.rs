@@ -9,9 +9,11 @@ mod collation;
 mod comparison;
 mod corrected;
 mod crypto;
+mod embedding;
 mod hstore;
 mod json;
 mod lsn;
+mod ltree;
 mod network;
 mod newer;
 mod number;
@@ -70,6 +72,12 @@ pub fn register(r: &mut Registry) {
         newer::register(r);
         aggregate::register_newer(r);
         json::standard::register(r);
+    });
+    r.since(14, |r| {
+        aggregate::register_for_own(r);
+        array::register_later(r);
+        embedding::register(r);
+        ltree::register(r);
     });
 }
 

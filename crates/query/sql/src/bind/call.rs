@@ -46,14 +46,14 @@ impl Binder<'_> {
             return self.record(name, node);
         }
         if let Some(window) = &node.over {
-            return self.untagging(|binder| binder.window_call(name, node, window));
+            return self.untagging(|binder| binder.window_call(name, node, window, None));
         }
         if node.agg_within_group && !rookery_function::is_aggregate(name) {
             return Err(Error::unsupported(format!("{name}() WITHIN GROUP")));
         }
         super::window::refuse_without_window(name)?;
         if rookery_function::is_aggregate(name) {
-            return self.untagging(|binder| binder.aggregate(node));
+            return self.untagging(|binder| binder.aggregate(node, None));
         }
         let (mut arguments, names) = self.arguments(&node.args)?;
         if node.func_variadic {
@@ -129,9 +129,10 @@ impl Binder<'_> {
             let enumeration = choice.arguments.first().and_then(|ty| ty.enumeration());
             arguments.extend(enumeration.map(|oid| Expr::constant(oid.into(), Type::Oid)));
             self.rely_on_catalog_if(choice.overload.depends_on_catalog);
-            self.effects |= !choice.overload.is_pure();
+            let is_volatile = choice.overload.volatility == Volatility::Volatile;
+            self.effects |= is_volatile;
             self.moves_sequences |= choice.overload.moves_sequence;
-            self.volatiles += usize::from(!choice.overload.is_pure());
+            self.volatiles += usize::from(is_volatile);
             return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));
         }
         let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..])
@@ -316,8 +317,12 @@ impl Binder<'_> {
         Ok(Expr::slot(slot, ty))
     }
 
-    fn aggregate(&mut self, node: &FuncCall) -> Result<Expr> {
-        let call = self.aggregate_call(node)?;
+    pub(super) fn aggregate(
+        &mut self,
+        node: &FuncCall,
+        gathered: Option<Vec<Expr>>,
+    ) -> Result<Expr> {
+        let call = self.aggregate_call(node, gathered)?;
         let collation = Collation::of(&call.arguments);
         let level = self.level_of(&call.exprs().flat_map(Expr::slots).collect());
         let (scope, ty) = (&self.scopes[level], call.aggregate.result);
@@ -362,9 +367,24 @@ impl Binder<'_> {
         self.scopes.iter().rposition(is_read).unwrap_or(self.scopes.len() - 1)
     }
 
-    pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
+    /// `gathered` are the arguments of an aggregate of the tenant's own.
+    pub(super) fn aggregate_call(
+        &mut self,
+        node: &FuncCall,
+        gathered: Option<Vec<Expr>>,
+    ) -> Result<AggregateCall> {
         self.scope_mut().matches_keys |= node.agg_distinct && !node.agg_order.is_empty();
-        let (mut aggregate, mut arguments) = self.resolve(node, &aggregated(node)?)?;
+        let (mut aggregate, mut arguments) = match gathered {
+            Some(all) => (
+                resolve_named(
+                    super::own_aggregate::GATHERER,
+                    &Vec::from_iter(all.iter().map(|it| it.ty)),
+                    &[],
+                )?,
+                all,
+            ),
+            None => self.resolve(node, &aggregated(node)?)?,
+        };
         if arguments.is_empty() && !node.agg_star {
             let message = format!(
                 "{}(*) must be used to call a parameterless aggregate function",

@@ -54,6 +54,13 @@ impl Binder<'_> {
             return Error::unsupported(format!("the type {name}"));
         }
         let names = self.all_names();
+        if let Some((own, qualifier)) = path.split_last()
+            && let Some((extension, _)) =
+                rookery_function::extension::ABSENT_TYPES.iter().find(|it| it.1 == *own)
+            && names.extension_at(extension, qualifier).is_some()
+        {
+            return Error::unsupported(format!("the type {own}"));
+        }
         match *path {
             [.., schema, _]
                 if let Err(error) =
@@ -113,6 +120,11 @@ impl Binder<'_> {
             }
             (Some(NodeEnum::AArrayExpr(array)), Some(element)) => {
                 self.array(array, Some((element, typmod)))?
+            }
+            (Some(NodeEnum::SubLink(link)), _)
+                if ty == Type::Text && link.sub_link_type() == ast::SubLinkType::ArraySublink =>
+            {
+                self.nested(1, 1, |binder| binder.sublink_as(link, true)).at(link.location)?
             }
             _ => self.bind(node)?,
         };

@@ -150,6 +150,13 @@ impl Binder<'_> {
         operands: Vec<Expr>,
         location: i32,
     ) -> Result<Expr> {
+        if let ("=", [ctid, tid]) = (symbol, &operands[..])
+            && self.is_ctid_and_tid(ctid, tid)
+        {
+            let tid = self.coerce(tid.clone(), Type::Text, CastContext::Implicit)?;
+            let key = crate::expr::Effect::call("_pg_key_of_tid", vec![tid], Type::Bytea);
+            return self.operator(symbol, vec![ctid.clone(), key], location);
+        }
         let types: Vec<_> =
             operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
         operands

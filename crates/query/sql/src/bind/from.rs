@@ -84,7 +84,10 @@ impl Binder<'_> {
     /// condition on it can reach the index beneath.
     pub(super) fn derived(&mut self, select: Select) -> Result<(Relation, Item)> {
         let Select { relation, outputs: mut columns, lockable } = select;
-        self.resolve_outputs(&mut columns, &[])?;
+        // A `regproc` or the like relies on the catalog only where it is shown or cast.
+        for column in &mut columns {
+            column.expr = self.known(column.expr.clone())?;
+        }
         let (mut own, mut computed) = (relation.defines(), Vec::new());
         let may_share = !self.scope().has_grouping_sets;
         for column in &mut columns {

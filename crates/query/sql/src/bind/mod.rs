@@ -28,6 +28,7 @@ mod literal;
 mod locking;
 mod mention;
 mod output;
+mod own_aggregate;
 mod record;
 mod returning;
 mod routine;
@@ -63,6 +64,7 @@ pub use mention::{Mention, Spread, Taken};
 pub use returning::Returning;
 pub use scope::{Clause, is_star};
 pub use stored::{Provenance, Referred, Survey, Usage};
+pub use table::show_tids;
 pub use target::Target;
 pub use variable::{Variable, Variables};
 

@@ -21,6 +21,9 @@ use crate::routine::Invocation;
 use crate::system::{Field, Names};
 use crate::tree;
 
+/// The types of a call's arguments, and that of its result.
+type Typing = (Vec<Type>, Type);
+
 enum Overload {
     BuiltIn(&'static Signature),
     Own(Arc<Routine>, Signature),
@@ -78,7 +81,12 @@ impl Binder<'_> {
     ) -> Result<Option<Expr>> {
         let path = tree::names(&node.funcname);
         let mut overloads = self.overloads(&path, !node.func_variadic);
-        if overloads.is_empty() || node.over.is_some() || node.agg_within_group {
+        let is_aggregate =
+            |it: &Overload| matches!(it, Overload::Own(own, _) if own.aggregation.is_some());
+        if node.over.is_some() || node.agg_within_group {
+            overloads.retain(|it| is_aggregate(it) || matches!(it, Overload::BuiltIn(_)));
+        }
+        if !overloads.iter().any(|it| matches!(it, Overload::Own(..))) {
             return Ok(None);
         }
         let without_defaults = self.overloads(&path, !node.func_variadic);
@@ -103,7 +111,9 @@ impl Binder<'_> {
         let converts_defaults = present.is_err();
         let choice = self.reconcile(present, choose(&without_defaults[..]))?;
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
-        refuse_aggregate_syntax(&name, node)?;
+        if routine.aggregation.is_none() {
+            refuse_aggregate_syntax(&name, node)?;
+        }
         if routine.is_procedure != is_procedure {
             let (fault, word) = if is_procedure { ("is not", "SELECT") } else { ("is", "CALL") };
             let message =
@@ -123,17 +133,41 @@ impl Binder<'_> {
             self.note_usage(node.location, || Usage::ConvertedDefaults(omitted));
         }
         self.rely_on(routine.uses());
+        if let Some(aggregation) = &routine.aggregation {
+            self.require_executable(|| Some(routine.oid));
+            return self.own_aggregate(node, aggregation, &choice, arguments).map(Some);
+        }
         let call = self.invocation(routine, &choice, arguments, !node.func_variadic)?;
         if let Some(body) = self.inlined(&call) {
             return Ok(Some(body));
         }
+        self.note_running(routine);
+        Ok(Some(call))
+    }
+
+    pub(super) fn note_running(&mut self, routine: &Routine) {
         let is_volatile = routine.volatility == Volatility::Volatile;
         self.effects |= is_volatile;
         self.volatiles += usize::from(is_volatile);
         self.nests.may_write |= is_volatile;
         self.nests.may_read |= routine.volatility == Volatility::Stable;
         self.nests.not_volatile.extend((!is_volatile).then_some(routine.oid));
-        Ok(Some(call))
+    }
+
+    /// The tenant's own function that takes just these types, if one is chosen, with what it takes and gives.
+    pub fn choose_own(
+        &self,
+        path: &[&str],
+        types: &[Type],
+    ) -> Result<Option<(Arc<Routine>, Typing)>> {
+        let mut overloads = self.overloads(path, false);
+        if overloads.is_empty() {
+            return Ok(None);
+        }
+        overloads.retain(|it| it.as_ref().parameter_types().count() == types.len());
+        let choice = choose_named(&path.join("."), &overloads, types, &[])?;
+        let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
+        Ok(Some((routine.clone(), (choice.arguments, choice.result))))
     }
 
     /// `value.name` is another way to write `name(value)`, if the value has no such field.
@@ -229,10 +263,10 @@ impl Binder<'_> {
     }
 
     /// Its operands are in the order of the parameters, with the defaults filled in.
-    fn invocation(
+    pub(super) fn invocation<T>(
         &mut self,
         routine: &Arc<Routine>,
-        choice: &Choice<'_, Overload>,
+        choice: &Choice<'_, T>,
         arguments: Vec<Expr>,
         spread: bool,
     ) -> Result<Expr> {

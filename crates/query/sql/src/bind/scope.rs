@@ -436,20 +436,21 @@ impl Binder<'_> {
         tested: &Expr,
         mut others: impl Iterator<Item = &'e Expr>,
     ) -> Result<()> {
-        let is_spelled = |expr: &Expr| match &expr.kind {
+        if others.any(|other| self.is_ctid_and_tid(tested, other)) {
+            return Err(Error::unsupported("comparing ctid with anything but bytea"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_ctid_and_tid(&self, tested: &Expr, other: &Expr) -> bool {
+        let is_spelled = match &other.kind {
             Kind::Constant(Value::Text(text)) => text.starts_with('('),
-            Kind::Parameter(_) => expr.ty == Type::Unknown,
+            Kind::Parameter(_) => matches!(other.ty, Type::Unknown | Type::Text),
             _ => false,
         };
         let mut hidden =
             self.scopes.iter().flat_map(|scope| &scope.items).flat_map(|item| &item.hidden);
-        if tested.ty == Type::Bytea
-            && others.any(is_spelled)
-            && hidden.any(|column| column.expr == *tested)
-        {
-            return Err(Error::unsupported("comparing ctid with anything but bytea"));
-        }
-        Ok(())
+        tested.ty == Type::Bytea && is_spelled && hidden.any(|column| column.expr == *tested)
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {

@@ -27,6 +27,11 @@ struct Inner {
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
+        self.sublink_as(link, false)
+    }
+
+    /// No value has two dimensions, but `ARRAY(SELECT array)` can be written `as_text`, which is what PostGraphile asks for.
+    pub(super) fn sublink_as(&mut self, link: &SubLink, as_text: bool) -> Result<Expr> {
         let mut inner = self.inner(link, &[])?;
         let kind = link.sub_link_type();
         match kind {
@@ -47,6 +52,16 @@ impl Binder<'_> {
         };
         let Expr { ty, typmod, declared, .. } = output;
         let expr = match kind {
+            SubLinkType::ArraySublink
+                if as_text && ty.is_array() && !crate::system::is_named(ty) =>
+            {
+                let rows = self.subquery(
+                    inner,
+                    Yield::Array(Expr::row(vec![output])),
+                    array_of(Type::Record)?,
+                );
+                return self.function("_pg_text_of_arrays", vec![rows], &[]);
+            }
             SubLinkType::ArraySublink => self.subquery(inner, Yield::Array(output), array_of(ty)?),
             _ => self.subquery(inner, Yield::Scalar(output), ty).declared_as(declared),
         };

@@ -356,6 +356,13 @@ fn ctid(row: &TableRow) -> Output {
     Output { name: "ctid".to_owned(), expr: Expr::slot(row.key(), Type::Bytea), origin: None }
 }
 
+/// For a client that may come back with each `ctid`.
+pub fn show_tids(outputs: &mut [Output]) {
+    for output in outputs.iter_mut().filter(|it| it.name == "ctid" && it.expr.ty == Type::Bytea) {
+        output.expr = crate::expr::Effect::call("_pg_tid", vec![output.expr.clone()], Type::Text);
+    }
+}
+
 /// A row that a query reads may be the padding of an outer join.
 pub(super) fn tableoid(row: &TableRow, may_be_padded: bool) -> Output {
     let own = Expr::constant(row.table.oid.into(), Type::Oid);

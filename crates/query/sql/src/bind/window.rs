@@ -91,13 +91,14 @@ impl Binder<'_> {
         name: &str,
         node: &FuncCall,
         over: &WindowDef,
+        gathered: Option<Vec<Expr>>,
     ) -> Result<Expr> {
         let clause = self.scope().clause;
         if !matches!(clause, Clause::Select | Clause::OrderBy) {
             let message = format!("window functions are not allowed in {}", clause.name());
             return Err(Error::new(SqlState::WINDOWING_ERROR, message));
         }
-        let (mut call, ty) = self.window_function(name, node)?;
+        let (mut call, ty) = self.window_function(name, node, gathered)?;
         let (scope, collation) = (self.scope(), Collation::of(&call.arguments));
         if call.arguments.iter().any(|argument| scope.reads_window(argument)) {
             return fault(SqlState::WINDOWING_ERROR, -1, "window function calls cannot be nested");
@@ -129,10 +130,15 @@ impl Binder<'_> {
         Ok(Expr::slot(call.slot, ty).collated(collation))
     }
 
-    fn window_function(&mut self, name: &str, node: &FuncCall) -> Result<(WindowCall, Type)> {
+    fn window_function(
+        &mut self,
+        name: &str,
+        node: &FuncCall,
+        gathered: Option<Vec<Expr>>,
+    ) -> Result<(WindowCall, Type)> {
         let slot = self.new_slot();
         if is_aggregate(name) {
-            let call = self.aggregate_call(node)?;
+            let call = self.aggregate_call(node, gathered)?;
             if call.distinct || !call.order.is_empty() {
                 return Err(Error::unsupported("DISTINCT or ORDER BY within a window function"));
             }

@@ -53,7 +53,7 @@ pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColum
 pub use replication::{Actions, Publication, Replication};
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{
-    BoundBody, DeclaredType, InstalledExtension, Language, ParameterMode, Routine,
+    Aggregation, BoundBody, DeclaredType, InstalledExtension, Language, ParameterMode, Routine,
     RoutineParameter, Trigger, TriggerEvent,
 };
 pub use security::{Acl, AclItem, Privileges, RowPolicy, Securable, Security, privilege};

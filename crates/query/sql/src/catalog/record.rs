@@ -58,6 +58,8 @@ enum Extension {
     // Since format 13.
     Partitioning(super::Partitioning),
     Attachment(super::Attachment),
+    /// Since format 14. That of a routine.
+    Aggregation(super::Aggregation),
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -69,6 +71,9 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
     };
     if let (Entry::Routine(routine), [Extension::BoundBody(body)]) = (&mut entry, &extensions[..]) {
         Arc::make_mut(routine).bound_body = Some(body.clone());
+    }
+    if let (Entry::Routine(routine), [Extension::Aggregation(it)]) = (&mut entry, &extensions[..]) {
+        Arc::make_mut(routine).aggregation = Some(it.clone());
     }
     if let (Entry::Sequence(sequence), [Extension::Unlogged(it)]) = (&mut entry, &extensions[..]) {
         Arc::make_mut(sequence).is_unlogged = Some(*it);
@@ -110,7 +115,10 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                 Extension::RowSecurity => table.has_row_security = true,
                 Extension::ForcedRowSecurity => table.forces_row_security = true,
                 Extension::Policy(policy) => table.policies.push(*policy),
-                Extension::BoundBody(_) | Extension::Unlogged(_) | Extension::Settings(_) => {}
+                Extension::BoundBody(_)
+                | Extension::Aggregation(_)
+                | Extension::Unlogged(_)
+                | Extension::Settings(_) => {}
                 Extension::Clauses(clauses) => table.clauses = clauses,
                 Extension::Partitioning(mut partitioning) => {
                     partitioning.change_subtables(|_| {});
@@ -128,6 +136,10 @@ pub(super) fn encode(entry: &Entry) -> Vec<u8> {
         Entry::Table(table) => table,
         Entry::Routine(routine) if let Some(body) = &routine.bound_body => {
             let extension = Extension::BoundBody(body.clone());
+            return format::encode_in(extension.format(), &(entry, vec![extension]));
+        }
+        Entry::Routine(routine) if let Some(aggregation) = &routine.aggregation => {
+            let extension = Extension::Aggregation(aggregation.clone());
             return format::encode_in(extension.format(), &(entry, vec![extension]));
         }
         Entry::Sequence(sequence) if let Some(is_unlogged) = sequence.is_unlogged => {
@@ -175,6 +187,7 @@ impl Extension {
             Compared(_) | PresentFormulas | Log(_) | FormerLabels(_) => Format::TWELVE,
             Settings(_) => Format::TWELVE,
             Partitioning(_) | Attachment(_) => Format::THIRTEEN,
+            Aggregation(_) => Format::FOURTEEN,
         }
     }
 }

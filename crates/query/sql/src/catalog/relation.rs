@@ -153,7 +153,7 @@ impl Entry {
             Entry::Security(it) => vec![it.object, super::Roles::ENTRY],
             Entry::Enumeration(it) => vec![it.schema],
             Entry::Extension(it) => vec![it.schema],
-            Entry::Routine(it) => vec![it.schema],
+            Entry::Routine(it) => it.parts().chain([it.schema]).collect(),
             Entry::Composite(it) => vec![it.schema],
             Entry::View(it) => vec![it.schema],
             Entry::Domain(it) => [it.value.sequences(), &[it.schema]].concat(),
@@ -198,10 +198,10 @@ impl Entry {
                 .map(|(at, it)| (Object::Attribute(oid, at), it.ty))
                 .collect(),
             Entry::Domain(domain) => vec![(Object::Domain(oid), domain.value.ty)],
-            Entry::Routine(routine) => {
-                let types = routine.parameters.iter().map(|it| it.ty).chain([routine.result]);
-                types.filter_map(|ty| Some((Object::Routine(oid), ty.concrete()?))).collect()
-            }
+            Entry::Routine(routine) => routine
+                .types()
+                .filter_map(|ty| Some((Object::Routine(oid), ty.concrete()?)))
+                .collect(),
             _ => Vec::new(),
         }
     }

@@ -35,6 +35,32 @@ pub struct Routine {
     /// From format 8 on. It runs in place of `body`.
     #[serde(skip)]
     pub bound_body: Option<BoundBody>,
+    /// From format 14 on. An aggregate has this, and no body.
+    #[serde(skip)]
+    pub aggregation: Option<Aggregation>,
+}
+
+/// How an aggregate is computed. Each function is a tenant's own or a built-in one, by its oid in `pg_proc`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aggregation {
+    /// It takes the state and one row's arguments, and gives the next state.
+    pub step: Oid,
+    pub state: DeclaredType,
+    /// The text of the first state, unless that is NULL.
+    pub initial: Option<String>,
+    pub finish: Option<Oid>,
+    /// FINALFUNC_EXTRA: `finish` also takes a NULL for each argument.
+    pub has_extra: bool,
+    /// No aggregate of one's own is computed in parts, so this is kept only to be shown again.
+    pub combine: Option<Oid>,
+}
+
+impl Aggregation {
+    /// Those of its functions that are entries of the catalog.
+    pub fn own_functions(&self) -> impl Iterator<Item = Oid> + use<> {
+        let all = [Some(self.step), self.finish, self.combine].into_iter().flatten();
+        all.filter(|&it| crate::system::procedure(it).is_none())
+    }
 }
 
 /// A body in RETURN or BEGIN ATOMIC, whose names were looked up when it was created.
@@ -156,6 +182,17 @@ impl Routine {
         if self.is_procedure { "procedure" } else { "function" }
     }
 
+    /// The tenant's own functions that compute it, if it is an aggregate.
+    pub fn parts(&self) -> impl Iterator<Item = Oid> {
+        self.aggregation.iter().flat_map(Aggregation::own_functions)
+    }
+
+    /// Those of its parameters, its result and its state.
+    pub fn types(&self) -> impl Iterator<Item = DeclaredType> {
+        let state = self.aggregation.as_ref().map(|it| it.state);
+        self.parameters.iter().map(|it| it.ty).chain([self.result]).chain(state)
+    }
+
     pub fn is_variadic(&self) -> bool {
         self.parameters.iter().any(|it| it.mode == ParameterMode::Variadic)
     }
@@ -171,10 +208,10 @@ impl Routine {
 
     /// The tenant's own types and functions that its signature names.
     pub fn uses(&self) -> impl Iterator<Item = Oid> {
-        let types = self.parameters.iter().map(|it| it.ty).chain([self.result]);
         let defaults = self.parameters.iter().filter_map(|it| it.default.as_deref());
-        (types.filter_map(|ty| ty.concrete()?.definition().map(Oid)))
+        (self.types().filter_map(|ty| ty.concrete()?.definition().map(Oid)))
             .chain(defaults.flat_map(enumeration::named_in))
+            .chain(self.parts())
     }
 }
 

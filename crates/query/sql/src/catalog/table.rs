@@ -219,16 +219,21 @@ pub enum Method {
     Brin,
     /// The same, unless it is that of an exclusion constraint. Since format 7.
     Gist,
+    /// These two have no entries either, so every search of vectors is exact. Since format 14.
+    Hnsw,
+    Ivfflat,
 }
 
 impl Method {
     /// Each with its oid in `pg_am`, and its name.
-    pub const ALL: [(Method, u32, &str); 5] = [
+    pub const ALL: [(Method, u32, &str); 7] = [
         (Method::Btree, 403, "btree"),
         (Method::Hash, 405, "hash"),
         (Method::Gin, 2742, "gin"),
         (Method::Brin, 3580, "brin"),
         (Method::Gist, 783, "gist"),
+        (Method::Hnsw, 15010, "hnsw"),
+        (Method::Ivfflat, 15011, "ivfflat"),
     ];
 
     pub fn oid(self) -> Oid {

@@ -189,7 +189,11 @@ impl Editor<'_, '_> {
         clause: &ast::Constraint,
     ) -> Result<ColumnDefault> {
         if clause.generated_kind == "v" {
-            return Err(Error::unsupported("a generated column that is not STORED"));
+            // Its formula is immutable, so no query can tell.
+            let message = "a virtual generated column is stored, as if it were declared STORED";
+            self.context
+                .session
+                .notify(rookery_value::Notice::new(SqlState::SUCCESSFUL_COMPLETION, message));
         }
         let (table, node) = (self.table(table), tree::given(clause.raw_expr.as_deref())?);
         let (formula, expr) = self.column_formula(&table, position, node, Clause::Generated)?;

@@ -15,7 +15,7 @@ pub use crate::catalog::Object;
 use crate::catalog::{
     Catalog, Entry, Form, Index, IndexPart, Method, Oid, PartSource, Relation, StoredSql, Table,
 };
-use crate::system::has_default_class;
+use crate::system::{Names, has_default_class};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Bond {
@@ -178,6 +178,8 @@ fn users_of(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     let mut users = Vec::from_iter(typed.map(|it| it.0));
     let drawing = catalog.domains().filter(|it| it.value.sequences().contains(&oid));
     users.extend(drawing.map(|it| Object::Domain(it.oid)));
+    let aggregates = catalog.routines().filter(|it| it.parts().any(|part| part == oid));
+    users.extend(aggregates.map(|it| Object::Routine(it.oid)));
     for table in catalog.tables() {
         let firing = table.triggers.iter().filter(|it| it.function == oid);
         users.extend(firing.map(|it| Object::Trigger(table.oid, it.oid)));
@@ -329,8 +331,18 @@ pub(super) fn computing_with(
 }
 
 impl Editor<'_, '_> {
-    /// What PostgreSQL calls an object in a message.
     pub fn describe(&self, object: Object) -> String {
+        self.names().describe(object)
+    }
+
+    pub fn describe_relation(&self, oid: Oid) -> String {
+        self.names().describe_relation(oid)
+    }
+}
+
+impl Names<'_, '_> {
+    /// What PostgreSQL calls an object in a message.
+    pub fn describe(self, object: Object) -> String {
         let part = |noun: &str, table, name: Option<&String>| {
             format!("{noun} {} on {}", name.map_or("", |name| name), self.describe_relation(table))
         };
@@ -338,8 +350,7 @@ impl Editor<'_, '_> {
         match object {
             Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
             Object::Routine(oid) => {
-                let signature =
-                    self.catalog.routine(oid).map(|it| self.names().routine_signature(it));
+                let signature = self.catalog.routine(oid).map(|it| self.routine_signature(it));
                 format!("function {}", signature.unwrap_or_default())
             }
             Object::Collation(oid) | Object::Domain(oid) => self.catalog.title(oid),
@@ -350,7 +361,7 @@ impl Editor<'_, '_> {
             Object::Attribute(oid, position) => {
                 format!(
                     "column {} of composite {}",
-                    attribute_name(&self.catalog, oid, position),
+                    attribute_name(self.catalog, oid, position),
                     self.describe_relation(oid)
                 )
             }
@@ -370,7 +381,7 @@ impl Editor<'_, '_> {
             | Object::View(oid)
             | Object::Sequence(oid) => self.describe_relation(oid),
             Object::Enumeration(oid) => {
-                self.names().with_type_names(&format!("type {}", Type::Enum(oid.0)))
+                self.with_type_names(&format!("type {}", Type::Enum(oid.0)))
             }
             Object::Column(table, id) => {
                 let name = &self.catalog.table(table).column(id).name;
@@ -379,8 +390,8 @@ impl Editor<'_, '_> {
             Object::Default(table, id) => {
                 format!("default value for {}", self.describe(Object::Column(table, id)))
             }
-            Object::Index(table, oid) => match self.relation(oid) {
-                Relation::Index(_, index) if index.constraint.is_some() => {
+            Object::Index(table, oid) => match self.catalog.relation(oid) {
+                Some(Relation::Index(_, index)) if index.constraint.is_some() => {
                     constraint(table, Some(&index.name))
                 }
                 _ => self.describe_relation(oid),
@@ -397,10 +408,10 @@ impl Editor<'_, '_> {
     }
 
     /// Its name is qualified only if the search path would not find it.
-    pub fn describe_relation(&self, oid: Oid) -> String {
-        let relation = self.relation(oid);
+    pub fn describe_relation(self, oid: Oid) -> String {
+        let relation = self.catalog.relation(oid).expect("it was found in this catalog");
         let (kind, name) = (relation.kind(), quote_identifier(relation.name()));
-        let found = self.resolve("", relation.name());
+        let found = self.resolve("", relation.name()).ok();
         if found.is_some_and(|found| found.oid() == oid) {
             return format!("{kind} {name}");
         }

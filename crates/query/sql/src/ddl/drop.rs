@@ -51,7 +51,11 @@ impl Editor<'_, '_> {
                 };
             }
             (Some(NodeEnum::ObjectWithArgs(name)), ..) => {
-                return Ok(Object::Routine(self.find_routine(name, kind)?.oid));
+                let routine = self.find_routine(name, kind)?;
+                if kind == ObjectType::ObjectFunction {
+                    super::routine::refuse_aggregate(&routine)?;
+                }
+                return Ok(Object::Routine(routine.oid));
             }
             (_, ObjectType::ObjectCollation, [.., name]) => {
                 return Ok(Object::Collation(self.find_collation(name)?.oid));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rookery_function::extension;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast;
 use rookery_value::{Error, Result, SqlState};
 
@@ -28,6 +29,8 @@ impl Editor<'_, '_> {
         }
         let own = extension::named(name)
             .ok_or_else(|| Error::unsupported(format!("CREATE EXTENSION {name}")))?;
+        self.names()
+            .require_format(Format(own.first_format()), &format!("the extension {name}"))?;
         if name == "citext" {
             self.catalog.admit_citext()?;
         }

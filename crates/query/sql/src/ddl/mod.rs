@@ -6,6 +6,7 @@
 //!
 //! Left out: inherited and typed tables.
 
+mod aggregate;
 mod alter;
 mod archive;
 mod backfill;
@@ -74,6 +75,7 @@ pub use index::rebuild_stale;
 pub use inversion::Inversion;
 pub use maintenance::lock_mode_name;
 pub use publication::CaptureStep;
+pub use routine::refuse_aggregate;
 pub(crate) use verification::next_check;
 
 /// The parameters of CREATE TABLE AS.
@@ -214,6 +216,9 @@ async fn edit(
         NodeEnum::AlterOwnerStmt(alter) => editor.set_owner(alter)?,
         NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
         NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        NodeEnum::DefineStmt(create) if create.kind() == ObjectType::ObjectAggregate => {
+            editor.create_aggregate(create)?
+        }
         NodeEnum::DefineStmt(create) => editor.create_collation(create)?,
         NodeEnum::AlterDatabaseSetStmt(alter) => editor.alter_database_settings(alter)?,
         NodeEnum::CreateDomainStmt(create) => editor.create_domain(create)?,
@@ -274,6 +279,9 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::DefineStmt(create) if create.kind() == ObjectType::ObjectCollation => {
             "CREATE COLLATION"
         }
+        NodeEnum::DefineStmt(create) if create.kind() == ObjectType::ObjectAggregate => {
+            "CREATE AGGREGATE"
+        }
         NodeEnum::AlterDatabaseSetStmt(_) => "ALTER DATABASE",
         NodeEnum::NotifyStmt(_) => "NOTIFY",
         NodeEnum::CreateFunctionStmt(create) if create.is_procedure => "CREATE PROCEDURE",
@@ -324,6 +332,7 @@ fn commands_for(kind: ObjectType) -> Option<[&'static str; 2]> {
         ObjectType::ObjectType | ObjectType::ObjectAttribute => ["ALTER TYPE", "DROP TYPE"],
         ObjectType::ObjectFunction => ["ALTER FUNCTION", "DROP FUNCTION"],
         ObjectType::ObjectProcedure => ["ALTER PROCEDURE", "DROP PROCEDURE"],
+        ObjectType::ObjectAggregate => ["ALTER AGGREGATE", "DROP AGGREGATE"],
         ObjectType::ObjectRoutine => ["ALTER ROUTINE", "DROP ROUTINE"],
         ObjectType::ObjectCollation => ["ALTER COLLATION", "DROP COLLATION"],
         ObjectType::ObjectDomain => ["ALTER DOMAIN", "DROP DOMAIN"],

@@ -25,7 +25,7 @@ pub(super) fn invalid<T>(message: impl Into<String>) -> Result<T> {
 }
 
 /// One that takes nothing and gives nothing, and that is not in the catalog.
-fn blank(schema: Oid, name: &str) -> Routine {
+pub(super) fn blank(schema: Oid, name: &str) -> Routine {
     Routine {
         oid: Oid::HEAD,
         schema,
@@ -45,6 +45,7 @@ fn blank(schema: Oid, name: &str) -> Routine {
         rows: None,
         comment: None,
         bound_body: None,
+        aggregation: None,
     }
 }
 
@@ -120,8 +121,17 @@ impl Editor<'_, '_> {
                 matches!(tree::inner(&create.sql_body), Some(NodeEnum::ReturnStmt(_))),
             )?);
         }
+        let new = self.add_routine(new, create.replace)?;
+        self.check_body(&new)
+    }
+
+    pub(super) fn add_routine(
+        &mut self,
+        mut new: Routine,
+        may_replace: bool,
+    ) -> Result<Arc<Routine>> {
         match self.rival_of(&new) {
-            Some(old) if create.replace => {
+            Some(old) if may_replace => {
                 self.admit_replacement(&old, &new)?;
                 (new.oid, new.comment) = (old.oid, old.comment.clone());
             }
@@ -130,7 +140,7 @@ impl Editor<'_, '_> {
         }
         let new = Arc::new(new);
         self.catalog.put(Entry::Routine(new.clone()));
-        self.check_body(&new)
+        Ok(new)
     }
 
     fn rival_of(&self, new: &Routine) -> Option<Arc<Routine>> {
@@ -170,7 +180,10 @@ impl Editor<'_, '_> {
         Ok(DeclaredType::Type(ty))
     }
 
-    fn parameter(&mut self, parameter: &ast::FunctionParameter) -> Result<RoutineParameter> {
+    pub(super) fn parameter(
+        &mut self,
+        parameter: &ast::FunctionParameter,
+    ) -> Result<RoutineParameter> {
         let ty = self.declared_type(tree::given(parameter.arg_type.as_ref())?)?;
         let mut default = None;
         if let Some(node) = parameter.defexpr.as_deref() {
@@ -231,7 +244,7 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn set_options(&self, routine: &mut Routine, options: &[Node]) -> Result<()> {
+    pub(super) fn set_options(&self, routine: &mut Routine, options: &[Node]) -> Result<()> {
         let is_set =
             |node: &&Node| matches!(&node.node, Some(NodeEnum::DefElem(it)) if it.defname == "set");
         tree::distinct_options(&Vec::from_iter(options.iter().filter(|it| !is_set(it)).cloned()))?;
@@ -312,7 +325,9 @@ impl Editor<'_, '_> {
         let columns =
             |it: &Routine| Vec::from_iter(it.outputs().map(|it| (it.name.clone(), it.ty)));
         let pairs = || old.inputs().zip(new.inputs());
-        if old.is_procedure != new.is_procedure {
+        if old.is_procedure != new.is_procedure
+            || old.aggregation.is_some() != new.aggregation.is_some()
+        {
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, "cannot change routine kind"));
         }
         if (old.result, old.returns_set) != (new.result, new.returns_set)
@@ -354,6 +369,7 @@ impl Editor<'_, '_> {
 
     pub fn alter_routine(&mut self, alter: &ast::AlterFunctionStmt) -> Result<()> {
         let old = self.find_routine(tree::given(alter.func.as_ref())?, alter.objtype())?;
+        refuse_aggregate(&old)?;
         let mut new = Routine::clone(&old);
         self.set_options(&mut new, &alter.actions)?;
         self.admit_replacement(&old, &new)?;
@@ -387,7 +403,8 @@ impl Editor<'_, '_> {
         let noun = match kind {
             ObjectType::ObjectFunction | ObjectType::ObjectRoutine => "function",
             ObjectType::ObjectProcedure => "procedure",
-            _ => return Err(Error::unsupported("an aggregate or an operator of one's own")),
+            ObjectType::ObjectAggregate => "aggregate",
+            _ => return Err(Error::unsupported("an operator of one's own")),
         };
         let path = tree::names(&name.objname);
         let types = each!(TypeName in name.objargs)
@@ -420,14 +437,30 @@ impl Editor<'_, '_> {
             )
             .with_hint(format!("Specify the argument list to select the {noun} unambiguously.")));
         }
-        if kind != ObjectType::ObjectRoutine && first.noun() != noun {
+        let is_of_kind = match kind {
+            ObjectType::ObjectAggregate => first.aggregation.is_some(),
+            _ => kind == ObjectType::ObjectRoutine || first.noun() == noun,
+        };
+        if !is_of_kind {
             return Err(Error::new(
                 SqlState::WRONG_OBJECT_TYPE,
-                format!("{path}({types}) is not a {noun}"),
+                format!(
+                    "{path}({types}) is not a{} {noun}",
+                    if noun == "aggregate" { "n" } else { "" }
+                ),
             ));
         }
         Ok(first.clone())
     }
+}
+
+/// For a statement that is only for plain functions.
+pub fn refuse_aggregate(routine: &Routine) -> Result<()> {
+    if routine.aggregation.is_some() {
+        let message = format!("\"{}\" is an aggregate function", routine.name);
+        return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+    }
+    Ok(())
 }
 
 fn duplicate(routine: &Routine) -> Error {

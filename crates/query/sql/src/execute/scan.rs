@@ -156,6 +156,8 @@ impl Scanning {
                 Some(Box::new(Box::pin(Postings::open(&self.plan, &like, context, frame)).await?));
         }
         let mut stretches = range::stretches(&self.plan, context, frame).await?;
+        let (table, index) = (&self.plan.row.table, self.plan.path.index);
+        context.session.count_scan(index.map_or(table.oid, |at| table.indexes[at].oid));
         if self.plan.path.skips() {
             stretches = Box::pin(self.under_each_value(stretches, context, frame)).await?;
         }

@@ -24,6 +24,7 @@ static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
         table(),
         advisory::functions(),
         crate::notification::functions(),
+        crate::tid::functions(),
         system::functions(),
         system::monitoring::functions(),
         system::replication::functions(),
@@ -123,6 +124,11 @@ impl Effect {
             is_strict: true,
             body,
         }
+    }
+
+    /// One that may wait for other nodes, and changes nothing.
+    pub fn survey(line: &'static str, body: Act) -> Effect {
+        Effect { volatility: Volatility::Stable, ..Effect::action(line, body) }
     }
 
     /// A function that looks something up without waiting, and gives one answer in a statement.

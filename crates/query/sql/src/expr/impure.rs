@@ -115,13 +115,24 @@ impl Op {
                     }
                     match self {
                         Op::Effect(effect) => effect.perform(&values, context).await,
-                        Op::Routine(call) => {
-                            call.run(values, context, frame.snapshot.clone()).await
-                        }
-                        _ => self.apply(&values, context),
+                        Op::Fold(fold) => fold.run(&values[0], &values[1], context, frame).await,
+                        _ => self.call(values, context, frame).await,
                     }
                 }
             }
         })
+    }
+
+    /// For one that is pure, or a function of the tenant's own.
+    pub(super) async fn call(
+        &self,
+        values: Vec<Value>,
+        context: &mut Context<'_>,
+        frame: &Frame,
+    ) -> Result<Value> {
+        match self {
+            Op::Routine(call) => call.run(values, context, frame.snapshot.clone()).await,
+            _ => self.apply(&values, context),
+        }
     }
 }

@@ -12,6 +12,7 @@ mod collation;
 mod effect;
 mod equivalence;
 mod eval;
+mod fold;
 mod impure;
 mod op;
 mod portable;
@@ -26,6 +27,7 @@ use rookery_value::{FieldNames, Type, Typmod, Value};
 pub use collation::Collation;
 pub use effect::{Act, Effect, LookUp};
 pub use eval::{MICROS_PER_DAY, bounded, holds_null};
+pub use fold::Fold;
 pub use op::{Op, Subquery, Yield};
 pub use portable::{NoSession, Portable, by_name, has_settable_text};
 

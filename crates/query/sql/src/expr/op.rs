@@ -107,6 +107,9 @@ pub enum Op {
     /// Whether each item of an array that is not NULL is one of the other operands.
     #[serde(skip)]
     Among,
+    /// An aggregate of the tenant's own. It takes the rows of its arguments, and the first state.
+    #[serde(skip)]
+    Fold(Arc<super::Fold>),
 }
 
 pub struct Subquery {
@@ -206,9 +209,12 @@ impl Op {
     pub(super) fn is_pure(&self) -> bool {
         match self {
             Op::Effect(effect) => effect.is_pure(),
-            Op::Let(_) | Op::Subquery(_) | Op::NewRound | Op::Unchanged(_) | Op::Routine(_) => {
-                false
-            }
+            Op::Let(_)
+            | Op::Subquery(_)
+            | Op::NewRound
+            | Op::Unchanged(_)
+            | Op::Routine(_)
+            | Op::Fold(_) => false,
             _ => true,
         }
     }
@@ -218,6 +224,7 @@ impl Op {
             Op::Call(call) => call.volatility(),
             Op::Effect(effect) => effect.volatility,
             Op::Routine(call) => call.routine.volatility,
+            Op::Fold(fold) => fold.volatility(),
             Op::Cast { from, to } if !cast::is_immutable(*from, *to) => Volatility::Stable,
             Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
                 test.volatility()

@@ -91,7 +91,12 @@ impl Op {
             Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
                 test.is_portable()
             }
-            Op::Effect(_) | Op::Let(_) | Op::Subquery(_) | Op::Domain(_) | Op::Routine(_) => false,
+            Op::Effect(_)
+            | Op::Let(_)
+            | Op::Subquery(_)
+            | Op::Domain(_)
+            | Op::Routine(_)
+            | Op::Fold(_) => false,
             _ => self.volatility() == Volatility::Immutable,
         }
     }

@@ -75,6 +75,7 @@ impl Mentions {
 
     fn add_routine(&mut self, routine: &Routine) {
         self.add(&routine.body);
+        self.oids.extend(routine.parts());
         for declared in routine.parameters.iter().map(|it| it.ty).chain([routine.result]) {
             let ty = declared.concrete().map(|ty| ty.element().unwrap_or(ty));
             self.words.extend(ty.map(|it| it.name().into()));

@@ -154,8 +154,10 @@ pub fn acl_of(context: &Context<'_>, object: Oid) -> Value {
 fn configuration(context: &Context<'_>, list: &[(String, String)]) -> Option<Value> {
     let known = context.session.all_settings();
     let item = |(name, value): &(String, String)| {
-        let name =
-            known.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map_or(&**name, |it| it.0);
+        let name = known
+            .iter()
+            .find(|it| it.name.eq_ignore_ascii_case(name))
+            .map_or(&**name, |it| it.name);
         format!("{name}={value}").into()
     };
     let valid = list.iter().filter(|it| !context.session.is_out_of_range(&it.0, &it.1));

@@ -3,7 +3,7 @@
 use rookery_value::Value;
 
 use super::class::Class;
-use super::function::class;
+use super::function::{class, oid};
 use super::information_schema::writable_columns;
 use super::{relation, table_named};
 use crate::Context;
@@ -29,6 +29,10 @@ pub fn functions() -> Vec<Effect> {
             Ok(class(a, c).map_or(0, |it| relation::size(c, it).rows).into())
         }),
         Effect::lookup("pg_stat_get_dead_tuples(oid) -> int8", |_, _| Ok(Value::Null)),
+        Effect::of_catalog("pg_describe_object(oid, oid, int4) -> text", |a, c| {
+            let column = a[2].as_int().and_then(|it| it.try_into().ok()).unwrap_or(i16::MAX);
+            Ok(super::dependency::describe(c.names(), (oid(&a[0]), oid(&a[1]), column))?.into())
+        }),
         // No node is a standby.
         Effect::lookup("pg_is_wal_replay_paused() -> bool", |_, _| Ok(false.into())),
         Effect::lookup("pg_last_xact_replay_timestamp() -> timestamptz", |_, _| Ok(Value::Null)),

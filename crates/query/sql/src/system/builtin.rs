@@ -106,20 +106,23 @@ fn tables_of_the_session() -> [SystemTable; 5] {
         fixed(
             12104,
             "pg_settings",
-            "name text, setting text, unit text = null, category text = null,
-             short_desc text = null, extra_desc text = null, context text = null,
-             vartype text = null, source text = null, min_val text = null, max_val text = null,
-             enumvals _text = null, boot_val text = null, reset_val text = null,
-             sourcefile text = null, sourceline int4 = null, pending_restart bool = f",
-            |context, sheet| {
-                context
-                    .session
-                    .all_settings()
-                    .into_iter()
-                    .for_each(|(name, value)| sheet.push(values![name, value]));
-            },
+            "name text, setting text, unit text, category text = '', short_desc text = '',
+             extra_desc text = null, context text, vartype text, source text = null,
+             min_val text = null, max_val text = null, enumvals _text, boot_val text,
+             reset_val text = null, sourcefile text = null, sourceline int4 = null,
+             pending_restart bool = f",
+            pg_settings,
         ),
     ]
+}
+
+fn pg_settings(context: &Context<'_>, sheet: &mut Sheet) {
+    for it in context.session.all_settings() {
+        let choices = Vec::from_iter(it.choices.into_iter().map(Value::text));
+        let choices = (!choices.is_empty()).then(|| Value::array(Type::Text, choices));
+        let setter = if it.is_fixed { "internal" } else { "user" };
+        sheet.push(values![it.name, it.value, it.unit, setter, it.kind, choices, it.default]);
+    }
 }
 
 fn pg_timezone_names(context: &Context<'_>, sheet: &mut Sheet) {
@@ -268,7 +271,8 @@ fn codec_name(ty: Type, codec: &str) -> String {
         Enum(_) => format!("enum_{codec}"),
         _ if ty.subtype().is_some() => format!("range_{codec}"),
         Numeric | Uuid | Inet | Cidr | Date | Time | Timetz | Timestamp | Timestamptz
-        | Interval | Json | Jsonb | Void | Record | Bit | Varbit | Jsonpath | Hstore => {
+        | Interval | Json | Jsonb | Void | Record | Bit | Varbit | Jsonpath | Hstore | Ltree
+        | Lquery | Vector => {
             format!("{}_{codec}", ty.name())
         }
         _ => format!("{}{codec}", ty.name()),

@@ -33,6 +33,7 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
             let prefix = match &**name {
                 "gin_trgm_ops" | "gist_trgm_ops" => names.extension_prefix("pg_trgm"),
                 "citext_pattern_ops" => names.extension_prefix("citext"),
+                _ if name.starts_with("vector_") => names.extension_prefix("vector"),
                 _ => None,
             };
             format!(" {}{name}", prefix.unwrap_or_default())

@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_value::Type;
+use rookery_kv::ColumnId;
+use rookery_value::{Error, Result, Type};
 
-use super::class::{Class, number};
+use super::class::{Class, Names, number};
 use super::relation::default_oid;
 use super::row_type::RowType;
 
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
+use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, ColumnDefault, Constraint, Entry, Object, Oid, Relation, StoredSql, Table,
+    Catalog, ColumnDefault, Constraint, Entry, Object, Oid, Relation, StoredSql, Table, View,
 };
 use crate::ddl::needs_key;
 
@@ -52,9 +54,9 @@ pub fn tables() -> Vec<SystemTable> {
             "pg_rewrite",
             "oid oid, rulename name = _RETURN, ev_class oid, ev_type char = 1, ev_enabled char = O,
              is_instead bool = t, ev_qual text = <>, ev_action text",
-            |_, class, sheet| {
+            |context, class, sheet| {
                 if let Some(view) = class.as_view() {
-                    sheet.push(values![view.oid, view.oid, &*view.sql]);
+                    sheet.push(values![view.oid, view.oid, node_tree(context.catalog(), view)]);
                 }
             },
         ),
@@ -80,6 +82,56 @@ fn address(catalog: &Catalog, oid: Oid) -> Address {
         Some(Entry::Schema(_)) => (PG_NAMESPACE, oid, 0),
         entry => (entry.and_then(described).map_or(PG_TYPE, |it| it.0), oid, 0),
     }
+}
+
+/// Of the tree that PostgreSQL keeps for a view, only where each column comes from. PostgREST finds a view's keys by that.
+fn node_tree(catalog: &Catalog, view: &View) -> String {
+    let outputs = Binder::new(Names::of_stored_text(catalog, &[]), &[])
+        .view_outputs(view)
+        .unwrap_or_default();
+    let entries = outputs.iter().zip(1..).map(|(output, place)| {
+        let (table, column) = output.origin.map_or((0, 0), |(table, id)| (table.0, number(id)));
+        format!(
+            "{{TARGETENTRY :resno {place} :resorigtbl {table} :resorigcol {column} :resjunk false}}"
+        )
+    });
+    format!("({{QUERY :commandType 1 :targetList ({})}})", Vec::from_iter(entries).join(" "))
+}
+
+/// `pg_describe_object`.
+pub(super) fn describe(
+    names: Names<'_, '_>,
+    (class, oid, column): Address,
+) -> Result<Option<String>> {
+    let catalog = names.catalog;
+    let object = match (class, catalog.relation(oid)) {
+        (PG_TYPE, _) => {
+            return Ok(names.type_of(oid).map(|ty| names.with_type_names(&format!("type {ty}"))));
+        }
+        (PG_PROC, _) if let Some(own) = super::procedure(oid) => {
+            return Ok(Some(names.with_type_names(&format!("function {}", own.signature()))));
+        }
+        (PG_CLASS, Some(_)) if column == 0 => return Ok(Some(names.describe_relation(oid))),
+        (PG_CLASS, Some(Relation::Table(table))) => {
+            let id = ColumnId(column.cast_unsigned());
+            table.columns.iter().any(|it| it.id == id).then_some(Object::Column(oid, id))
+        }
+        (PG_CLASS, None) if oid >= Oid::FIRST_USER => None,
+        (PG_TRIGGER, _) => catalog.trigger(oid).map(|it| Object::Trigger(it.0.oid, oid)),
+        (PG_CONSTRAINT, _) if let Some((table, own)) = catalog.constraint(oid) => {
+            Object::constraint(table, own.name())
+        }
+        (PG_PROC | PG_NAMESPACE | PG_EXTENSION | PG_COLLATION, _)
+            if oid >= Oid::FIRST_USER || oid == Oid::PUBLIC =>
+        {
+            catalog
+                .entry(oid)
+                .filter(|_| address(catalog, oid).0 == class)
+                .and_then(Object::of_entry)
+        }
+        _ => return Err(Error::unsupported("pg_describe_object of such an object")),
+    };
+    Ok(object.map(|it| names.describe(it)))
 }
 
 fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
@@ -190,7 +242,8 @@ fn others_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &s
             .supports()
             .into_iter()
             .filter(|&it| matches!(catalog.entry(it), Some(Entry::Schema(_))));
-        BTreeSet::from_iter(types.chain(schema))
+        let parts = catalog.routine(entry.oid()).into_iter().flat_map(|it| it.parts());
+        BTreeSet::from_iter(types.chain(schema).chain(parts))
             .into_iter()
             .for_each(|it| depend(own, address(catalog, it), "n"));
         stored_sql_depends(catalog, entry, depend);

@@ -10,8 +10,7 @@ use crate::catalog::{DeclaredType, Oid, Relation};
 use crate::expr::Effect;
 
 /// These describe kinds of object of which there are none, so no oid finds anything.
-const OF_ABSENT_OBJECTS: [&str; 12] = [
-    "pg_get_ruledef(oid, bool = false) -> text",
+const OF_ABSENT_OBJECTS: [&str; 11] = [
     "pg_get_statisticsobjdef(oid) -> text",
     "pg_get_statisticsobjdef_columns(oid) -> text",
     "pg_get_statisticsobjdef_expressions(oid) -> _text",
@@ -24,6 +23,8 @@ const OF_ABSENT_OBJECTS: [&str; 12] = [
     "pg_ts_parser_is_visible(oid) -> bool",
     "pg_ts_template_is_visible(oid) -> bool",
 ];
+
+const DEFAULT_TABLESPACE: Oid = Oid(1663);
 
 pub fn functions() -> Vec<Effect> {
     let absent = OF_ABSENT_OBJECTS.map(|line| Effect::lookup(line, |_, _| Ok(Value::Null)));
@@ -123,6 +124,17 @@ fn of_definitions() -> Vec<Effect> {
         Effect::of_catalog("pg_get_viewdef(text, bool = false) -> text", |a, c| {
             Ok(definition::view(c, c.names().written(text(&a[0]))?)?.into())
         }),
+        Effect::of_catalog("pg_get_ruledef(oid, bool = false) -> text", |a, c| {
+            let Some(view) = class(a, c).filter(|it| it.as_view().is_some()) else {
+                return Ok(Value::Null);
+            };
+            let name =
+                if flag(a, 1) { c.names().shortest(view) } else { c.names().qualified(view) };
+            let rule = |query| {
+                format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}")
+            };
+            Ok(definition::view(c, view)?.map(rule).into())
+        }),
         Effect::of_catalog("obj_description(oid, name = null) -> text", |a, c| {
             Ok(description(a, c).into())
         }),
@@ -159,6 +171,11 @@ fn of_sizes() -> Vec<Effect> {
         }),
         Effect::lookup("pg_database_size(name) -> int8", database_bytes),
         Effect::lookup("pg_database_size(oid) -> int8", database_bytes),
+        // A database sees itself alone.
+        Effect::lookup("pg_tablespace_size(oid) -> int8", |a, c| match oid(&a[0]) {
+            DEFAULT_TABLESPACE => database_bytes(&[super::SHOWN_DATABASE.into()], c),
+            _ => Err(crate::role::denied("permission denied for any tablespace but pg_default")),
+        }),
     ]
 }
 

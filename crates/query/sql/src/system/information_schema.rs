@@ -443,7 +443,8 @@ fn constraint_column_usage(context: &Context<'_>, class: Class<'_>, sheet: &mut 
 
 pub fn data_type(ty: Type) -> String {
     match ty {
-        Type::Enum(_) | Type::Row(_) | Type::Citext | Type::Hstore => "USER-DEFINED".into(),
+        Type::Enum(_) | Type::Row(_) => "USER-DEFINED".into(),
+        _ if ty.extension().is_some() && !ty.is_array() => "USER-DEFINED".into(),
         _ if ty.element().is_some() => "ARRAY".into(),
         _ => ty.to_string(),
     }

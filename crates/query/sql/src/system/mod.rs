@@ -56,6 +56,7 @@ use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub(crate) use access::explode;
+pub use builtin::{PROCEDURES, procedure};
 pub use class::{Class, Names, is_system_schema, split_name};
 pub(crate) use derived::Derived;
 pub use extension_function::{oid_of_extension_function, oid_of_operator_function};

@@ -85,6 +85,14 @@ pub fn functions() -> Vec<Effect> {
                 c.session.reset_statements().await.map(|()| Value::Void)
             })
         }),
+        Effect::survey("pg_stat_get_numscans(oid) -> int8", |a, c| {
+            Box::pin(async {
+                if c.session.format() < rookery_runtime::format::Format::FOURTEEN {
+                    return Ok(Value::Null);
+                }
+                Ok((c.session.scans(super::function::oid(&a[0])).await? as i64).into())
+            })
+        }),
         // Every statement takes a new one anyway.
         Effect::lookup("pg_stat_clear_snapshot() -> void", |_, _| Ok(Value::Void)),
     ]

@@ -6,10 +6,17 @@ use super::{SystemTable, fixed, values};
 use crate::catalog::{Method, Oid};
 
 /// The classes that are no type's default, each with its oid.
-const OTHERS: [(u32, &str, Method, Type); 10] = [
+const OTHERS: [(u32, &str, Method, Type); 17] = [
     (9001, "gin_trgm_ops", Method::Gin, Type::Text),
     (9002, "citext_pattern_ops", Method::Btree, Type::Citext),
     (9003, "gist_trgm_ops", Method::Gist, Type::Text),
+    (9004, "vector_l2_ops", Method::Hnsw, Type::Vector),
+    (9005, "vector_ip_ops", Method::Hnsw, Type::Vector),
+    (9006, "vector_cosine_ops", Method::Hnsw, Type::Vector),
+    (9007, "vector_l1_ops", Method::Hnsw, Type::Vector),
+    (9008, "vector_ip_ops", Method::Ivfflat, Type::Vector),
+    (9009, "vector_cosine_ops", Method::Ivfflat, Type::Vector),
+    (9010, "inet_ops", Method::Gist, Type::Inet),
     (4091, "jsonb_path_ops", Method::Gin, Type::Jsonb),
     (4217, "text_pattern_ops", Method::Btree, Type::Text),
     (4218, "varchar_pattern_ops", Method::Btree, Type::Text),
@@ -139,10 +146,14 @@ pub fn has_default_class(method: Method, ty: Type) -> bool {
             Method::Gin => {
                 matches!(ty, Type::Jsonb | Type::Tsvector | Type::Hstore | Type::Array(_))
             }
-            Method::Gist => matches!(
-                input_type(ty),
-                Type::Int4Range | Type::Tsvector | Type::Tsquery | Type::Hstore
-            ),
+            Method::Gist => {
+                matches!(
+                    input_type(ty),
+                    Type::Int4Range | Type::Tsvector | Type::Tsquery | Type::Hstore | Type::Ltree
+                ) || ty.element() == Some(Type::Ltree)
+            }
+            Method::Hnsw => false,
+            Method::Ivfflat => ty == Type::Vector,
             _ => true,
         }
 }
@@ -155,7 +166,10 @@ fn default_name(method: Method, ty: Type) -> String {
         other => other.name(),
     };
     match method {
-        Method::Gin | Method::Gist if ty == Type::Hstore => format!("{}_hstore_ops", method.name()),
+        Method::Gin | Method::Gist if ty.extension().is_some() => {
+            format!("{}_{}_ops", method.name(), ty.name())
+        }
+        Method::Ivfflat => "vector_l2_ops".into(),
         Method::Brin if matches!(name, "inet" | "range") => format!("{name}_inclusion_ops"),
         Method::Brin => format!("{name}_minmax_ops"),
         _ => format!("{name}_ops"),

@@ -1,11 +1,11 @@
-//! The built-in operators and aggregates. No functions of `pg_proc` stand behind them, so those columns are zero.
+//! Operators and aggregates. No functions of `pg_proc` stand behind the built-in ones, so those columns are zero.
 
 use rookery_budget::Lazy;
 use rookery_function::{Signature, is_aggregate, is_ordered_set, signatures};
 use rookery_value::Type;
 
 use super::builtin::{PROCEDURES, declared};
-use super::{SystemTable, fixed, oid_of_operator_function, procedure_oids, values, whole};
+use super::{SystemTable, oid_of_operator_function, procedure_oids, values, whole};
 use crate::catalog::Oid;
 
 static OPERATORS: Lazy<Vec<(Oid, &Signature)>> = Lazy::new(|| {
@@ -51,7 +51,7 @@ pub fn tables() -> Vec<SystemTable> {
                 }
             },
         ),
-        fixed(
+        whole(
             2600,
             "pg_aggregate",
             "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc = 0, aggfinalfn regproc = 0,
@@ -59,13 +59,22 @@ pub fn tables() -> Vec<SystemTable> {
              aggminvtransfn regproc = 0, aggmfinalfn regproc = 0, aggfinalextra bool = f, aggmfinalextra bool = f,
              aggfinalmodify char = r, aggmfinalmodify char = r, aggsortop oid = 0, aggtranstype oid = 2281, aggtransspace int4 = 0,
              aggmtranstype oid = 0, aggmtransspace int4 = 0, agginitval text = null, aggminitval text = null",
-            |_, sheet| {
+            |context, sheet| {
                 for aggregate in PROCEDURES.iter().filter(|it| is_aggregate(&it.name)) {
                     let (kind, direct) = match is_ordered_set(&aggregate.name) {
                         true => ("o", aggregate.parameters.len() as i64 - 1),
                         false => ("n", 0),
                     };
                     sheet.push(values![aggregate.oid, kind, direct]);
+                }
+                for routine in context.catalog().routines() {
+                    let Some(own) = &routine.aggregation else { continue };
+                    let [finish, combine] = [own.finish, own.combine].map(|it| it.unwrap_or(Oid(0)));
+                    sheet.push(values![routine.oid, "n", 0]);
+                    sheet.amend(
+                        "aggtransfn aggfinalfn aggcombinefn aggfinalextra aggtranstype agginitval",
+                        values![own.step, finish, combine, own.has_extra, own.state.oid(), own.initial.as_deref()],
+                    );
                 }
             },
         ),

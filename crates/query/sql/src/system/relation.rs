@@ -127,41 +127,21 @@ fn views() -> [SystemTable; 5] {
     ]
 }
 
-/// Only rows are counted, so the other figures are null.
-fn statistics() -> [SystemTable; 8] {
-    let usage = "relid oid, schemaname name, relname name, seq_scan int8 = null,
-        seq_tup_read int8 = null, idx_scan int8 = null, idx_tup_fetch int8 = null,
-        n_tup_ins int8 = null, n_tup_upd int8 = null, n_tup_del int8 = null,
-        n_tup_hot_upd int8 = null, n_live_tup int8, n_dead_tup int8 = 0,
-        n_mod_since_analyze int8 = 0, n_ins_since_vacuum int8 = 0, last_vacuum timestamptz = null,
-        last_autovacuum timestamptz = null, last_analyze timestamptz = null,
-        last_autoanalyze timestamptz = null, vacuum_count int8 = 0, autovacuum_count int8 = 0,
-        analyze_count int8 = 0, autoanalyze_count int8 = 0";
+/// No blocks are counted, so the figures are null.
+fn statistics() -> [SystemTable; 4] {
     let blocks = "relid oid, schemaname name, relname name, heap_blks_read int8 = null,
         heap_blks_hit int8 = null, idx_blks_read int8 = null, idx_blks_hit int8 = null,
         toast_blks_read int8 = null, toast_blks_hit int8 = null, tidx_blks_read int8 = null,
         tidx_blks_hit int8 = null";
-    let index_usage = "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name,
-        idx_scan int8 = null, idx_tup_read int8 = null, idx_tup_fetch int8 = null";
     let index_blocks =
         "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name,
         idx_blks_read int8 = null, idx_blks_hit int8 = null";
     [
-        each(12142, "pg_stat_all_tables", usage, pg_stat_tables),
-        each(12161, "pg_stat_user_tables", usage, pg_stat_tables),
         each(12170, "pg_statio_all_tables", blocks, pg_statio_tables),
         each(12179, "pg_statio_user_tables", blocks, pg_statio_tables),
-        each(12183, "pg_stat_all_indexes", index_usage, pg_stat_indexes),
-        each(12192, "pg_stat_user_indexes", index_usage, pg_stat_indexes),
-        each(12196, "pg_statio_all_indexes", index_blocks, pg_stat_indexes),
-        each(12205, "pg_statio_user_indexes", index_blocks, pg_stat_indexes),
+        each(12196, "pg_statio_all_indexes", index_blocks, pg_statio_indexes),
+        each(12205, "pg_statio_user_indexes", index_blocks, pg_statio_indexes),
     ]
-}
-
-fn pg_stat_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    let Some(table) = class.as_table() else { return };
-    let schema = context.names().schema_name(table.schema);
-    sheet.push(values![table.oid, schema, class.name(), size(context, class).rows]);
 }
 
 fn pg_statio_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
@@ -169,7 +149,7 @@ fn pg_statio_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
     sheet.push(values![table.oid, context.names().schema_name(table.schema), class.name()]);
 }
 
-fn pg_stat_indexes(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+fn pg_statio_indexes(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let Class::Own(Relation::Index(table, index)) = class else { return };
     let schema = context.names().schema_name(table.schema);
     sheet.push(values![table.oid, index.oid, schema, &*table.name, class.name()]);

@@ -98,14 +98,14 @@ const PARAMETERS: &str = "
 const ROUTINES: &str = "
     specific_catalog name, specific_schema name, specific_name name, routine_catalog name,
     routine_schema name, routine_name name, routine_type varchar, module_catalog name = null,
-    module_schema name = null, module_name name = null, udt_catalog name, udt_schema name,
-    udt_name name, data_type varchar, character_maximum_length int4 = null,
+    module_schema name = null, module_name name = null, udt_catalog name = null,
+    udt_schema name = null, udt_name name = null, data_type varchar, character_maximum_length int4 = null,
     character_octet_length int4 = null, character_set_catalog name = null,
     character_set_schema name = null, character_set_name name = null, collation_catalog name = null,
     collation_schema name = null, collation_name name = null, numeric_precision int4 = null,
     numeric_precision_radix int4 = null, numeric_scale int4 = null, datetime_precision int4 = null,
-    interval_type varchar = null, interval_precision int4 = null, type_udt_catalog name = null,
-    type_udt_schema name = null, type_udt_name name = null, scope_catalog name = null,
+    interval_type varchar = null, interval_precision int4 = null, type_udt_catalog name,
+    type_udt_schema name, type_udt_name name, scope_catalog name = null,
     scope_schema name = null, scope_name name = null, maximum_cardinality int4 = null,
     dtd_identifier name, routine_body varchar, routine_definition varchar,
     external_name varchar = null, external_language varchar, parameter_style varchar = GENERAL,
@@ -224,17 +224,17 @@ fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
         (routine.settings.iter().filter(|it| !context.session.is_out_of_range(&it.0, &it.1)))
             .map(|(name, value)| format!("{name}={value}").into()),
     );
-    let [cost, rows] = estimates(routine);
+    let ([cost, rows], is_aggregate) = (estimates(routine), routine.aggregation.is_some());
     sheet.push(values![
         routine.oid,
         &*routine.name,
         routine.schema,
         context.catalog().owner(routine.oid),
-        Language::ALL[routine.language as usize].1,
+        if is_aggregate { INTERNAL_LANGUAGE } else { Language::ALL[routine.language as usize].1 },
         cost,
         rows,
         variadic.map_or(0, DeclaredType::oid),
-        &routine.noun()[..1],
+        if is_aggregate { "a" } else { &routine.noun()[..1] },
         routine.is_security_definer,
         false,
         routine.is_strict,
@@ -261,7 +261,11 @@ fn own_row(context: &Context<'_>, routine: &Routine, sheet: &mut Sheet) {
 }
 
 fn quoted_body(routine: &Routine) -> &str {
-    if routine.bound_body.is_some() { "" } else { &routine.body }
+    match routine {
+        Routine { aggregation: Some(_), .. } => "aggregate_dummy",
+        Routine { bound_body: Some(_), .. } => "",
+        _ => &routine.body,
+    }
 }
 
 /// COST and ROWS.
@@ -292,7 +296,7 @@ fn routines(context: &Context<'_>, sheet: &mut Sheet) {
             specific[0].clone(),
             specific[1].clone(),
             &*routine.name,
-            routine.noun().to_uppercase()
+            routine.aggregation.is_none().then(|| routine.noun().to_uppercase())
         ];
         let (data_type, udt) = if routine.is_procedure {
             Default::default()
@@ -301,16 +305,19 @@ fn routines(context: &Context<'_>, sheet: &mut Sheet) {
         };
         let yes = |truth| if truth { "YES" } else { "NO" };
         let rest = values![
-            data_type,
             (!routine.is_procedure).then_some("0"),
             if routine.language == Language::Sql { "SQL" } else { "EXTERNAL" },
             quoted_body(routine),
-            Language::ALL[routine.language as usize].2.to_uppercase(),
+            routine
+                .aggregation
+                .as_ref()
+                .map_or(Language::ALL[routine.language as usize].2, |_| "internal")
+                .to_uppercase(),
             yes(routine.volatility == Volatility::Immutable),
             (!routine.is_procedure).then_some(yes(routine.is_strict)),
             if routine.is_security_definer { "DEFINER" } else { "INVOKER" },
         ];
-        sheet.push(specific.into_iter().chain(own).chain(udt).chain(rest));
+        sheet.push(specific.into_iter().chain(own).chain([data_type]).chain(udt).chain(rest));
     }
 }
 
@@ -378,6 +385,7 @@ fn result(context: &Context<'_>, routine: &Routine) -> Option<String> {
 }
 
 fn definition(context: &Context<'_>, routine: &Routine) -> Result<String> {
+    crate::ddl::refuse_aggregate(routine)?;
     let (noun, [cost, rows]) = (routine.noun(), estimates(routine));
     let name = context.names().qualified_in(routine.schema, &routine.name);
     let mut text = format!(

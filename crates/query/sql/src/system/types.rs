@@ -163,7 +163,10 @@ impl<'a> Names<'a, '_> {
         if ty.extension().is_some() {
             return self.extension_type_at(&[&name]).is_some();
         }
-        Type::from_name(&name).or_else(|| self.type_at(&[&name])).or_else(|| self.rows_at(&[&name]))
+        Type::from_name(&name)
+            .filter(|it| it.extension().is_none())
+            .or_else(|| self.type_at(&[&name]))
+            .or_else(|| self.rows_at(&[&name]))
             == Some(ty)
     }
 

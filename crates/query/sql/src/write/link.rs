@@ -48,6 +48,8 @@ pub struct Link {
 
 /// An index, and for each of its leading parts, the column of the key that gives its value.
 struct Route {
+    /// Or that of the table, if it is read as it is stored.
+    oid: Oid,
     entries: rookery_kv::IndexId,
     parts: Vec<(usize, IndexPart)>,
 }
@@ -55,7 +57,7 @@ struct Route {
 impl Route {
     fn through(index: &Index, place_in_key: impl Fn(&IndexPart) -> Option<usize>) -> Route {
         let parts = index.parts.iter().map_while(|part| Some((place_in_key(part)?, part.clone())));
-        Route { entries: index.entries, parts: parts.collect() }
+        Route { oid: index.oid, entries: index.entries, parts: parts.collect() }
     }
 
     fn pins_all_of(&self, other: &Route) -> bool {
@@ -136,7 +138,7 @@ impl Link {
             index.predicate.is_none() && index.method.is_ordered() && index.is_readable()
         });
         let mut routes = Vec::from_iter(whole.map(|index| Route::through(index, place_in_child)));
-        routes.push(Route { entries: child.rows, parts: Vec::new() });
+        routes.push(Route { oid: child.oid, entries: child.rows, parts: Vec::new() });
         routes.sort_by_key(|route| (route.parts.len(), route.entries == child.rows));
         let mut to_children = Vec::<Route>::new();
         for route in routes.into_iter().rev() {
@@ -686,6 +688,7 @@ impl Link {
     async fn scan_children(&self, context: &mut Context<'_>, key: &[Value]) -> Scan {
         let (route, mut prefix) = (self.route_to_children(context, key).await, Vec::new());
         route.encode(key, &mut prefix);
+        context.session.count_scan(route.oid);
         Scan {
             index: route.entries,
             range: KeyRange::prefixed(&prefix),

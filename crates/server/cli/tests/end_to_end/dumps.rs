@@ -96,6 +96,43 @@ fn the_operators_of_extensions_mean_the_same_after_a_restore() {
     }
 }
 
+/// Debian's PostgreSQL has no `vector`.
+#[test]
+fn aggregates_paths_and_vectors_come_through_a_dump() {
+    const COMMON: &str = "CREATE SCHEMA side; CREATE EXTENSION ltree SCHEMA side; SET search_path = public, side;
+        CREATE TABLE shelf (path ltree PRIMARY KEY CHECK (nlevel(path) < 5), also ltree[], n int DEFAULT 2);
+        CREATE INDEX ON shelf USING gist (path);
+        INSERT INTO shelf VALUES ('a', '{x.y}'), ('a.b', NULL), ('c', '{x}');
+        CREATE FUNCTION times(int, int) RETURNS int STRICT LANGUAGE sql AS 'SELECT $1 * $2';
+        CREATE FUNCTION shown(int) RETURNS text LANGUAGE sql AS $$SELECT $1 || '!'$$;
+        CREATE AGGREGATE side.product(n int) (sfunc = times, stype = int, initcond = 3, finalfunc = shown, combinefunc = times);
+        CREATE AGGREGATE gathered(anycompatible) (sfunc = array_append, stype = anycompatiblearray, parallel = safe);
+        COMMENT ON AGGREGATE product(int) IS 'thrice';
+        CREATE VIEW report AS SELECT product(n) FILTER (WHERE path <@ 'a'), gathered(subpath(path, -1) ORDER BY path DESC)
+            FROM shelf WHERE also ~ 'x.*' OR path ? '{*.b}' OR also || path = '{}'";
+    const VECTORS: &str = "CREATE EXTENSION vector SCHEMA side; SET search_path = public, side;
+        CREATE TABLE spot (v vector(2) DEFAULT '[0.1,-2]'); INSERT INTO spot VALUES (DEFAULT), ('[3,4]');
+        CREATE INDEX ON spot USING hnsw (v vector_ip_ops) WITH (m = 4); CREATE INDEX ON spot USING ivfflat (v);
+        CREATE VIEW near AS SELECT v, vector_norm(v) FROM spot ORDER BY v <-> '[3,3]' LIMIT 1";
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let archive = cluster.dir.path().join("archive");
+    let copy = |from: &str, to: String| {
+        success(program("pg_dump").args(["--format=custom", from, "--file"]).arg(&archive));
+        success(program("pg_restore").args(["--no-owner", "--dbname", &to]).arg(&archive));
+        assert_eq!(sql(&to, "TABLE report"), "12!|{c,b,a}");
+        to
+    };
+    let original = cluster.create_split("original");
+    sql(&original, COMMON);
+    let back = copy(&copy(&original, postgres.create("copy")), cluster.create("back"));
+    sql(&back, VECTORS);
+    let again = copy(&back, cluster.create_split("again"));
+    assert_eq!(sql(&again, "TABLE near"), "[3,4]|5");
+    let definitions = "SELECT array_agg(indexdef ORDER BY indexname), obj_description('side.product'::regproc) FROM pg_indexes
+        WHERE schemaname = 'public'";
+    assert_eq!(sql(&again, definitions), sql(&back, definitions));
+}
+
 /// The dump is stopped midway, by not reading it, and the writers must go on all the same.
 #[test]
 fn a_dump_under_load_is_consistent_and_holds_no_writer_up() {

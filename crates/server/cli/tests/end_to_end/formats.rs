@@ -10,7 +10,7 @@ use rookery_runtime::format::Format;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Ports, finish, rookery, sql, success, text};
+use crate::harness::{Cluster, Ports, finish, rookery, sql, success, text, try_sql};
 
 pub const ADVICE: &str =
     "a format has changed: add a new one, or if it is not sealed, run `make formats`";
@@ -84,6 +84,7 @@ fn pin_sample() {
         let (tables, rows) = later.split_once("\n\n").unwrap();
         let slot = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')";
         [tables, slot, rows].into_iter().for_each(|it| _ = sql(url, it));
+        sql(url, &script("since-14.sql"));
         cluster.run(&format!("db addresses {name} --allow 127.0.0.0/8,::1"));
     }
     cluster.run("local down");
@@ -217,6 +218,45 @@ fn later_samples_keep_their_partitioned_tables_their_backlogs_and_their_addresse
             assert_eq!(String::from_utf8_lossy(&stream).matches("backlog").count(), 2, "{ADVICE}");
             assert_eq!(cluster.json(&format!("db addresses {name}"))["allowed"][1], "::1");
         }
+    }
+}
+
+#[test]
+fn later_samples_keep_their_aggregates_their_paths_and_their_vectors() {
+    for format in all_formats().filter(|&it| it >= Format::FOURTEEN && is_sealed(it)) {
+        let cluster = start_on_sample(format);
+        let logins = fs::read_to_string(cluster.dir.path().join("logins")).unwrap();
+        let address = text(&cluster.json("local status")["address"]);
+        for (login, name) in logins.lines().zip(DATABASES) {
+            let url = format!("{login}@{address}/{name}");
+            let all = "SELECT *, product(n) OVER (ORDER BY spot) FROM shelf ORDER BY path";
+            assert_eq!(
+                sql(&url, all),
+                "a|a.*{1}|[1.5,0]|2|30\na.b|c|d@|[-2,0.001]|5|15",
+                "{ADVICE}"
+            );
+            let by_keys = "SELECT (SELECT n FROM shelf WHERE path = 'a'), (SELECT n FROM shelf WHERE spot = '[-2,0.001]')";
+            assert_eq!(sql(&url, by_keys), "2|5", "{ADVICE}");
+        }
+    }
+}
+
+#[test]
+fn aggregates_paths_and_vectors_wait_for_the_upgrade() {
+    const NEW: [&str; 3] = [
+        "CREATE EXTENSION ltree",
+        "CREATE EXTENSION vector",
+        "CREATE AGGREGATE flat(int[]) (sfunc = array_cat, stype = int[])",
+    ];
+    let cluster = start_on_sample(Format::BASE);
+    let url = cluster.create("new");
+    for statement in NEW {
+        let refusal = try_sql(&url, statement).unwrap_err();
+        assert!(format!("{refusal:?}").contains("rookery fleet upgrade"), "{refusal:?}");
+    }
+    cluster.run("fleet upgrade");
+    for statement in NEW {
+        crate::harness::eventually("the upgrade", || try_sql(&url, statement).ok());
     }
 }
 

@@ -67,6 +67,7 @@ mod stored_settings;
 mod stored_sql;
 mod surrogates;
 mod temporary;
+mod tools;
 mod triggers;
 mod waits;
 mod wire;

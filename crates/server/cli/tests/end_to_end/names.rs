@@ -191,7 +191,8 @@ fn asking_the_catalog_for_one_name_holds_up_no_change_of_others() {
 /// As dbt's threads do, each of which makes a table and then asks for its columns.
 #[test]
 fn describing_one_table_holds_up_no_change_of_others() {
-    const QUESTIONS: [&str; 3] = [
+    const QUESTIONS: [&str; 4] = [
+        "SELECT count(*) FROM pg_class c JOIN pg_am m ON m.oid = relam WHERE relname = '#'",
         "SELECT count(*) FROM information_schema.columns WHERE table_name = '#'",
         "SELECT count(*) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = '#' AND attnum > 0",
         "SELECT count(*) + 1 FROM pg_class c JOIN pg_index ON indrelid = c.oid WHERE relname IN ('#', 'log')",

@@ -18,10 +18,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use rookery_backend::Owners;
 use rookery_backend::survey::{
     Answers, Extent, KEYED_INDEXES, NodeActivity, SurveyQuestion, SurveyRequest, Surveyor,
 };
+use rookery_backend::{Owners, Scans};
 use rookery_cluster::Cluster;
 use rookery_control::Tenants;
 use rookery_layout::{PartitionId, TenantId};
@@ -50,6 +50,7 @@ pub struct Surveys {
     pub registry: Arc<SessionRegistry>,
     pub statistics: Arc<Statistics>,
     pub owners: Arc<Owners>,
+    pub scans: Arc<Scans>,
     /// Those that somebody waits in, or that were used within the last [`BURST`].
     pub queues: Mutex<BTreeMap<QueueId, Queue>>,
 }
@@ -197,6 +198,7 @@ impl Surveys {
             }
             SurveyQuestion::Statements => format::encode(&self.statistics.of(tenant)),
             SurveyQuestion::Aborts => format::encode(&self.statistics.aborts_of(tenant)),
+            SurveyQuestion::Scans => format::encode(&self.scans.of(tenant)),
             SurveyQuestion::ResetStatements => {
                 self.statistics.reset(tenant);
                 format::encode(&())

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rookery_sql::DescribedSetting;
 use rookery_value::{DateStyle, Encoding, Error, Result, SqlState, TimeZone, Type, Value, text};
 
 use super::table::Definition;
@@ -112,6 +113,40 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
     }
 }
 
+/// `value` is as `SHOW` has it.
+pub fn describe(name: &str, value: &str) -> Option<DescribedSetting> {
+    let Definition { name, default, kind } = *super::table::find(name)?;
+    let (vartype, unit) = match kind {
+        Kind::Flag | Kind::Always => ("bool", None),
+        Kind::Fixed if matches!(default, "on" | "off") => ("bool", None),
+        Kind::Fixed if default.parse::<i32>().is_ok() => ("integer", None),
+        Kind::Integer(..) => ("integer", None),
+        Kind::Real(..) => ("real", None),
+        Kind::Milliseconds | Kind::Ticks(1) => ("integer", Some("ms")),
+        Kind::Ticks(_) => ("integer", Some("s")),
+        Kind::Kilobytes(_) => ("integer", Some("kB")),
+        Kind::Blocks(_) => ("integer", Some("8kB")),
+        Kind::FlagOr(_) | Kind::OneOf(_) => ("enum", None),
+        _ => ("string", None),
+    };
+    let bare = |shown: &str| {
+        let number = match kind {
+            Kind::Milliseconds => duration(shown).map(|it| it.as_millis() as u64),
+            Kind::Kilobytes(_) => blocks(shown, 1),
+            Kind::Blocks(_) => blocks(shown, 8),
+            _ => None,
+        };
+        number.map_or_else(|| shown.to_owned(), |it| it.to_string())
+    };
+    let choices = match kind {
+        Kind::FlagOr(all) => [all, &["on", "off"]].concat(),
+        Kind::OneOf(all) => all.to_vec(),
+        _ => Vec::new(),
+    };
+    let (value, default, is_fixed) = (bare(value), bare(default), kind == Kind::Fixed);
+    Some(DescribedSetting { name, value, default, unit, kind: vartype, choices, is_fixed })
+}
+
 /// A style and an order, of which one that `list` leaves out stays as in `former`.
 pub fn date_style(list: &str, former: &str) -> Option<String> {
     let (mut given, mut otherwise) = ([None, None], former.split_once(", ")?);
@@ -155,8 +190,12 @@ pub fn duration(value: &str) -> Option<Duration> {
 }
 
 /// A number without a unit counts blocks.
+fn blocks(value: &str, block_kilobytes: u64) -> Option<u64> {
+    quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0), block_kilobytes)
+}
+
 fn size(value: &str, block_kilobytes: u64, blocks_min: u64) -> Option<String> {
-    let blocks = quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0), block_kilobytes)?;
+    let blocks = blocks(value, block_kilobytes)?;
     (blocks >= blocks_min).then(|| in_largest_unit(blocks * block_kilobytes, &UNITS_IN_KILOBYTES))
 }
 

@@ -16,6 +16,7 @@ use rookery_value::{Error, IntervalStyle, Result, Severity, SqlState, TimeZone, 
 use serde::{Deserialize, Serialize};
 
 use kind::Kind;
+pub(crate) use kind::describe;
 pub use rookery_function::absent::setting as unrecognized;
 pub use table::REPORTED;
 

@@ -28,12 +28,27 @@ pub fn register_newer(r: &mut Registry) {
     gather::register_newer(r);
 }
 
+/// A tenant's own aggregate gathers the rows of its arguments, and then runs over those.
+pub fn register_for_own(r: &mut Registry) {
+    for parameters in ["", "any..."] {
+        r.aggregate(format!("_pg_rows({parameters}) -> _record"), |call| {
+            gather::gather(
+                call,
+                |call, row, _| {
+                    Value::record(call.arguments.iter().copied().zip(row.iter().cloned()))
+                },
+                |_, rows| Ok(Value::array(Type::Record, rows.to_vec())),
+            )
+        });
+    }
+}
+
 /// A partial state of several parts.
-fn pack<const N: usize>(parts: [(Type, Value); N]) -> Value {
+pub(super) fn pack<const N: usize>(parts: [(Type, Value); N]) -> Value {
     Value::Record(parts.into(), None)
 }
 
-fn unpack<'a, T: Argument<'a>>(partial: &'a Value, index: usize) -> Result<T> {
+pub(super) fn unpack<'a, T: Argument<'a>>(partial: &'a Value, index: usize) -> Result<T> {
     let Value::Record(parts, _) = partial else { return Err(mistyped()) };
     take(parts.get(index).map(|part| &part.1))
 }

@@ -1,0 +1,1 @@
+select email from {{ ref('scores') }} where score > 10

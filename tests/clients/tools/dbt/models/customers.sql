@@ -1,0 +1,1 @@
+select id, email, balance from public.customer

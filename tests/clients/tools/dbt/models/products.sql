@@ -1,0 +1,1 @@
+select id, name, net::numeric from public.product

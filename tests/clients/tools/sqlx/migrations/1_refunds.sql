@@ -1,0 +1,1 @@
+CREATE TABLE refund (purchase_id int PRIMARY KEY REFERENCES purchase);

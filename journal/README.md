@@ -106,6 +106,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rewriting conditions](rewriting-conditions.md)
 - [Skip scans, and four smaller rules](more-access-paths.md)
 - [Partitioned tables: each subtable is a table](subtables.md)
+- [What public schemas need: aggregates, `vector` and `ltree`](what-schemas-need.md)
 - [A procedure that commits is several statements](procedures-that-commit.md)
 - [GIN indexes](inverted-indexes.md)
 - [Spilling to disk](spilling.md)

@@ -54,3 +54,27 @@ Three failed at first, and two of those only after their migrations, which had b
 - **Synapse** sets `bytea_output = escape`, and its search needs `ts_headline`. Ours gave PostgreSQL's text for all of 700 random documents, queries and options.
 
 `scripts/clients` had never run the Node libraries on PostgreSQL, since the name of their database had a hyphen.
+
+## Ten tools
+A survey found ten tools failing on the catalog. The catalog was then filled in by PostgreSQL's manual, without running them. I expected that to be enough.
+**Of the nine that could be run, only sqlx passed.** Each now writes down what it has learnt or generated, and that must equal what it does on PostgreSQL.
+
+| | what stopped it | |
+| --- | --- | --- |
+| dbt | 40001 when it refreshed a materialized view | It joins `pg_am`, which has a `regproc`. Any table in `FROM` with such a column locked the whole catalog, shown or not. I first blamed the locks on names, and nearly gave the store a way to compare those |
+| postgres_fdw | it reads a row's `ctid`, and writes by it | A key does not fit 48 bits, and a hash could find the wrong row. So the transaction numbers the keys that it gives out `FOR UPDATE`, from a random start |
+| PostGraphile | each nested query is `ARRAY(SELECT ARRAY[...])::text` | Only that cast is built. No value has two dimensions |
+| jOOQ | a function's result had no columns | `information_schema.routines` had its type under the wrong three columns |
+| postgres-meta | it turns `pg_rewrite.ev_action` into JSON | That now has the part of the tree which says where each column comes from |
+| pgAdmin, psql 18 | `pg_get_ruledef`, `pg_tablespace_size`, `pg_describe_object` | |
+| postgres_exporter | no settings, for want of their types and units | Version 0.11 also cannot read a null in `pg_stat_bgwriter`. Those figures stay null, since there is no such writer |
+| Airflow | its first migration | **Not mended.** See below |
+
+Airflow's first transaction finds no `alembic_version`, waits while its other connections make all tables, and then writes one of them. It would have to be ordered after one
+commit and before a later one that has already been acknowledged. To begin it afresh in silence would serve Airflow, and would give up that reading the catalog is serializable. The second run succeeds.
+
+**DuckDB was not run.** Its extension for PostgreSQL comes from DuckDB's own site, and neither Debian nor conda-forge has it.
+jOOQ is 3.19, the last for Java 17. The schema has no extension, since an extension's functions are in `pg_catalog` here, and jOOQ makes no classes for them.
+
+**Counts of scans** are kept by each node, for the scans that it has made, and added up when asked. Kept at the leader, they would have been lost whenever a tenant slept or moved,
+and a zero invites someone to drop an index. Storing them would make every query a write. Each scan takes a lock that is shared by a thirty-second of the tenants; its cost was not measured.

@@ -43,7 +43,7 @@ static REQUIRE_EXECUTE: Lazy<Effect> = Lazy::new(|| {
 
 pub struct Effect {
     signature: Signature,
-    pub(super) volatility: Volatility,
+    pub volatility: Volatility,
     /// Whether a change of the schema can change its answer.
     pub depends_on_catalog: bool,
     /// Its caller must not give way: a snapshot may name a counter that has since been replaced.

@@ -40,7 +40,9 @@ pub struct Done(pub(crate) Outcome);
 
 pub(crate) enum Work {
     WriteLog(Vec<LogWrite>),
-    FlushStore,
+    FlushStore {
+        is_awaited: bool,
+    },
     /// Small applications for many partitions, which share one write to the store.
     Apply(Vec<Application>),
     Load(PartitionId, Box<Record>),
@@ -189,8 +191,8 @@ impl Job {
     pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
         Ok(Done(match self.0 {
             Work::WriteLog(writes) => log.write(writes).map(|()| Outcome::LogWritten)?,
-            Work::FlushStore => {
-                store.flush()?;
+            Work::FlushStore { is_awaited } => {
+                if is_awaited { store.flush() } else { store.flush_gently() }?;
                 log.reclaim()?;
                 Outcome::StoreFlushed {
                     spare_bytes: spare_bytes(store),

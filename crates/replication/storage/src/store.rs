@@ -115,6 +115,11 @@ pub trait Store: Send + Sync + 'static {
     /// Makes every batch written so far durable.
     fn flush(&self) -> Result<()>;
 
+    /// The same, where nobody waits for it. It may take seconds, to stay out of the way of commits.
+    fn flush_gently(&self) -> Result<()> {
+        self.flush()
+    }
+
     /// The size of all batches since it was opened. A snapshot pins no more than is written after it.
     fn written_bytes(&self) -> u64;
 

@@ -925,14 +925,15 @@ impl Host {
             return;
         }
         self.checkpoints.start(self.out.now);
-        (self.flushing_store, self.out.flush_wanted) = (true, false);
+        self.flushing_store = true;
+        let is_awaited = std::mem::take(&mut self.out.flush_wanted);
         self.out.log.bytes_since_checkpoint = 0;
         for partition in &self.untruncated {
             if let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) {
                 replica.flush_started();
             }
         }
-        self.out.run(Work::FlushStore);
+        self.out.run(Work::FlushStore { is_awaited });
     }
 
     fn is_checkpoint_due(&mut self) -> bool {

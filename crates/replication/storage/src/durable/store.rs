@@ -42,7 +42,7 @@ use self::trees::{LastLevel, Tree, Trees};
 use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, Tuning, cache_bytes, divide_cache};
 use self::writing::add_write;
 use super::gaps::Gaps;
-use super::pacing::{self, Intake, Pacer};
+use super::pacing::{self, Arrears, Intake, Pacer};
 use super::reclaim::Reclaimer;
 use super::reserve::Footprint;
 use super::rows::RowCache;
@@ -172,13 +172,13 @@ impl DurableStore {
         let tuning = Tuning::new(options, &blocks, |tuning| {
             tuning.create_if_missing(create);
             has_compaction_lacked_room = super::no_room::forget_failures(tuning);
-            tuning.set_compaction_filter_factory(pacer.clone());
+            pacer.govern(tuning);
             tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
             let disk = disk.clone();
             let observe = move |level, line: &str| observe(&disk, level, line);
             tuning.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Info, observe));
         })?;
-        let trees = Trees::open(directory, tuning)?;
+        let trees = Trees::open(directory, tuning, pacer.clone())?;
         let stamp = trees.db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true); // S1
@@ -290,8 +290,12 @@ impl DurableStore {
 
     pub(super) fn review_pace(&self, has_room: bool) {
         let intake = Intake { batches: self.shared.rows.finished().0, bytes: self.written_bytes() };
-        let waiting_files = self.flushed_files().saturating_sub(FLUSHED_FILES);
-        self.pacer.review(Instant::now(), intake, waiting_files, has_room);
+        let full_memtables = self.counts(c"rocksdb.num-immutable-mem-table").fold(0, u64::max);
+        let arrears = Arrears {
+            memtables: full_memtables.saturating_sub(1),
+            files: self.flushed_files().saturating_sub(FLUSHED_FILES),
+        };
+        self.pacer.review(Instant::now(), intake, arrears, has_room);
     }
 
     pub(super) fn review_cache(&self) {
@@ -425,6 +429,10 @@ impl Store for DurableStore {
     }
 
     fn flush(&self) -> Result<()> {
+        self.pacer.hurry(|| self.flush_gently())
+    }
+
+    fn flush_gently(&self) -> Result<()> {
         let stamp = self.stamp();
         // RocksDB takes no more writes after this fails, and whoever asked may not stop the node.
         let flushed = self.shared.trees.flush();

@@ -1,8 +1,10 @@
 // What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
-// and a say in where its files end (edges.rs).
+// a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
 
+#include <algorithm>
 #include <cstring>
 
+#include "rocksdb/compaction_filter.h"
 #include "rocksdb/db.h"
 #include "rocksdb/metadata.h"
 #include "rocksdb/sst_partitioner.h"
@@ -101,7 +103,46 @@ struct EdgesFactory : rocksdb::SstPartitionerFactory {
   }
 };
 
+struct Pace {
+  std::shared_ptr<void> state;
+  void (*step)(void* state, bool is_flush);
+  uint64_t step_bytes, row_bytes_min;
+};
+
+struct Paced : rocksdb::CompactionFilter {
+  Pace pace;
+  bool is_flush;
+  mutable uint64_t bytes = 0;
+  Paced(Pace it, bool is_flush) : pace(std::move(it)), is_flush(is_flush) {}
+  const char* Name() const override { return "pace"; }
+  // It drops no row.
+  bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string*, bool*) const override {
+    bytes += std::max<uint64_t>(pace.row_bytes_min, key.size() + value.size());
+    for (; bytes >= pace.step_bytes; bytes -= pace.step_bytes) pace.step(pace.state.get(), is_flush);
+    return false;
+  }
+};
+
+struct PacedFactory : rocksdb::CompactionFilterFactory {
+  using Reason = rocksdb::TableFileCreationReason;
+  Pace pace;
+  explicit PacedFactory(Pace it) : pace(std::move(it)) {}
+  const char* Name() const override { return "pace"; }
+  bool ShouldFilterTableFileCreation(Reason it) const override {
+    return it == Reason::kFlush || it == Reason::kCompaction;
+  }
+  std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(const Paced::Context& it) override {
+    return std::make_unique<Paced>(pace, it.reason == Reason::kFlush);
+  }
+};
+
 }  // namespace
+
+extern "C" void rookery_pace(rocksdb_options_t* options, void* state, void (*step)(void*, bool),
+                             void (*release)(void*), uint64_t step_bytes, uint64_t row_bytes_min) {
+  Pace pace{{state, release}, step, step_bytes, row_bytes_min};
+  options->rep.compaction_filter_factory = std::make_shared<PacedFactory>(std::move(pace));
+}
 
 extern "C" void rookery_end_files(rocksdb_options_t* options, EndsFile ends_file) {
   options->rep.sst_partitioner_factory = std::make_shared<EdgesFactory>(ends_file);

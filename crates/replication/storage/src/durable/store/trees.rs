@@ -38,6 +38,7 @@ use rocksdb::{
 use super::STAMP_KEY;
 use super::tuning::Tuning;
 use crate::durable::damaged;
+use crate::durable::pacing::Pacer;
 use crate::{Error, FileId, Owner, Result, StoreFile};
 
 /// How RocksDB's error begins (TREE-6).
@@ -392,6 +393,7 @@ pub struct Trees {
     last_number: AtomicU64,
     /// How many threads may be holding RocksDB's writers up, to change its files or trees.
     stalling: AtomicUsize,
+    pacer: Pacer,
     pub tuning: Tuning,
     pub db: Arc<DB>,
 }
@@ -423,7 +425,7 @@ impl Drop for Unrouted {
 }
 
 impl Trees {
-    pub fn open(directory: &Path, tuning: Tuning) -> Result<Arc<Trees>> {
+    pub fn open(directory: &Path, tuning: Tuning, pacer: Pacer) -> Result<Arc<Trees>> {
         let names = match directory.join("CURRENT").try_exists()? {
             true => DB::list_cf(&Options::default(), directory)?,
             false => vec![DEFAULT_COLUMN_FAMILY_NAME.into()],
@@ -466,6 +468,7 @@ impl Trees {
             count: names.len().into(),
             last_number: numbers.max().unwrap_or(0).into(),
             stalling: AtomicUsize::new(0),
+            pacer,
             tuning,
             db,
         }))
@@ -518,7 +521,7 @@ impl Trees {
     /// For work during some of which RocksDB takes no write, not even to refuse it.
     pub fn stall<T>(&self, work: impl FnOnce() -> T) -> T {
         self.stalling.fetch_add(1, Relaxed);
-        let outcome = work();
+        let outcome = self.pacer.hurry(work);
         self.stalling.fetch_sub(1, Relaxed);
         outcome
     }

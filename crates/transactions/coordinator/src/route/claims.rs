@@ -14,7 +14,10 @@
 //!          rivals first has the table's *arbiter* reserve some for it, and then claims all of those. A reservation counts
 //!          as a claim for the statements that were under way when it was made, and for no later one.
 //!
-//! Whatever this leaves open is tried row by row, with all the rules of [`kv::Transaction::lock`].
+//! Whatever this leaves open is tried row by row, with all the rules of [`kv::Transaction::lock`]. `model` checks these.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 

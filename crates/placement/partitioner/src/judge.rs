@@ -131,9 +131,10 @@ impl<'a> CostModel<'a> {
     }
 
     /// Also lists the slot of each touch that has just one, and adds each request to the `loads` of both its ends.
+    /// One that begins at several partitions is anchored where its session happens to be, which `turn` decides.
     fn footprint(
         &self,
-        transaction: &Transaction<'_>,
+        (transaction, turn): (&Transaction<'_>, usize),
         served: &mut Vec<usize>,
         loads: &mut [f64],
     ) -> Footprint {
@@ -147,7 +148,7 @@ impl<'a> CostModel<'a> {
                     served.push(slots.trailing_zeros() as usize);
                 }
                 if anchor == 0 {
-                    (anchor, it.begins_with_search) = (slots & slots.wrapping_neg(), searches);
+                    (anchor, it.begins_with_search) = (one_of(slots, turn), searches);
                 }
                 it.reached |= slots;
                 it.searches |= searches;
@@ -187,8 +188,10 @@ impl<'a> CostModel<'a> {
         let (mut statements, mut requests) = (0.0, 0.0);
         for (number, transaction) in transactions.iter().enumerate() {
             served.clear();
-            let (footprint, weight) =
-                (self.footprint(transaction, &mut served, &mut loads), transaction.weight);
+            let (footprint, weight) = (
+                self.footprint((transaction, number), &mut served, &mut loads),
+                transaction.weight,
+            );
             let Footprint { reached, searches, .. } = footprint;
             let touches = self.evidence.touches(transaction);
             let waits = touches.iter().any(|it| held.holds_up(it, number));
@@ -327,6 +330,12 @@ fn statements<'t, 'a>(touches: &'t [Touch<'a>]) -> impl Iterator<Item = &'t [Tou
 /// What a transaction costs if it keeps to one partition, in statements.
 pub(crate) fn work(touches: &[Touch<'_>]) -> f64 {
     STATEMENTS_PER_COMMIT + statements(touches).count() as f64
+}
+
+fn one_of(slots: Slots, turn: usize) -> Slots {
+    let skipped = turn.checked_rem(slots.count_ones() as usize).unwrap_or(0);
+    let rest = (0..skipped).fold(slots, |rest, _| rest & (rest - 1));
+    rest & rest.wrapping_neg()
 }
 
 fn add_round(loads: &mut [f64], anchor: Slots, reached: Slots, work: f64) {

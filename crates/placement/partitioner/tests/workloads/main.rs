@@ -379,6 +379,26 @@ fn an_index_on_a_foreign_key_is_searched_at_one_partition_in_either_direction() 
 }
 
 #[test]
+fn searches_of_all_partitions_load_them_evenly() {
+    let mut it = Stage::new();
+    let account = it.table("account", "id", 1, 4000);
+    let message = it.table("message", "account number", 2, 100_000_000);
+    it.link(message, &[0], account);
+    for number in 0..8000 {
+        let id = it.dice.random_range(0..4000);
+        if it.dice.random_bool(0.03) {
+            it.scan(message, &[]);
+        } else {
+            it.update(account, &[id]);
+            it.insert(message, &[id, number]);
+        }
+        it.commit();
+    }
+    let figures = predicted(&it.cut(8));
+    assert!(figures.busiest_load < 1.25 && figures.cross_partition_share < 0.05, "{figures:?}");
+}
+
+#[test]
 fn a_write_is_seen_however_many_reads_came_before_it() {
     for other_tables in [0, 9] {
         let mut it = Stage::new();

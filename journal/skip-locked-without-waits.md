@@ -41,5 +41,16 @@ under way when it was made, and its owner goes straight on to lock the row. So t
 
 Not built: a turn for each search, which would allow one search in three round trips, and locking all that is offered, which would have others skip rows that nobody takes.
 
+**The model** (`coordinator/src/route/claims/model.rs`) came after the arbiter: three workers and two jobs, in every interleaving, with failures. Without each of CLAIM-2 to CLAIM-5 it fails.
+With them no job is left while a worker gets too few. But it showed that a reservation is not quite "a lock that was taken a round trip early". A second worker skips the reserved row and is answered, and a third, which
+began later, locks it before its owner does. Then nobody had locked the row while the second ran. The row still goes to one taker. To rule that out takes the first kind of reservation, which gained nothing, so it is documented instead.
+
+## Three more causes
+| cause | how it showed | now |
+| --- | --- | --- |
+| Each leader was wary for its own first 16 searches, and for 1,024 after an alarm. But a wary search holds up the producers of every partition | after a split in eight, the first 128 senders were all wary | a search counts once for each partition |
+| A validation cleared each newer row by two round trips, oldest first. Rivals finished those meanwhile, so it never came to a free one | 4 of 223 senders made 347 such pairs of requests. After a run on eight nodes had ended, a few went on for seconds | it tries the newest first, and so fails at once, as a whole tenant's does |
+| The cutter anchored every transaction that begins at all partitions at the first | it predicted 1.8 and 2.4 times the mean load for that one, and said of `outbox` and `documents` that no cut pays. So the autopilot would not have split either | anchors take turns. `documents` keeps its jobs beside their parents, where 1.8% cross and not 10%, at the same rate |
+
 **Left.** Each search still fetches every row that others hold, so its time grows with the number of workers, as in PostgreSQL but at a far higher price for a row. And a sender commits at every partition.
-The partitioner still prices a queue beside its parents by the old waits, and mostly keeps it whole.
+The partitioner still prices a queue beside its parents by the old waits.

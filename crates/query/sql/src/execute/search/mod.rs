@@ -203,7 +203,7 @@ impl Search {
         let (index, ranges) = (look.plan.index(), look.ranges());
         let rows = look.plan.row.table.rows;
         let is_watched = matches!(&look.stretches[..], [Stretch::Range(range)] if number == 0 && context.kv.watch(index, range));
-        let is_trusting = is_watched && !context.cache.wariness.is_called_for(rows, Worker::Any);
+        let is_trusting = is_watched && !context.is_wary(rows, Worker::Any);
         context.state.searches.is_settled = is_watched;
         if !is_trusting {
             let is_remote = context
@@ -379,10 +379,13 @@ impl Search {
             || self.could_pass(&look.plan.row, key, values)
     }
 
+    /// In a split tenant it takes two round trips to clear a suspect, and rivals meanwhile finish ever more of the first.
+    /// So only a few are tried as they come, and the rest from the last, which is the likeliest to be free.
     async fn finds_phantom(&self, look: &Look, context: &mut Context<'_>) -> Result<bool> {
         let (plan, table) = (&look.plan, &look.plan.row.table);
         let mut again = Scanning::over(plan, look.passed_stretches());
         let mut values = vec![Value::Null; table.columns.len()];
+        let (mut suspects, mut count) = (Vec::new(), 0_usize);
         while let Some((entry, mut stored)) = again.next_entry(context).await? {
             if !look.has_passed(&entry) {
                 break;
@@ -399,14 +402,19 @@ impl Search {
                 stored = row;
             }
             row::decode(table, &stored, plan.decoded, &mut values)?;
-            if self.excuses(look, &entry, &key, &values)
-                || look.is_claimed_now(&key, context).await?
-            {
+            if self.excuses(look, &entry, &key, &values) {
                 continue;
             }
-            // So was a row that has changed since it was read a moment ago.
-            let now = context.kv.get(table.rows, &key, Access::UNLOCKED, Sees::EarlierStatements);
-            if now.await.sql()? == Some(stored) {
+            count += 1;
+            if !count.is_power_of_two() && context.kv.spread().is_some() {
+                suspects.push((key, digest(&stored)));
+            } else if look.is_still_free(&key, digest(&stored), context).await? {
+                return Ok(true);
+            }
+        }
+        while let Some((key, row_digest)) = suspects.pop() {
+            context.take_turns(ROW_STEPS).await;
+            if look.is_still_free(&key, row_digest, context).await? {
                 return Ok(true);
             }
         }
@@ -432,9 +440,8 @@ impl Look {
         self.seen.lock().has_ended = true;
     }
 
-    fn needs_guard_when_idle(&self, context: &Context<'_>) -> bool {
-        context.kv.has_writes()
-            || context.cache.wariness.is_called_for(self.plan.row.table.rows, Worker::Idle)
+    fn needs_guard_when_idle(&self, context: &mut Context<'_>) -> bool {
+        context.kv.has_writes() || context.is_wary(self.plan.row.table.rows, Worker::Idle)
     }
 
     /// Whole keys are left out, since a list of them may be long.
@@ -497,10 +504,20 @@ impl Look {
         self.seen.lock().claimed.extend(entries.map(|it| it.start));
     }
 
-    async fn is_claimed_now(&self, key: &[u8], context: &mut Context<'_>) -> Result<bool> {
+    /// Whether nobody has claimed a row now, nor has changed it since it had this digest.
+    async fn is_still_free(
+        &self,
+        key: &[u8],
+        row_digest: u64,
+        context: &mut Context<'_>,
+    ) -> Result<bool> {
         let (rows, row) = (self.plan.row.table.rows, KeyRange::only(key));
         let held = context.kv.claims(rows, &row, Duration::ZERO).await.sql()?;
-        Ok(held.iter().any(|it| it.1.is_claim()))
+        if held.iter().any(|it| it.1.is_claim()) {
+            return Ok(false);
+        }
+        let now = context.kv.get(rows, key, Access::UNLOCKED, Sees::EarlierStatements);
+        Ok(now.await.sql()?.is_some_and(|it| digest(&it) == row_digest))
     }
 
     fn may_match(&self, columns: &[Value]) -> bool {
@@ -533,6 +550,11 @@ impl Look {
 }
 
 impl Context<'_> {
+    fn is_wary(&mut self, rows: IndexId, worker: Worker) -> bool {
+        let partitions = self.kv.spread().map_or(1, |it| it.partition_count());
+        self.cache.wariness.is_called_for(rows, worker, partitions)
+    }
+
     /// Before a query of a table. While inserts wait, nothing else would show that it needs them to.
     pub(crate) fn note_query_after_searches(&self) {
         for search in self.state.searches.all.iter().filter(|it| !it.is_batch()) {

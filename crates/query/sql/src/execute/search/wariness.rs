@@ -27,20 +27,41 @@ pub(super) enum Worker {
 pub struct Wariness(Mutex<FxHashMap<(IndexId, Worker), u16>>);
 
 impl Wariness {
-    /// Ask once for each search.
-    pub(super) fn is_called_for(&self, rows: IndexId, worker: Worker) -> bool {
+    /// Ask once for each search. It has inserts wait at all of a tenant's `partitions`, each of which keeps its own count,
+    /// and so stands for one search at each.
+    pub(super) fn is_called_for(&self, rows: IndexId, worker: Worker, partitions: usize) -> bool {
         let mut tables = self.0.lock();
         if tables.len() >= TABLES_MAX {
             tables.clear();
         }
         let left =
             rookery_budget::uncharged(|| *tables.entry((rows, worker)).or_insert(FIRST_SEARCHES));
-        tables.insert((rows, worker), left.saturating_sub(1));
+        tables.insert((rows, worker), left.saturating_sub(partitions as u16));
         left > 0
     }
 
     pub(super) fn raise(&self, rows: IndexId, worker: Worker, was_answered: bool) {
         let searches = if was_answered { SEARCHES_AFTER_ALARM } else { SEARCHES_AFTER_RERUN };
         self.0.lock().entry((rows, worker)).and_modify(|it| *it = searches.max(*it));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_leaders_together_are_wary_for_as_many_searches_as_one() {
+        for partitions in [1, 2, 8] {
+            let wary = |it: &Wariness| {
+                let is_wary =
+                    |_: &_| it.is_called_for(IndexId::FIRST_USER, Worker::Any, partitions);
+                partitions * (0..).take_while(is_wary).count()
+            };
+            let wariness = Wariness::default();
+            assert_eq!(wary(&wariness), FIRST_SEARCHES.into());
+            wariness.raise(IndexId::FIRST_USER, Worker::Any, true);
+            assert_eq!(wary(&wariness), SEARCHES_AFTER_ALARM.into());
+        }
     }
 }

@@ -143,6 +143,28 @@ fn a_batch_that_touches_nothing_of_a_producers_neither_holds_it_up_nor_fails() {
     }
 }
 
+/// A rival has all the new jobs but one, which is the last or in the middle.
+#[test]
+fn a_worker_that_has_missed_a_job_finds_that_out_without_a_request_for_each_newer_one() {
+    for (left, requests_max) in [(300, 60), (101, u64::MAX)] {
+        play(0, move |it| async move {
+            let ((worker, producer), rival) = (batches(&it, true).await, it.connect().await);
+            ask(&producer, "INSERT INTO t VALUES (0, 0)").await.unwrap();
+            number(&worker, &format!("BEGIN; {}", take(8))).await;
+            let add =
+                "INSERT INTO t SELECT n, n FROM generate_series(1, 300) n; UPDATE flag SET n = 1";
+            ask(&producer, add).await.unwrap();
+            let claim =
+                format!("BEGIN; SELECT id FROM t WHERE id <> {left} FOR UPDATE SKIP LOCKED");
+            assert_eq!(ask(&rival, &claim).await.unwrap().len(), 299);
+            let before = it.requests(&["rows"]);
+            assert_eq!(ask(&worker, "SELECT n FROM flag WHERE id = 1").await, Err("40001".into()));
+            let requests = it.requests(&["rows"]) - before;
+            assert!(requests <= requests_max, "{requests}");
+        });
+    }
+}
+
 /// The worker has taken all jobs, and then does something that puts it after the one who added another.
 #[test]
 fn a_batch_that_must_come_after_a_producer_does_not_miss_its_job() {

@@ -175,7 +175,7 @@ cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
 
-# What one tenant gains from 8 nodes and from 24, on 32 cores. For some: make scale-out SCALE_OUT=orm:8
+# What one tenant gains from 8 nodes and from 24, on 32 cores. For some: make scale-out SCALE_OUT=orm
 scale-out: build
 	@scripts/scale-out $(SCALE_OUT)
 

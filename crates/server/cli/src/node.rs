@@ -130,6 +130,9 @@ pub struct Options {
     /// Simulate a network: add this round trip, such as 1ms, to every connection. Give every node the same
     #[arg(long, value_name = "TIME", value_parser = parse_round_trip)]
     rtt: Option<Duration>,
+    /// With --rtt: the round trip between two nodes of one zone, such as 200us
+    #[arg(long, value_name = "TIME", value_parser = parse_round_trip, requires = "rtt")]
+    zone_rtt: Option<Duration>,
     /// How many cores to use [default: all]
     #[arg(long)]
     cores: Option<NonZeroUsize>,
@@ -229,6 +232,7 @@ impl Options {
             public_address: self.public_address,
             disk: self.disk.unwrap_or_default(),
             round_trip: self.rtt.unwrap_or_default(),
+            zone_round_trip: self.zone_rtt,
             cores: self.cores,
             memory_bytes: self.memory,
             fair_shares: self.fair_shares,

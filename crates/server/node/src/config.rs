@@ -47,6 +47,8 @@ pub struct Config {
     pub disk: DiskSpec,
     /// Simulated, on every connection. Give all nodes the same.
     pub round_trip: Duration,
+    /// In its place, between the nodes of one zone.
+    pub zone_round_trip: Option<Duration>,
     /// By default, all that the process may use.
     pub cores: Option<NonZeroUsize>,
     /// By default, all that the process may use, divided among the nodes of a local cluster.

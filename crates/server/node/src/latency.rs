@@ -44,6 +44,8 @@ pub type Connection = Either<Direct, Delayed>;
 #[derive(Clone, Default)]
 pub struct Latency {
     round_trip: Duration,
+    /// Between two nodes of one zone, if that differs.
+    zone_round_trip: Option<Duration>,
     /// The first is for other nodes, so that nothing sent to them waits behind the answers to clients.
     schedules: Arc<[Arc<Schedule>]>,
 }
@@ -58,7 +60,19 @@ impl Latency {
         };
         let threads =
             if round_trip.is_zero() { 0 } else { THREADS_MAX.min(1 + cores / CORES_PER_THREAD) };
-        Ok(Latency { round_trip, schedules: (0..threads).map(start).collect::<io::Result<_>>()? })
+        let schedules = (0..threads).map(start).collect::<io::Result<_>>()?;
+        Ok(Latency { round_trip, zone_round_trip: None, schedules })
+    }
+
+    pub fn within_zones(self, zone_round_trip: Option<Duration>) -> Latency {
+        Latency { zone_round_trip, ..self }
+    }
+
+    /// For a connection whose other end has turned out to be a node of this one's zone.
+    pub fn note_same_zone(&self, connection: &mut Connection) {
+        if let (Either::Right(delayed), Some(round_trip)) = (connection, self.zone_round_trip) {
+            delayed.delay = round_trip / 2;
+        }
     }
 
     pub fn to_node(&self, stream: TcpStream) -> Connection {

@@ -110,6 +110,7 @@ impl Server {
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let latency = Latency::start(config.round_trip, cores).context("cannot start threads")?;
+        let latency = latency.within_zones(config.zone_round_trip);
         let network =
             start_network(&config, &directory, &env, &info, &keyring, &latency, listening)?;
         // From here on, a panic on any thread ends the process.

@@ -94,6 +94,9 @@ pub struct ShapeOptions {
     /// Simulate a network: add this round trip, such as 1ms, between nodes and from clients
     #[arg(long, value_name = "TIME", value_parser = crate::node::parse_round_trip)]
     rtt: Option<Duration>,
+    /// With --rtt and --zones: the round trip between two nodes of one zone, such as 200us
+    #[arg(long, value_name = "TIME", value_parser = crate::node::parse_round_trip, requires = "rtt")]
+    zone_rtt: Option<Duration>,
     /// How many cores each node uses [default: all]
     #[arg(long, value_name = "COUNT")]
     node_cores: Option<NonZeroUsize>,
@@ -120,6 +123,7 @@ impl ShapeOptions {
             dns_zone: self.dns_zone.or(base.dns_zone),
             disk: self.disk.map(|disk| disk.to_string()).or(base.disk),
             round_trip: self.rtt.or(base.round_trip),
+            zone_round_trip: self.zone_rtt.or(base.zone_round_trip),
             node_cores: self.node_cores.or(base.node_cores),
             node_memory_bytes: self.node_memory.or(base.node_memory_bytes),
             fair_shares: self.fair_shares.or(base.fair_shares),

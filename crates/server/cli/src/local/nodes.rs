@@ -152,6 +152,7 @@ impl Home {
             ),
             ("--disk", shape.disk.clone()),
             ("--rtt", shape.round_trip.map(|time| format!("{}ns", time.as_nanos()))),
+            ("--zone-rtt", shape.zone_round_trip.map(|time| format!("{}ns", time.as_nanos()))),
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),
             ("--memory", shape.node_memory_bytes.map(|bytes| format!("{bytes}B"))),
             ("--fair-shares", shape.fair_shares.clone()),

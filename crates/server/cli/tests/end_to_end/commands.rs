@@ -219,3 +219,15 @@ fn a_simulated_round_trip_lies_before_the_client_and_between_the_nodes() {
     assert!(began.elapsed() >= Duration::from_millis(60));
     cluster.refuses("local up --rtt 5s", "write a time of up to 200ms");
 }
+
+#[test]
+fn nodes_of_one_zone_have_a_round_trip_of_their_own() {
+    let cluster = Cluster::start_with("--zones 1 --rtt 1ms --zone-rtt 40ms");
+    let url = cluster.url_at(&cluster.create("shop"), cluster.leader("shop"));
+    let mut client = connect(&url).unwrap();
+    client.batch_execute("CREATE TABLE t (id int)").unwrap();
+    let began = Instant::now();
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(40));
+    cluster.refuses("local up --zone-rtt 1ms", "--rtt");
+}

@@ -172,6 +172,12 @@ impl TcpNetwork {
         let checked = self.check_hello(theirs, hello).await;
         checked.inspect_err(|reason| self.refusals.note(&info.name, reason))?;
         self.note_company(std::slice::from_ref(&info.address));
+        if info.zone.is_some()
+            && info.zone == self.info.read().zone
+            && let Either::Left(connection) = path.secured.stream.get_mut().0
+        {
+            self.latency.note_same_zone(connection);
+        }
         let node = info.id;
         let offer = format::decode::<(Formats, NodeInfo, Hello, Option<LinkToken>)>(hello);
         let offer = offer.ok().map(|(.., named)| named);

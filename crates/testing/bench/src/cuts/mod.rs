@@ -12,6 +12,7 @@
 
 mod app;
 mod bank;
+mod carts;
 mod clinics;
 mod documents;
 mod market;
@@ -20,6 +21,7 @@ mod outbox;
 mod parcels;
 mod postings;
 mod rooms;
+mod schools;
 mod stretch;
 mod tills;
 mod tracker;
@@ -29,7 +31,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use serde::Serialize;
 
@@ -54,7 +56,8 @@ pub struct Options {
     #[arg(value_enum)]
     workload: Kind,
     /// In order, any of: run=SECONDS, rest=SECONDS, workload=PARTITIONS, hash=PARTITIONS, drift=PERCENT.
-    /// For the runs that follow: rate=PER_SECOND, clients=COUNT, warm=SECONDS
+    /// For the runs that follow: rate=PER_SECOND, load=PERCENT of what the first run made, clients=COUNT, warm=SECONDS.
+    /// A load of 0 closes the loop again
     #[arg(default_values = ["run=20", "workload=4", "run=20", "workload=8", "run=20"])]
     steps: Vec<Step>,
     /// Also run a tenant that is split by hash instead, and one that is never split.
@@ -85,6 +88,7 @@ enum Step {
     Run { seconds: u64 },
     Rest { seconds: u64 },
     Rate { per_second: u32 },
+    Load { percent: u64 },
     Split { by: &'static str, partitions: u64 },
     Drift { percent: u64 },
     Clients { count: u32 },
@@ -100,6 +104,7 @@ impl FromStr for Step {
             Some(("warm", seconds)) => Step::Warm { seconds },
             Some(("rest", seconds)) => Step::Rest { seconds },
             Some(("rate", rate @ 1..)) => Step::Rate { per_second: rate.try_into()? },
+            Some(("load", percent)) => Step::Load { percent },
             Some(("clients", count @ 1..)) => Step::Clients { count: count.try_into()? },
             Some(("workload", partitions)) => Step::Split { by: "workload", partitions },
             Some(("hash", partitions)) => Step::Split { by: "hash", partitions },
@@ -150,6 +155,11 @@ pub async fn run(options: Options) -> Result<Report> {
     for (&step, seed) in steps.iter().zip(seed << 16..) {
         match step {
             Step::Rate { per_second } => rate = Some(per_second),
+            Step::Load { percent } => {
+                let first = report.stretches.first().context("a load must come after a run")?;
+                rate =
+                    Some((first.per_second * percent as f64 / 100.0) as u32).filter(|&it| it > 0);
+            }
             Step::Clients { count } => clients = count,
             Step::Warm { seconds } => warmup_seconds = seconds,
             _ => {}
@@ -215,7 +225,7 @@ impl Tenant {
                 workload.drift(percent, load.seed)?;
                 after.push(format!("a drift of {percent}%"));
             }
-            Step::Rate { .. } | Step::Clients { .. } | Step::Warm { .. } => {}
+            Step::Rate { .. } | Step::Load { .. } | Step::Clients { .. } | Step::Warm { .. } => {}
             Step::Split { .. } if *role == Role::Unsplit => {}
             Step::Split { by, partitions } => {
                 let by = if *role == Role::Hashed { "hash" } else { by };

@@ -52,7 +52,7 @@ pub struct Stretch {
     pub after: String,
     pub partitions: usize,
     clients: u32,
-    per_second: f64,
+    pub per_second: f64,
     p99_ms: f64,
     retried_percent: f64,
     cross_partition_percent: f64,

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 
 use super::app::Running;
 use super::bank::Bank;
+use super::carts::Carts;
 use super::clinics::Clinics;
 use super::documents::Documents;
 use super::market::Market;
@@ -15,6 +16,7 @@ use super::outbox::Outbox;
 use super::parcels::Parcels;
 use super::postings::Postings;
 use super::rooms::Rooms;
+use super::schools::Schools;
 use super::stretch::{Gauge, Stretch};
 use super::tills::Tills;
 use super::tracker::Tracker;
@@ -58,6 +60,10 @@ pub enum Kind {
     Meters,
     /// Parcels that are found by a unique code, of which a few change depots
     Parcels,
+    /// Carts that are filled by upserts, and emptied when they are paid
+    Carts,
+    /// Schools under names, whose marks are read and then written back
+    Schools,
 }
 
 impl Kind {
@@ -85,6 +91,8 @@ pub enum Workload {
     Rooms(Arc<Running<Rooms>>),
     Meters(Arc<Running<Meters>>),
     Parcels(Arc<Running<Parcels>>),
+    Carts(Arc<Running<Carts>>),
+    Schools(Arc<Running<Schools>>),
 }
 
 impl Workload {
@@ -117,6 +125,8 @@ impl Workload {
             Kind::Outbox => Workload::Outbox(Running::load(at, Outbox(groups)).await?),
             Kind::Rooms => Workload::Rooms(Running::load(at, Rooms(groups)).await?),
             Kind::Meters => Workload::Meters(Running::load(at, Meters(groups)).await?),
+            Kind::Carts => Workload::Carts(Running::load(at, Carts(groups)).await?),
+            Kind::Schools => Workload::Schools(Running::load(at, Schools(groups)).await?),
             Kind::Parcels => Workload::Parcels(Running::load(at, Parcels::new(groups)).await?),
             Kind::Circles | Kind::Strangers => {
                 let bank = Bank::new(groups, kind == Kind::Circles, seed);
@@ -139,6 +149,8 @@ impl Workload {
             Workload::Rooms(_) => Rooms::SHARE_BETWEEN_GROUPS,
             Workload::Meters(_) => Meters::SHARE_BETWEEN_GROUPS,
             Workload::Parcels(_) => Parcels::SHARE_BETWEEN_GROUPS,
+            Workload::Carts(_) => Carts::SHARE_BETWEEN_GROUPS,
+            Workload::Schools(_) => Schools::SHARE_BETWEEN_GROUPS,
             Workload::Bank(bank) => bank.app.share_between_groups,
         }
     }
@@ -171,6 +183,8 @@ impl Workload {
             Workload::Rooms(rooms) => rooms.drive(load, gauge).await,
             Workload::Meters(meters) => meters.drive(load, gauge).await,
             Workload::Parcels(parcels) => parcels.drive(load, gauge).await,
+            Workload::Carts(carts) => carts.drive(load, gauge).await,
+            Workload::Schools(schools) => schools.drive(load, gauge).await,
         }
     }
 
@@ -193,6 +207,8 @@ impl Workload {
             Workload::Rooms(rooms) => rooms.audit().await,
             Workload::Meters(meters) => meters.audit().await,
             Workload::Parcels(parcels) => parcels.audit().await,
+            Workload::Carts(carts) => carts.audit().await,
+            Workload::Schools(schools) => schools.audit().await,
         }
     }
 }

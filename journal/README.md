@@ -44,6 +44,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One round to commit at several partitions](one-round-commit.md)
 - [A snapshot across partitions, with no clock](snapshots-across-partitions.md)
 - [Commit timestamps, and a snapshot that pauses no writer](commit-timestamps.md)
+- [Queues that never drain](queues-that-never-drain.md)
 - [Readers of one partition](readers-of-one-partition.md)
 - [Reads without locks lost a race](reads-without-locks.md)
 - [What a new kind of transaction locks](new-kinds.md)

@@ -20,6 +20,8 @@ with a large reply does, and that step brings the present size. Having the gatew
 **What is left.** A `COMMIT` is judged by the size that it set out with, however long it then waits, as for a deferred constraint's lock. A customer who arranges that in several databases at once holds
 more than its quota, sees it in `rookery quota`, is billed for it, and can add nothing.
 
+**A later finding.** Putting the commit off made [a busy row's queue last for good](queues-that-never-drain.md). It is now spared where another step has brought the same size within the second.
+
 **Format 4.** Its directory's rows of unsettled shrinkings are not read, so those stand. A resize deletes its tenant's row, lest an older leader go back to it. `KeepSize` and `Resized` are answered, and do nothing.
 
 **Cost.** One more question to each directory in a customer's creation or resize, and one more round trip for a write of over a second. Neither was measured.

@@ -44,6 +44,7 @@ mod rows;
 mod scans;
 mod session;
 pub mod settings;
+mod sizes;
 mod step;
 pub mod stream;
 mod supervision;

@@ -22,7 +22,7 @@ use crate::Backend;
 use crate::advisory::{AdvisoryLocks, Freeing, Prolonged};
 use crate::consent::Consent;
 use crate::contention::Predictor;
-use crate::local_views::LocalViews;
+use crate::local_views::{LocalViews, views_allowed};
 use crate::owners::Listed;
 use crate::protocol::{
     Effects, Need, PortalId, Progress, Reply, Step, StepId, Then, TxnOutcome, Work, withdrawn,
@@ -30,13 +30,11 @@ use crate::protocol::{
 use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
+use crate::sizes::LatestSize;
 use crate::supervision::STOP_GRACE;
 use crate::trace::Traced;
 use crate::work::Worker;
 
-/// A step brings its tenant's size along. One that writes for longer than this leaves the commit to the
-/// next step, which brings the size as it is then.
-const COMMITTING_STEP_MAX: Duration = Duration::from_secs(1);
 /// Enough for most replies, so that they are allocated once.
 const REPLY_BYTES: usize = 256;
 /// A larger request is charged to its tenant, though the link that it came over allocated it.
@@ -65,6 +63,8 @@ struct Draft {
     freed: OptionFuture<futures::future::BoxFuture<'static, ()>>,
     /// The same for its session's advisory locks.
     freeing: Freeing,
+    /// See [`Open::views_left`].
+    views_left: u8,
 }
 
 impl Draft {
@@ -80,6 +80,7 @@ impl Draft {
             is_committing: false,
             freed: None.into(),
             freeing: Freeing::default(),
+            views_left: views_allowed(step),
         }
     }
 
@@ -99,6 +100,7 @@ pub(crate) struct Attachment {
     pub cache: sql::Cache,
     pub predictor: Arc<Predictor>,
     pub local_views: LocalViews,
+    size: LatestSize,
     /// One is running, or has failed and is not to be tried again for now.
     pub has_chore: std::sync::atomic::AtomicBool,
     pub stream: crate::stream::Upkeep,
@@ -139,6 +141,8 @@ pub(crate) struct Open {
     pub superseding: Option<Superseding>,
     /// The statement that may be reading only its anchor's view.
     pub viewing: Option<kv::QueryId>,
+    /// How many more views it may try, with this one.
+    pub views_left: u8,
 }
 
 pub(crate) struct Savepoint {
@@ -155,6 +159,12 @@ impl Savepoint {
 }
 
 impl Open {
+    fn begin_step(&mut self, size_bytes: u64, began: Moment, views_left: u8) {
+        self.kv.set_size(size_bytes);
+        self.attachment.size.hear(size_bytes, began);
+        self.views_left = views_left;
+    }
+
     /// For one that has failed, and whose messages follow the first `finished_bytes` of `wire`.
     fn abandon_statement(&mut self, wire: &mut Vec<u8>, finished_bytes: usize) {
         self.kv.abandon_statement();
@@ -179,7 +189,6 @@ impl Open {
         is_relocatable: &mut bool,
     ) -> Option<PartitionId> {
         self.superseding = None;
-        self.judge_local_view(matches!(result, Ok(Progress::Done { .. }) | Err(_)));
         *is_relocatable = *is_relocatable
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
@@ -329,14 +338,15 @@ impl Backend {
             let open = step.transaction.and_then(|it| self.withdraw(it));
             return Err(Box::pin(self.abort(open, error)).await);
         }
-        let mut consent = Consent::to(step, advisory_locks.caller.node);
-        let mut open = tokio::select! {
-            biased;
-            open = self.run(advisory_locks, step, draft) => open?,
-            never = consent.require_if_long(self) => match never {},
+        let (mut consent, mut permission) = (Consent::to(step, advisory_locks.caller.node), Ok(()));
+        let mut open = loop {
+            tokio::select! {
+                biased;
+                open = self.run(advisory_locks, step, draft) => if let Some(open) = open? { break open },
+                never = consent.require_if_long(self) => match never {},
+            }
         };
         let (budget, writes, is_local) = (open.budget.clone(), open.kv.has_writes(), open.is_local);
-        let mut permission = Ok(());
         if consent.need == Need::Always && draft.reply.result.is_ok() && writes {
             let asking = Box::pin(consent.obtain(self));
             permission = self.unless_stopped(id, &budget, Duration::ZERO, asking).await.flatten();
@@ -421,7 +431,9 @@ impl Backend {
         }
         let may_be_put_off = !matches!(step.work, Work::Nothing)
             || !std::mem::replace(&mut open.has_tried_to_commit, true);
-        let is_slow = may_be_put_off && self.env.now() - draft.began > COMMITTING_STEP_MAX;
+        let (size_bytes, now) = (advisory_locks.account.quota.size_bytes, self.env.now());
+        let is_slow =
+            may_be_put_off && open.attachment.size.may_have_changed(size_bytes, draft.began, now);
         let ticket = ticket.filter(|_| !advisory_locks.has_news() && !is_slow)?;
         Some(Some(CommitRecord { ticket, note: draft.note()? }))
     }
@@ -457,13 +469,13 @@ impl Backend {
         }
     }
 
-    /// Does the step's work, and drafts its reply.
+    /// Does the step's work, and drafts its reply. `None` is for a lone query that must begin again.
     async fn run(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
-        Draft { reply, wire, began, freed, freeing, .. }: &mut Draft,
-    ) -> Result<Box<Open>, Failure> {
+        Draft { reply, wire, began, freed, freeing, views_left, .. }: &mut Draft,
+    ) -> Result<Option<Box<Open>>, Failure> {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
         let begins = step.transaction.is_none();
         holds_locks.then(|| advisory_locks.require_for(begins)).transpose()?;
@@ -471,8 +483,8 @@ impl Backend {
             Some(transaction) => self.take(transaction, step)?,
             None => self.begin(advisory_locks, step, *began).await?,
         };
-        open.kv.set_size(advisory_locks.account.quota.size_bytes);
-        let begins = begins && !open.kv.has_writes();
+        open.begin_step(advisory_locks.account.quota.size_bytes, *began, *views_left);
+        let (begins, budget) = (begins && !open.kv.has_writes(), open.budget.clone());
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = open.kv.await_end();
@@ -482,9 +494,8 @@ impl Backend {
         let mut session = Session::new(&*self.env, &step.session, advisory_locks)?;
         // A step that only ends the transaction is never held up (R10).
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
-        let (budget, mut resent) = (open.budget.clone(), open.resent.take());
+        let (mut resent, mut listed) = (open.resent.take(), open.listed.take());
         let list = || self.owners.list(owner, step.session.pid, ());
-        let mut listed = open.listed.take();
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
@@ -508,9 +519,12 @@ impl Backend {
             .map_err(|it| failure(it, true))?;
         open.listed = listed.or_else(|| (!open.kv.kv_ref().needs_no_locks()).then(list));
         (open.resent, open.permit) = (resent, open.permit.take().or(permit));
+        if let Some(rerun) = open.judge_local_view(&result) {
+            *views_left = Box::pin(self.await_rerun(step.id, open, rerun, wire)).await?;
+            return Ok(None);
+        }
         if let Some(partition) = open.pin_anchor(&result, &mut session.effects.is_relocatable) {
-            let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
-            return Err(Box::new(Reply { effects, ..Reply::elsewhere(partition) }));
+            return Err(sent_on(partition, session.into_effects()));
         }
         match result {
             Err(error) if begins && error.is(ErrorKind::ShortOfMemory) => {
@@ -522,9 +536,7 @@ impl Backend {
             // Starting over frees no advisory lock, so a deadlock through one would only come back.
             Err(error) if begins && is_deadlock(&error) => Err(failure(error, holds_locks)),
             result => {
-                if result.is_err() {
-                    open.abandon_statement(wire, finished_bytes);
-                }
+                result.is_err().then(|| open.abandon_statement(wire, finished_bytes));
                 reply.effects = session.into_effects();
                 if holds_locks || !advisory_locks.prolonged.is_empty() {
                     let confirm = Box::pin(advisory_locks.confirm(holds_locks));
@@ -533,7 +545,7 @@ impl Backend {
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
                 reply.effects.holds_locks = advisory_locks.holds_any();
                 open.conclude_reply(reply, result);
-                Ok(open)
+                Ok(Some(open))
             }
         }
     }
@@ -618,6 +630,7 @@ impl Backend {
             made_rows: None,
             superseding: None,
             viewing: None,
+            views_left: 0,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;
@@ -733,6 +746,13 @@ fn check_login(leader: &Leader, step: &Step<'_>) -> Result<()> {
 
 fn failure(error: Error, refused: bool) -> Failure {
     Box::new(Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() })
+}
+
+fn sent_on(partition: PartitionId, Effects { hint, .. }: Effects) -> Failure {
+    Box::new(Reply {
+        effects: Effects { hint, ..Effects::default() },
+        ..Reply::elsewhere(partition)
+    })
 }
 
 fn is_deadlock(error: &Error) -> bool {

@@ -11,7 +11,7 @@ use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{
     AnchorGuard, CommitRecord, Drawn, Forwarded, GlobalTxnId, Leader, LocalTransaction,
-    PresentLeaders, ReadyCommit, Returned, SAMPLE_RUNS, Until,
+    PresentLeaders, ReadyCommit, Returned, SAMPLE_RUNS, Until, ViewVerdict,
 };
 
 use crate::route::made_rows::{MadeRows, Superseding};
@@ -294,15 +294,15 @@ impl TenantTransaction {
         }
     }
 
-    /// Has a lone query of a split tenant take no locks, if it could still begin again. It must then be judged before it is answered.
+    /// Has a lone query of a split tenant take no locks. It must be judged before it is answered, and may have to begin again.
     pub fn read_local_view(&mut self) {
         if let Kind::Split(split) = &mut self.kind {
             split.read_local_view();
         }
     }
 
-    /// Says whether its view stands, if it has one. If not, [`TenantTransaction::pin_anchor`] has it begin again here, which it does with locks.
-    pub fn judge_local_view(&mut self, is_done: bool) -> Option<bool> {
+    /// Says whether its view stands, if it has one. If not, it can only be dropped.
+    pub fn judge_local_view(&mut self, is_done: bool) -> Option<ViewVerdict> {
         if let Kind::Split(split) = &mut self.kind { split.judge_local_view(is_done) } else { None }
     }
 

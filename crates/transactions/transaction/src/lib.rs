@@ -56,6 +56,7 @@ pub use contention::soft_locks::{SerialKey, SerialScope, SoftLockRequest, SoftWa
 pub use leader::proposals::RoundMark;
 pub use leader::{Leader, NodeState, YieldRequest};
 pub use locks::{GlobalTxnId, ListedLock, Reason, Wait};
+pub use reading::local_view::ViewVerdict;
 pub use reading::read::disk_error;
 pub use reading::sample::SAMPLE_RUNS;
 pub use recovery::checksum::{Checks, Checksum, Difference, Pass, Slice};

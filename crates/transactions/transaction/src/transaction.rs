@@ -41,6 +41,7 @@ use crate::contention::soft_locks::{self, SoftLockRequest};
 use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
 use crate::locks::{GlobalTxnId, LockRequest, Position, Role, Standing};
 use crate::reading::ahead::ReadAhead;
+use crate::reading::local_view::ViewVerdict;
 use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
 use crate::transfer::forwarded::{ForwardedCall, LockManner};
 use crate::transfer::forwarding::{Until, is_remote};
@@ -312,10 +313,13 @@ impl LocalTransaction {
     }
 
     /// LOCAL-2, once it has read all.
-    pub fn local_view_stands(&self) -> bool {
-        let Mode::GaveWay(RetainedSnapshot { reads, .. }) = &self.mode else { return false };
-        let partition = self.leader.partition();
-        self.leader.lock().is_ok_and(|it| it.local_view_stands(partition, self.owner, reads))
+    pub fn judge_local_view(&self) -> ViewVerdict {
+        match (&self.mode, self.leader.lock()) {
+            (Mode::GaveWay(RetainedSnapshot { reads, .. }), Ok(shared)) => {
+                shared.judge_local_view(self.leader.partition(), self.owner, reads)
+            }
+            _ => ViewVerdict::NeedsLocks,
+        }
     }
 
     /// LOCAL-2, for the anchor's part of one that is about to commit, and has no other.

@@ -14,6 +14,7 @@
 //! A transaction crosses to its followers several times, and each crossing passes the links and the replicas'
 //! host at both ends. Those tasks are *urgent*: they run after each look, ahead of all that is queued, and so
 //! do the tasks that they wake. They wait for that look so that they serve a whole round's sessions at once.
+//! A task that is in a *hurry* has those that it wakes run next too. Or a busy row's lock would pass on only once in a backlog.
 //!
 //! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
@@ -72,6 +73,7 @@ thread_local! {
     static SEAT: Cell<Option<WorkerLocal>> = const { Cell::new(None) };
     static DEFERS: Cell<bool> = const { Cell::new(false) };
     static RUNS_URGENT: Cell<bool> = const { Cell::new(false) };
+    static HURRIES: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Takes effect if the task yields at the end of this poll.
@@ -88,7 +90,7 @@ pub struct Scheduler {
     /// Tasks that were woken by other threads than the workers.
     arrivals: Injector<Runnable>,
     urgent: Injector<Runnable>,
-    /// Ordinary tasks that an urgent one has woken.
+    /// Ordinary tasks that an urgent one has woken, or one in a hurry.
     resumed: Injector<Runnable>,
     deferred: Injector<Runnable>,
     desks: Box<[CachePadded<WorkerShared>]>,
@@ -207,6 +209,7 @@ impl Scheduler {
     }
 
     pub fn hurry(&self) {
+        HURRIES.set(true);
         self.batching.hurry(self.now());
     }
 
@@ -219,9 +222,10 @@ impl Scheduler {
         let (runnable, task) = async_task::spawn(task, WithInfo(queue));
         task.detach();
         // New work takes its turn, whoever brings it.
-        let runs_urgent = RUNS_URGENT.take();
+        let (runs_urgent, hurries) = (RUNS_URGENT.take(), HURRIES.take());
         runnable.schedule();
         RUNS_URGENT.set(runs_urgent);
+        HURRIES.set(hurries);
     }
 
     pub fn spawn_urgently(&'static self, task: impl Future<Output = ()> + Send + 'static) {
@@ -242,7 +246,9 @@ impl Scheduler {
     fn queue(&self, task: Runnable, has_yielded: bool) {
         match self.seat() {
             Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
-            Some(_) if RUNS_URGENT.get() => self.resumed.push(task),
+            Some(_) if RUNS_URGENT.get() || HURRIES.get() && !has_yielded => {
+                self.resumed.push(task)
+            }
             Some(seat) => seat.desk().queue.lock().push(task),
             None => {
                 self.arrivals.push(task);
@@ -420,6 +426,7 @@ impl WorkerLocal {
             scheduler.reactor().block_on(async {
                 while let Some(task) = self.is_held().then(next).flatten() {
                     task.run();
+                    HURRIES.set(false);
                     if scheduler.now() >= ends_at || !has_budget_remaining() {
                         break;
                     }
@@ -458,6 +465,7 @@ impl WorkerLocal {
             }
         });
         RUNS_URGENT.set(false);
+        HURRIES.set(false);
     }
 
     /// The ordinary tasks that it would run next.
@@ -700,6 +708,26 @@ mod tests {
             scheduler.spawn_urgently(async move { wake.send(()).unwrap() });
         });
         assert!(ran.iter().position(|it| it == "resumed").unwrap() < 20);
+    }
+
+    #[test]
+    fn only_a_task_that_is_woken_in_a_hurry_goes_ahead_of_a_backlog() {
+        let (scheduler, (order, ran)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let [calmly, hurriedly] = ["calm", "hurried"].map(|name| {
+            let ((wake, woken), order) = (oneshot::channel(), order.clone());
+            scheduler.spawn(woken.map(move |_| order.send(name).unwrap()));
+            wake
+        });
+        scheduler.spawn(async move {
+            for order in vec![order.clone(); 100] {
+                scheduler.spawn(async move { order.send("ordinary").unwrap() });
+            }
+            calmly.send(()).unwrap();
+            scheduler.hurry();
+            hurriedly.send(()).unwrap();
+        });
+        let ran = Vec::from_iter(ran.iter());
+        assert_eq!([ran[0], ran[101]], ["hurried", "calm"]);
     }
 
     #[test]

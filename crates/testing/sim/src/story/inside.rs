@@ -294,7 +294,8 @@ fn a_local_view_does_not_stand_beside_a_commit_that_a_snapshot_may_hold() {
             let (mut reader, _guard) = enlisted().await;
             reader.read_local_view().unwrap();
             let read = reader.get(index, key, Access::EXISTS, Sees::EarlierStatements).await;
-            read == Ok(None) && reader.local_view_stands()
+            read == Ok(None)
+                && reader.judge_local_view() == rookery_transaction::ViewVerdict::Stands
         };
         let (mut writer, guard) = enlisted().await;
         writer.insert(index, b"written", cells::single(b"row")).await.unwrap();

@@ -14,7 +14,9 @@ use rookery_kv::{
 use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{CommitRecord, Drawn, GlobalTxnId, ReadyCommit, unless_moved};
+use rookery_transaction::{
+    CommitRecord, Drawn, GlobalTxnId, ReadyCommit, ViewVerdict, unless_moved,
+};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
@@ -56,7 +58,7 @@ pub(crate) struct SplitTransaction {
     pub owner: GlobalTxnId,
     pub wrote: bool,
     pub read_only: bool,
-    /// It has yet to be judged.
+    /// It has yet to be found to stand.
     has_local_view: bool,
     /// The next search's partitions are to begin one.
     is_watch_due: bool,
@@ -152,24 +154,24 @@ impl SplitTransaction {
     }
 
     pub fn read_local_view(&mut self) {
-        self.has_local_view = self.router.mooring == AnchorChoice::Loose
-            && self.cell.branches.try_lock().is_ok_and(|mut it| it.read_local_view());
+        self.has_local_view =
+            self.cell.branches.try_lock().is_ok_and(|mut it| it.read_local_view());
     }
 
     /// See [`crate::TenantTransaction::judge_local_view`].
-    pub fn judge_local_view(&mut self, is_done: bool) -> Option<bool> {
+    pub fn judge_local_view(&mut self, is_done: bool) -> Option<ViewVerdict> {
         let is_sent_on = matches!(self.router.mooring, AnchorChoice::BetterAt(_));
         if !std::mem::take(&mut self.has_local_view) || is_sent_on {
             return None;
         }
-        let stands = self.cell.branches.try_lock().is_ok_and(|mut it| match it.local_view {
-            Some(LocalView::Kept) => is_done && it.here().is_ok_and(|it| it.local_view_stands()),
-            Some(LocalView::Lost) => false,
-            None => true,
+        let verdict = self.cell.branches.try_lock().ok().and_then(|mut it| match it.local_view {
+            Some(LocalView::Kept) if is_done => Some(it.here().ok()?.judge_local_view()),
+            Some(_) => None,
+            None => Some(ViewVerdict::Stands),
         });
-        self.router.mooring =
-            if stands { AnchorChoice::Fast } else { AnchorChoice::BetterAt(self.router.anchor) };
-        Some(stands)
+        (self.router.mooring, self.has_local_view) =
+            (AnchorChoice::Fast, verdict != Some(ViewVerdict::Stands));
+        Some(verdict.unwrap_or(ViewVerdict::NeedsLocks))
     }
 
     pub fn report_idle(&self) {
@@ -406,7 +408,7 @@ impl SplitTransaction {
         if self.growth.take_disk_check(true) {
             Box::pin(self.branches().await?.check_disks(true)).await?;
         }
-        assert!(!self.has_local_view, "LOCAL-2: a view has not been judged");
+        assert!(!self.has_local_view, "LOCAL-2: a view has not been found to stand");
         self.branches().await?.ready_to_commit(receipt).await
     }
 

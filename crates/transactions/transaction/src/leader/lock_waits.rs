@@ -74,7 +74,11 @@ impl Leader {
                     continue;
                 }
             };
-            shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(result));
+            if let Some((_, waiter)) = shared.waiting.remove(&owner) {
+                // It has the lock from now on, and others may be behind it.
+                self.env.hurry();
+                _ = waiter.send(result);
+            }
         }
         if shared.locks.begin_sweeping() {
             self.this.upgrade().inspect(|leader| self.env.spawn(leader.clone().sweep_locks()));

@@ -55,13 +55,13 @@ mod tests {
         for partitions in [1, 2, 8] {
             let wary = |it: &Wariness| {
                 let is_wary =
-                    |_: &_| it.is_called_for(IndexId::FIRST_USER, Worker::Any, partitions);
+                    |_: &u16| it.is_called_for(IndexId::FIRST_USER, Worker::Any, partitions);
                 partitions * (0..).take_while(is_wary).count()
             };
             let wariness = Wariness::default();
-            assert_eq!(wary(&wariness), FIRST_SEARCHES.into());
+            assert_eq!(wary(&wariness), usize::from(FIRST_SEARCHES));
             wariness.raise(IndexId::FIRST_USER, Worker::Any, true);
-            assert_eq!(wary(&wariness), SEARCHES_AFTER_ALARM.into());
+            assert_eq!(wary(&wariness), usize::from(SEARCHES_AFTER_ALARM));
         }
     }
 }

@@ -678,6 +678,23 @@ fn a_statement_that_outlasts_a_resize_commits_only_within_the_new_size() {
 }
 
 #[test]
+fn a_statement_that_outlasts_a_resize_beside_others_commits_only_within_the_new_size() {
+    play(async move |scene| {
+        let mut session = scene.create(1, 10 * MB, 1).await;
+        let mut other = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        let slow = format!("{} WHERE (SELECT pg_sleep(5)) IS NOT NULL", add(30));
+        let resize = async {
+            scene.fleet.outside.sleep(REST).await;
+            scene.resize(ann(), MB / 10).await.unwrap();
+            for _ in 0..50 {
+                other.run_script("SELECT count(*), pg_sleep(0.1) FROM pg_class").await.unwrap();
+            }
+        };
+        assert_eq!(join(session.state_after(&slow), resize).await.0, "53100");
+    });
+}
+
+#[test]
 fn a_commit_whose_deferred_work_outlasts_a_resize_is_held_to_the_new_size() {
     const LINGER: &str = "CREATE TABLE bell (n int);
         CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3); RETURN NULL; END';

@@ -65,6 +65,23 @@ fn a_lone_query_sees_every_commit_across_partitions_that_was_answered() {
     }
 }
 
+/// LOCAL-4.
+#[test]
+fn a_lone_query_that_meets_a_commit_across_partitions_joins_no_queue() {
+    play(0, |it| async move {
+        let (writer, reader) = clients(&it).await;
+        it.fleet.world.make_punctual();
+        it.fleet.wires.set_round_trip(Some(Duration::from_millis(1)));
+        let waits = it.lock_waits().await;
+        for turn in 1..=40 {
+            ask(&writer, "UPDATE t SET n = n + 1").await.unwrap();
+            assert_eq!(number(&reader, &read(1 + turn % ROWS)).await, turn as i64);
+            it.wait(200).await;
+        }
+        assert_eq!(it.lock_waits().await, waits);
+    });
+}
+
 #[test]
 fn a_lone_query_that_goes_on_to_another_partition_sees_one_state() {
     for seed in seeds(2) {

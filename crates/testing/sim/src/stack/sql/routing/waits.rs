@@ -1,5 +1,7 @@
 //! What waiting for a lock asks of other partitions.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use rookery_control::api::Cut;
 use tokio_postgres::Client;
@@ -159,6 +161,40 @@ fn a_lock_timeout_that_a_function_sets_holds_for_as_long_as_the_setting_does() {
                 let (told, ()) = futures::join!(ask(&waiter, &sql), release);
                 assert_eq!(told.err(), times_out.then(|| "55P03".into()), "{before}: {sql}");
             }
+        });
+    }
+}
+
+/// Each has waited for long, and so asks for consent. One that left its commit to a next step would take three round trips.
+#[test]
+fn a_long_queue_of_lone_writes_moves_by_one_in_each_round_trip() {
+    const WRITERS: u32 = 40;
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    for partitions in [1, 2] {
+        play(0, move |it| async move {
+            let (holder, reader) = (it.connect().await, it.connect().await);
+            let script = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+            ask(&holder, script).await.unwrap();
+            it.split_into(partitions, Cut::Hash).await;
+            let writers = join_all((0..WRITERS).map(|_| it.connect())).await;
+            it.fleet.world.make_punctual();
+            it.fleet.wires.set_round_trip(Some(ROUND_TRIP));
+            let (add, read) =
+                ("UPDATE t SET n = n + 1 WHERE id = 1", "SELECT n FROM t WHERE id = 1");
+            ask(&holder, &format!("BEGIN; {add}")).await.unwrap();
+            let holding = async {
+                for _ in 0..15 {
+                    it.wait(100).await;
+                    number(&holder, read).await;
+                }
+                ask(&holder, "COMMIT").await.unwrap();
+                it.fleet.outside.now()
+            };
+            let writing = join_all(writers.iter().map(async |it| ask(it, add).await.unwrap()));
+            let (freed_at, _) = futures::join!(holding, writing);
+            let round_trips = (it.fleet.outside.now() - freed_at).div_duration_f64(ROUND_TRIP);
+            assert!(round_trips < 1.25 * f64::from(WRITERS), "{round_trips}");
+            assert_eq!(number(&reader, read).await, i64::from(WRITERS) + 1);
         });
     }
 }

@@ -78,6 +78,7 @@ impl Plan {
             }
             Step::Limit(over) => over.input.opening_scan(over.task.count.as_ref()),
             Step::Join(join) => join.left.opening_scan(count),
+            Step::Append(append) => append.arms.first()?.plan.opening_scan(count),
             Step::Filter(over) | Step::Distinct(over) => over.input.opening_scan(count),
             Step::Compute(over) => over.input.opening_scan(count),
             Step::ReadAhead(over) => over.input.opening_scan(count),

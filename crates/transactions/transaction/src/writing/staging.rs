@@ -9,7 +9,8 @@
 //! STAGE-5. Staged writes stay on every replica's disk until their transaction ends, even those that it
 //!          has overwritten since. So a partition's open transactions may stage only so much between
 //!          them.
-//! STAGE-6. While others commit, one batch of rows is logged while the last is applied, and no more, since their entries come after those.
+//! STAGE-6. While others commit, one batch of rows at a time is on its way, since each of their entries is applied after it.
+//!          Where that is quick, the next is logged meanwhile.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +41,8 @@ const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 /// It has company for so long after others have committed twice within a shorter time.
 const COMPANY_LASTS: Duration = Duration::from_secs(2);
 const COMPANY_PERIOD: Duration = Duration::from_millis(100);
+/// STAGE-6. A commit may wait about twice this behind two batches.
+const PROMPT_WAIT_MAX: Duration = Duration::from_millis(4);
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
 /// STAGE-5. So many times the tenant's size, which lets a migration rewrite all of it several times.
 const STAGED_SIZES_MAX: u64 = 4;
@@ -69,6 +72,8 @@ pub(crate) struct Staging {
     /// When it last counted the leader's commits, and their number then.
     counted: Option<(Moment, u64)>,
     has_company_until: Option<Moment>,
+    /// Its last wait for a batch was short.
+    is_prompt: bool,
 }
 
 /// One run's part of [`Leader::staged_bytes`], which it gives back when it is dropped.
@@ -178,6 +183,14 @@ impl Staging {
         Ok(true)
     }
 
+    /// STAGE-6.
+    async fn make_way(&mut self, leader: &Leader) -> kv::Result<()> {
+        let began = leader.env.now();
+        while self.in_flight.len() > usize::from(self.is_prompt) && self.await_oldest().await? {}
+        self.is_prompt = leader.env.now() - began < PROMPT_WAIT_MAX;
+        Ok(())
+    }
+
     /// STAGE-2.
     pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
         if self.indexes.iter().any(|staged| staged.overflow() == index.overflow()) {
@@ -235,8 +248,7 @@ impl LocalTransaction {
         let is_doubted = absence == Absence::Doubted;
         let near: BTreeSet<_> = near.filter(|_| is_doubted).map(|run| run.id).collect();
         if self.staging.has_company(&self.leader) {
-            // STAGE-6.
-            while self.staging.in_flight.len() > 1 && self.staging.await_oldest().await? {}
+            self.staging.make_way(&self.leader).await?;
         }
         if !self.claim_unbuffered(index, &keys, &range).await?
             || is_doubted && !self.are_absent(index, &keys, &range, &near).await?

@@ -163,7 +163,9 @@ impl<'a> Reader<'a> {
     ) -> kv::Result<Batch> {
         let (rows, complete) =
             self.scan_stored(Space::Committed(index), range, direction, rows_max).await?;
-        let overlays = self.overlays(index, range, direction, rows_max).await?;
+        let overlays = self
+            .overlays((index, range, direction), rows_max, complete.then_some(&rows[..]))
+            .await?;
         let Batch { rows, mut through } = Batch::new(rows, complete);
         if overlays.iter().all(|(writes, _)| writes.is_empty()) {
             return Ok(Batch { rows, through });
@@ -198,15 +200,14 @@ impl<'a> Reader<'a> {
         Ok(Batch { rows, through })
     }
 
-    /// Oldest first.
+    /// Oldest first. `beneath` has the range's committed rows, if they have all been read.
     async fn overlays(
         &self,
-        index: IndexId,
-        range: &KeyRange,
-        direction: Direction,
+        (index, range, direction): (IndexId, &KeyRange, Direction),
         rows_max: usize,
+        beneath: Option<&[Pair]>,
     ) -> kv::Result<Vec<Overlay>> {
-        let mut overlays = Vec::new();
+        let mut overlays: Vec<Overlay> = Vec::new();
         for layer in self.layers {
             for run in &layer.runs {
                 if run.bounds.get(&index).is_some_and(|bounds| bounds.overlaps(range)) {
@@ -220,7 +221,17 @@ impl<'a> Reader<'a> {
                 }
             }
             if let Some(writes) = layer.memory.get(&index) {
-                let writes = writes.range::<[u8], _>(range.bounds());
+                // A transaction may have inserted and deleted very many rows, which hide nothing.
+                let beneath = beneath.filter(|_| overlays.iter().all(|it| it.0.is_empty()));
+                let matters = |&(key, write): &(&Vec<u8>, &Pending)| {
+                    let by_key = |row: &Pair| match direction {
+                        Direction::Forward => row.0.cmp(key),
+                        Direction::Backward => key.cmp(&row.0),
+                    };
+                    !matches!(write, Pending::Delete)
+                        || beneath.is_none_or(|rows| rows.binary_search_by(by_key).is_ok())
+                };
+                let writes = writes.range::<[u8], _>(range.bounds()).filter(matters);
                 let writes = in_direction(
                     writes.map(|(key, it)| (key.clone(), it.clone())),
                     direction,

@@ -62,6 +62,9 @@ pub trait Spread: Send {
     /// for one of those. It must come between a write and a [`Transaction::savepoint`].
     fn flush_writes(&mut self) -> BoxFuture<'_, Result<()>>;
 
+    /// Locks keys of a copied index exclusively, in their order, and in two rounds however many they are.
+    fn lock_copies(&mut self, index: IndexId, keys: Vec<Vec<u8>>) -> BoxFuture<'_, Result<()>>;
+
     /// Announces reads that the statement is about to make, so that they share their round trips.
     /// It may take their locks, but waits for none, and changes no answer.
     fn prefetch_reads(&mut self, reads: Vec<Read>) -> BoxFuture<'_, Result<()>>;

@@ -139,6 +139,10 @@ impl Context<'_> {
             let described = descriptions([committed, self.catalog()], edits);
             changed.extend(described.unwrap_or_else(|| vec![Name::all_descriptions()]));
         }
+        if let Some(spread) = self.kv.spread() {
+            let keys = changed.iter().map(Name::key).collect();
+            return spread.lock_copies(IndexId::NAMES, keys).await.sql();
+        }
         for name in changed {
             self.kv.lock(IndexId::NAMES, &name.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
         }

@@ -177,6 +177,10 @@ impl Spread for Traced {
         Box::pin(async move { self.inner_spread().flush_writes().await })
     }
 
+    fn lock_copies(&mut self, index: IndexId, keys: Vec<Vec<u8>>) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.inner_spread().lock_copies(index, keys).await })
+    }
+
     fn prefetch_reads(&mut self, reads: Vec<rookery_kv::Read>) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move { self.inner_spread().prefetch_reads(reads).await })
     }

@@ -599,8 +599,15 @@ impl Branches {
         }
         self.intend_to_write().await?;
         let mut answers = Vec::new();
-        for &partition in owners {
+        // Those who write one entry of the catalog have met at the first partition. Its readers wait for every trip.
+        let is_catalog =
+            matches!(&op, Op::Get(it) if [IndexId::CATALOG, IndexId::NAMES].contains(&it.index));
+        let (in_turn, at_once) = owners.split_at(if is_catalog { 1 } else { owners.len() });
+        for &partition in in_turn {
             answers.push(self.call(partition, op.clone()).await?);
+        }
+        if !at_once.is_empty() {
+            answers.extend(self.broadcast(at_once, op).await?);
         }
         Ok(answers)
     }
@@ -1148,6 +1155,23 @@ impl Spread for SplitTransaction {
 
     fn flush_writes(&mut self) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move { self.branches().await?.flush().await })
+    }
+
+    fn lock_copies(&mut self, index: IndexId, keys: Vec<Vec<u8>>) -> BoxFuture<'_, kv::Result<()>> {
+        Box::pin(async move {
+            let (mut branches, router) = self.enter().await?;
+            let owners = router.layout.partitions();
+            router.route(&owners)?;
+            // As in `lock_each`, rivals meet at the first.
+            for partitions in [&owners[..1], &owners[1..]] {
+                for key in &keys {
+                    let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
+                    post_each(&mut branches, partitions, Op::Lock(claim, Wait::Yes)).await?;
+                }
+                branches.flush().await?;
+            }
+            Ok(())
+        })
     }
 
     fn prefetch_reads(&mut self, reads: Vec<Read>) -> BoxFuture<'_, kv::Result<()>> {

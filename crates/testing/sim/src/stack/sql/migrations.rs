@@ -248,6 +248,7 @@ fn the_lookups_of_a_condition_share_their_round_trips() {
         let [a, b] = ["a", "b"].map(|it| format!("(SELECT {it} FROM twin WHERE twin.id = t.id)"));
         for (query, count) in [
             (format!("t WHERE a = {a}"), 2400),
+            ("t WHERE a = (SELECT max(a) FROM twin WHERE twin.id = t.id)".into(), 2400),
             (format!("t WHERE a < 5 OR b <> {b}"), 1200),
             (format!("t WHERE a <> {a} OR b = {b} AND a = 0"), 240),
             (format!("t WHERE CASE WHEN {a} = 1 THEN {b} = b END"), 240),
@@ -261,6 +262,25 @@ fn the_lookups_of_a_condition_share_their_round_trips() {
             let trips = (shop.fleet.world.now() - began).div_duration_f64(ROUND_TRIP);
             assert!(trips < 150.0, "{trips} round trips for {query}");
         }
+    };
+    play(0, story, 3);
+}
+
+/// The table's writers wait for each of them.
+#[test]
+fn a_change_commits_in_few_round_trips_however_many_names_it_frees() {
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    let story = async |shop: &Shop| {
+        let mut session = shop.session();
+        let indexes = "CREATE INDEX ON kinds (id);".repeat(10);
+        session.run_script(&indexes).await.unwrap();
+        shop.fleet.wires.set_round_trip(Some(ROUND_TRIP));
+        session.query("BEGIN", false).await.unwrap();
+        session.query("DROP TABLE kinds", false).await.unwrap();
+        let began = shop.fleet.world.now();
+        session.query("COMMIT", false).await.unwrap();
+        let trips = (shop.fleet.world.now() - began).div_duration_f64(ROUND_TRIP);
+        assert!(trips < 20.0, "{trips} round trips");
     };
     play(0, story, 3);
 }

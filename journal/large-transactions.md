@@ -31,3 +31,11 @@ How such a transaction was then made quick is in [bulk-loads.md](bulk-loads.md).
 are now sealed and searched as one: 2 ms, up to 32,000. A new key was likewise looked for in the run of each earlier large statement, so a load in batches
 was quadratic. A Bloom filter of the staged keys now spares that, and the last of 200 batches takes 60 ms where the first takes 49.
 Savepoints whose writes outgrow memory still get a run each.
+
+**Many tables.** Locks became a span at 65,536 on one index, and nothing bounded their sum. A million rows over twenty subtables got 53200 on a node of 512 MiB, and now fit.
+Beyond 160,000 in all, the indexes with the most get a span. A lower mark for every index was simpler, but a job that had also touched a thousand customers would then have locked them all.
+
+**Rows that it has inserted and deleted** were copied and merged by every later scan of their range. They are now passed over, while they are in memory and hide no committed row. That is still quadratic, as in PostgreSQL.
+
+**Publishing without a copy, not built.** A run that only adds rows is already a valid *overlay* (`multiraft/src/repartition/fold.rs`), which readers see through, and a leader folds in slices.
+The commit would have to say that the run only adds, since an overlay's entry is a patch. And replicas may disagree on what they adopt (APPLY-2), while only the leader's overlays are folded.

@@ -51,4 +51,6 @@ Checking again at every statement would scan the table for ever. So an `UPDATE` 
 ## The audit of `make upgrade`
 Two runs failed in the checker's last audit, and nowhere else. That audit had since learned to look up every row by every index, and gives a statement 15 s. The script went on splitting and merging 40,000 rows without pause meanwhile.
 On four busy cores, that statement took 0.7 s whole, 6 s in three partitions, and up to 27 s during moves, all on 0.2.0. On a less optimised build of this release it took up to 39 s. Its answer was always right.
+The cause was that its subqueries stand in a `WHERE`, one of them after an `OR` and under a `max`. Only those of outputs, joins and a plain `EXISTS` were announced, so each row asked the partitions by itself.
+Now a condition's lookups are announced too, for the rows that reach them. To know which do, the operands before them are computed twice. Announcing all would have locked rows that the statement never reads.
 The checker asks that faults end with the load, so the moves now do. Its limits and checks are as they were, and its clients of functions, triggers and policies now run too.

@@ -4,7 +4,7 @@
 The commit "Run summaries and new foreign keys beside the writers" has its code, model and stories, and the next one removes them. What follows describes that commit.
 
 **An untried way to keep the promise.** A viewer whose view has a notice registers with the summary before its first answer. The summary's commit closes registration,
-waits a bounded time for those viewers, and otherwise begins again with locks. This has been neither modelled nor built.
+waits a bounded time for those viewers, and otherwise begins again with locks. This has been neither modelled nor built. It would help only lone statements, and dbt runs in blocks unless it is told otherwise.
 
 **The problem.** `CREATE TABLE AS`, `INSERT ... SELECT` and `REFRESH` are writers, so they kept their locks on what they read. A nightly report
 stopped a shop's orders for as long as it ran: 1.4 to 2.1 s at a million rows, against PostgreSQL's 5 to 60 ms.

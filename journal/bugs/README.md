@@ -233,6 +233,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A failed write of the log ended in a panic](failed-write-of-the-log-panicked.md)
 
 ## Wrong answers
+- [A new index lacked the rows that changed partitions while it was built](pass-missed-a-row-that-changed-partitions.md)
 - [The console showed zeros for what it did not know, and other small untruths](console-showed-what-it-did-not-know.md)
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
 - [An index whose concurrent build had failed refused writes](failed-index-refused-writes.md)
@@ -392,6 +393,7 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A moment with no clean cut was ordered by the clocks](missing-cut-counted-as-clocks-in-step.md)
 
 ## Waits that did not end, or ended too late
+- [A deadlock through a change of a large table lasted for ever](deadlock-through-a-transaction-apart.md)
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
 - [A salvage forgot a drop](salvage-forgot-a-drop.md)
 - [A split never ended under steady writes, or while a table was reloaded](split-never-ended.md)

@@ -391,7 +391,7 @@ impl Build {
                 .await
             {
                 Ok(entries) => {
-                    let readers = Readers::default();
+                    let readers = Readers::new(coordinator.me(), entries.len());
                     let pins = entries.into_iter().map(|entry| {
                         let shunned = shunned.get(&entry.partition).copied();
                         Pinned::take(coordinator, self.at, entry, shunned, &readers)

@@ -44,12 +44,13 @@ impl Attempt<'_> {
         let built = match self.sink {
             Sink::Exchange(exchange) => Built::Exchange(exchange.lock().clone()),
             Sink::Shadows(_) => {
-                let readers = &Readers::default();
+                let targets = &self.placer.transition.to.partitions;
+                let readers = &Readers::new(coordinator.me(), targets.len());
                 let pin = |&it| async move {
                     let entry = coordinator.ask_patiently(it, BuilderAsk::Pin(at)).await?;
                     Pinned::take(coordinator, at, entry, None, readers).await
                 };
-                let pins = self.placer.transition.to.partitions.iter().map(pin);
+                let pins = targets.iter().map(pin);
                 match try_join_all(Vec::from_iter(pins)).await {
                     Err(kv::Error::SnapshotTooOld) => return Ok(false),
                     targets => Built::Shadows(targets?),

@@ -38,7 +38,9 @@ const PAGE_BYTES_MAX: usize = 1 << 20;
 /// It leaves room for the rest of a page, and of a batch.
 const SENDABLE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - (4 << 20);
 /// To hash a byte, or to send it to a builder elsewhere, costs a node this many times less than to copy it.
-const READ_PER_COPIED_BYTE: usize = 4;
+const READ_PER_COPIED_BYTE: usize = 8;
+/// A builder's node is the busiest, so its pace is the least. Of more views than this, it reads only those that it must.
+const OWN_VIEWS_MAX: usize = 4;
 /// For a follower to come as far as a pin. The leader keeps its own view for longer.
 const PIN_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that is silent holds a move up for this long, unless it has been chosen already.
@@ -119,7 +121,6 @@ pub(crate) struct Pins {
 }
 
 /// How many of some views each node has been chosen to read. Those of one node share its pace, and the slowest binds.
-#[derive(Default)]
 pub(crate) struct Readers(Mutex<BTreeMap<NodeId, usize>>);
 
 /// A builder's hold on one view. Dropping it releases that.
@@ -140,6 +141,12 @@ pub(crate) fn is_placed(index: IndexId) -> bool {
 impl Default for Pins {
     fn default() -> Pins {
         Pins { views: Mutex::default(), reads: Semaphore::new(READS_AT_ONCE) }
+    }
+}
+
+impl Readers {
+    pub fn new(builder: NodeId, views: usize) -> Readers {
+        Readers(Mutex::new((views > OWN_VIEWS_MAX).then_some((builder, views)).into_iter().collect()))
     }
 }
 

@@ -169,8 +169,8 @@ pub async fn run(options: Options) -> Result<Report> {
     let load_seconds = began.elapsed().as_secs_f64();
     eprintln!("the load took {load_seconds:.0} s");
 
-    let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
     let earlier = client::earlier_transfers(schema, &patient).await?;
+    let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
     let (next_id, first_id) = ((earlier.len() as i64).into(), earlier.len());
     let (is_over, errors, second) = Default::default();
     let traffic =

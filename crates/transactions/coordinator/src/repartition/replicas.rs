@@ -121,7 +121,10 @@ pub(crate) struct Pins {
 }
 
 /// How many of some views each node has been chosen to read. Those of one node share its pace, and the slowest binds.
-pub(crate) struct Readers(Mutex<BTreeMap<NodeId, usize>>);
+pub(crate) struct Readers {
+    builder: NodeId,
+    views: Mutex<BTreeMap<NodeId, usize>>,
+}
 
 /// A builder's hold on one view. Dropping it releases that.
 pub(crate) struct Pinned {
@@ -146,7 +149,16 @@ impl Default for Pins {
 
 impl Readers {
     pub fn new(builder: NodeId, views: usize) -> Readers {
-        Readers(Mutex::new((views > OWN_VIEWS_MAX).then_some((builder, views)).into_iter().collect()))
+        let own = (views > OWN_VIEWS_MAX).then_some((builder, views));
+        Readers { builder, views: Mutex::new(own.into_iter().collect()) }
+    }
+
+    /// Puts a view's followers in the order in which to ask them, and counts on the first.
+    fn choose(&self, followers: &mut [NodeId], shunned: Option<NodeId>) {
+        let mut views = self.views.lock();
+        followers
+            .sort_by_key(|&it| (Some(it) == shunned, views.get(&it).copied(), it != self.builder));
+        followers.first().inspect(|&&it| *views.entry(it).or_default() += 1);
     }
 }
 
@@ -396,13 +408,7 @@ impl Pinned {
     ) -> kv::Result<Pinned> {
         let id = PinId(partition, id);
         voters.retain(|&it| it != leader && coordinator.cluster.is_linked(it));
-        {
-            let mut views = readers.0.lock();
-            voters.sort_by_key(|&it| {
-                (Some(it) == shunned, views.get(&it).copied(), it != coordinator.me())
-            });
-            voters.first().inspect(|&&it| *views.entry(it).or_default() += 1);
-        }
+        readers.choose(&mut voters, shunned);
         let call = NodeCall::Pin(at, id);
         for mut holders in [voters, vec![leader]] {
             // The others keep it too, if they can, and stand by.
@@ -460,5 +466,29 @@ impl Pinned {
 impl Drop for Pinned {
     fn drop(&mut self) {
         self.holders.iter().for_each(|&it| self.coordinator.notify(it, &Notice::Release(self.id)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reader of each view, if node 1 builds.
+    fn chosen(views: &[[u64; 2]], shunned: Option<u64>) -> Vec<u64> {
+        let readers = Readers::new(NodeId(1), views.len());
+        let choose = |view: &[u64; 2]| {
+            let mut followers = view.map(NodeId);
+            readers.choose(&mut followers, shunned.map(NodeId));
+            followers[0].0
+        };
+        views.iter().map(choose).collect()
+    }
+
+    #[test]
+    fn views_are_spread_over_followers_and_many_spare_the_builder() {
+        assert_eq!(chosen(&[[2, 1]], None), [1]);
+        assert_eq!(chosen(&[[2, 1], [1, 2], [1, 3]], None), [1, 2, 3]);
+        assert_eq!(chosen(&[[1, 2], [1, 2], [2, 3], [3, 4], [3, 5]], None), [2, 2, 3, 4, 5]);
+        assert_eq!(chosen(&[[2, 1]; 5], Some(2)), [1; 5]); // COMPARE-2
     }
 }

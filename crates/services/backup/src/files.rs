@@ -21,8 +21,8 @@ use crate::chunk::{BorrowedPage, Chunk};
 use crate::restore::wrong_checksum;
 use crate::{Address, Backups, Error, Manifest, Result};
 
-/// On a node. Each holds a chunk, packed and unpacked, and takes a core.
-pub(crate) const WRITERS_MAX: usize = 4;
+/// On a node. Each holds a packed chunk, and unpacks it once a thread for bulk work is free.
+pub(crate) const WRITERS_MAX: usize = 8;
 const CHUNKS_PER_FILE: usize = 12;
 const SENDING_POLL: Duration = Duration::from_millis(50);
 
@@ -169,7 +169,7 @@ impl Backups {
                 }))
             };
             written = env
-                .offload(add)
+                .offload_bulk(add)
                 .await
                 .ok_or_else(|| wrong_checksum(folder, number))?
                 .map_err(disk)?;

@@ -90,3 +90,19 @@ A row took 109 bytes. **No rate was held for five minutes, and PostgreSQL was no
 One miss in 32 still keeps its blocks, since RocksDB cannot cache an index's partition without the data block.
 
 **A wrong guess:** that the throttle on long polls, which leaves such a tenant one worker of two, was the limit. At 750 tps the medians were the same with `--fair-shares off`.
+
+## Beside PostgreSQL
+The shipped build of a00696fe, with `--part steady --orders batched --seed 71 --seconds 12 --trials 6`, one run of each side on nine cores. Nothing else used the disk.
+
+| | tps | seconds | the tenants' p99, ms | busy, % | µs | KB read | KB written |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Rookery | 1,200 | 12 | 34, 34, 34 | 42 | 2,107 | 10 | 5 |
+| | 1,390 | 12 | 36, 36, 35 | 47 | 2,030 | 12 | 5 |
+| | 1,460 | 12 | 49, 42, **68** | 56 | 2,312 | 14 | 7 |
+| | 1,690 | 12 | 50, 48, **56** | 61 | 2,185 | 13 | 7 |
+| | 1,390 | 300 | **318, 159, 77** | 62 | 2,678 | 31 | 34 |
+| PostgreSQL | 900 | 12, twice | **52**, 48, 49; 49, **51**, 47 | 48 | 3,220 | 86 | 170 |
+| | 860 | 300 | 41, 42, 42 | 41 | 2,850 | 118 | 174 |
+
+**A short trial flatters Rookery and not PostgreSQL.** For 12 s it has 1.6 times the rate. Over five minutes it wrote seven times as much for a transaction, and failed. That run was stopped during the next lower rate, before its audit, and its logs were not kept.
+A row took 110 bytes, and 242 in PostgreSQL.

@@ -69,3 +69,16 @@ These were not measured apart, except the last: 756 and 743 µs against 813 and 
 **Huge pages, again.** jemalloc's own allocator for them (`hpa`) gained 1% in such a run, and took 110 MiB more. `thp:always` with nothing ever given back gained 5%, and took 200 MiB more. Neither is used.
 
 **The measure's clients** took 200 µs a transaction, nearly as much as the servers, and voided every trial at 17,610 tps on four cores. They now speak the protocol in their own task, and take 40 to 100.
+
+## Flushes
+**How we knew.** On the shipped build, two of three trials at 27,320 tps failed, with the nodes 70% busy. Each had one bad second, with 138 and 181 late transactions where the others had under 40, and each node wrote 26 MiB more than in a quiet trial: one flush.
+The third wrote twice that much more, as for a paced compaction, and passed. A flush takes a core and the whole disk, and on three nodes all flush at once, since they log the same bytes.
+
+| option | |
+| --- | --- |
+| stagger the nodes' flushes | not built. A leader would always have a quick follower, but its own tenants would still be late |
+| RocksDB's rate limiter | not built. It would cap loads too, and pauses only after a write |
+| **show flushes to the filter as well** | built. The C interface cannot ask for that, so the filter is now in `bindings.cc` |
+
+A flush goes at 16 MiB a second, or four times what the store takes in. It runs freely once a second memtable is full, or while a thread waits for it: a copy, an import, a stop.
+A replica that has just been installed does not hurry a flush that has begun, so it can wait a few seconds longer for its own.

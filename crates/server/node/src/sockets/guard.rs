@@ -29,8 +29,8 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT: Duration = Duration::from_millis(350);
 /// By then the node's databases are being led elsewhere.
 const WAITS_UNTIL_CLOSING: u32 = 2;
-/// A shorter stop costs the clients no more than its time.
-const WAITS_UNTIL_RESET: u32 = 6;
+/// A stop of under two seconds costs the clients no more than its time, though the silence begins up to a pulse before it.
+const WAITS_UNTIL_RESET: u32 = 7;
 const EVENTS_MAX: usize = 256;
 
 /// The node's end. A guard that is gone or behind is done without.

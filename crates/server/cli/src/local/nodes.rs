@@ -86,11 +86,12 @@ impl Home {
 
     pub fn await_stage(&self, indexes: Range<u16>, stage: Stage) -> Result<()> {
         let deadline = Instant::now() + START_PATIENCE;
+        let mut asked = indexes.clone();
         loop {
             if let Some(index) = indexes.clone().find(|&index| self.process(index).is_none()) {
                 return Err(self.last_words(index));
             }
-            let mut statuses = indexes.clone().zip(self.probe(indexes.clone()));
+            let mut statuses = asked.clone().zip(self.probe(asked.clone()));
             let laggard = statuses.find_map(|(index, status)| match status {
                 // It runs, though it has no API until its peers let it start over.
                 None if self.data_dir(index).join("halted").exists() => (stage == Stage::Up)
@@ -98,7 +99,15 @@ impl Home {
                 None => Some((index, "its own start".to_owned())),
                 Some(status) => Some((index, status.waiting_for.filter(|_| stage == Stage::Up)?)),
             });
-            let Some((index, awaited)) = laggard else { return Ok(()) };
+            let Some((index, awaited)) = laggard else {
+                if asked == indexes {
+                    return Ok(());
+                }
+                asked = indexes.clone();
+                continue;
+            };
+            // Each probe costs a handshake, and hundreds of them at every turn would starve the nodes that are awaited.
+            asked = index..index + 1;
             if Instant::now() > deadline {
                 bail!(
                     "gave up on node {index}, which was waiting for {awaited}; `rookery local \

@@ -74,11 +74,12 @@ impl State {
             return None;
         }
         let (late, since) = timed.late.get_or_insert((0, now));
-        (*late, self.hasty_until) = (*late + 1, now + HASTE.1);
+        *late += 1;
         let (late, is_due) = (*late, *late >= ALARM.0 && now - *since >= ALARM.1);
-        // If most are late, this node is the slow one.
+        // If most are late, this node is the slow one or all are overloaded, and more probes would only add to that.
         let alike = self.timed.values().filter(|it| it.late.is_some_and(|it| 2 * it.0 >= late));
         let is_alone = 2 * alike.count() <= self.quickest.len();
+        self.hasty_until = if is_alone { now + HASTE.1 } else { now };
         self.watcher.take_if(|_| is_due && is_alone).map(|it| it.0)
     }
 }
@@ -156,6 +157,18 @@ mod tests {
             state.note(now, NodeId(peer), Duration::from_millis(millis(peer, at))).is_some()
         };
         (0..2000).step_by(10).filter(is_raised).collect()
+    }
+
+    #[test]
+    fn a_node_probes_more_often_for_one_late_peer_and_not_when_all_are_late() {
+        let is_hasty = |late_peers: u64| {
+            let mut state = State { watcher: Some((NodeId(0), vec![])), ..State::default() };
+            let now = Moment(Duration::from_secs(1));
+            (1..=4).for_each(|peer| _ = state.note(now, NodeId(peer), Duration::from_millis(1)));
+            (1..=late_peers).for_each(|peer| _ = state.note(now, NodeId(peer), PATIENCE));
+            now < state.hasty_until
+        };
+        assert_eq!([0, 1, 4].map(is_hasty), [false, true, false]);
     }
 
     #[test]

@@ -195,7 +195,7 @@ impl Agent {
 fn fleet_of(nodes: &[NodeInfo]) -> Fleet {
     let members =
         nodes.iter().map(|info| Member { info: info.clone(), arrival: 0, draining: false });
-    Fleet::new(members.collect(), |_| Health::Alive, |_| 0)
+    Fleet::new(members.map(Into::into).collect(), |_| Health::Alive, |_| 0)
 }
 
 fn already_founded() -> Error {

@@ -5,7 +5,8 @@
 //!
 //! These only propose. A partition's leader refuses whatever would make it less safe (R13).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rookery_cluster::{Goal, Zones};
 use rookery_layout::PartitionId;
@@ -31,7 +32,7 @@ pub struct Fleet {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Node {
-    pub member: Member,
+    pub member: Arc<Member>,
     pub health: Health,
     /// Another disk now goes by this one's name.
     pub superseded: bool,
@@ -76,37 +77,35 @@ impl Node {
     pub fn is_open(&self) -> bool {
         !self.is_gone() && !self.member.draining
     }
+
+    /// Nodes without a zone fail alone.
+    fn fails_with(&self, other: &Node) -> bool {
+        self.member.info.zone.is_some() && self.member.info.zone == other.member.info.zone
+    }
 }
 
 impl Fleet {
     pub fn new(
-        members: Vec<Member>,
+        members: Vec<Arc<Member>>,
         health: impl Fn(NodeId) -> Health,
         load: impl Fn(NodeId) -> usize,
     ) -> Fleet {
-        let claim = |member: &Member| (health(member.info.id) == Health::Alive, member.arrival);
-        let mut best_claims = BTreeMap::new();
-        for member in &members {
-            let best = best_claims.entry(member.info.name.clone()).or_insert(claim(member));
-            *best = claim(member).max(*best);
+        let mut nodes = Vec::from_iter(members.into_iter().map(|member| Node {
+            health: health(member.info.id),
+            superseded: false,
+            load: load(member.info.id),
+            strain: 0,
+            is_full: false,
+            is_spare: false,
+            member,
+        }));
+        let claim = |node: &Node| (node.is_alive(), node.member.arrival);
+        nodes.sort_by(|one, other| one.name().cmp(other.name()));
+        for disks in nodes.chunk_by_mut(|one, other| one.name() == other.name()) {
+            let best = disks.iter().map(claim).max();
+            disks.iter_mut().for_each(|disk| disk.superseded = Some(claim(disk)) < best);
         }
-        let nodes = members.into_iter().map(|member| {
-            let (id, superseded) =
-                (member.info.id, claim(&member) < best_claims[&member.info.name]);
-            (
-                id,
-                Node {
-                    member,
-                    health: health(id),
-                    superseded,
-                    load: load(id),
-                    strain: 0,
-                    is_full: false,
-                    is_spare: false,
-                },
-            )
-        });
-        Fleet { nodes: nodes.collect(), start: None }
+        Fleet { nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(), start: None }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -208,17 +207,18 @@ impl Fleet {
                 && strain(set) <= strain(ideal)
                 && spares(set) <= spares(ideal)
         };
-        let (first, sound) =
-            (*ideal.first()?, Vec::from_iter(copysets.iter().filter(|it| is_sound(*it))));
-        let sets_of = |node: NodeId| sound.iter().filter(move |set| set.contains(&node));
-        if sets_of(first).count() >= COPYSETS_PER_NODE {
-            let emptiest = sets_of(first).min_by_key(|set| load(**set))?;
+        let first = *ideal.first()?;
+        let own = Vec::from_iter(copysets.iter().filter(|it| it.contains(&first) && is_sound(*it)));
+        if own.len() >= COPYSETS_PER_NODE {
+            let emptiest = own.iter().min_by_key(|set| load(**set))?;
             let slack = (load(ideal) / UNEVEN_LOAD_DIVISOR).max(REPLICAS as u128);
             let founds_another = load(*emptiest) > load(ideal) + slack
-                && sets_of(first).count() == COPYSETS_PER_NODE
+                && own.len() == COPYSETS_PER_NODE
                 && is_sound(ideal);
             return Some(if founds_another { ideal.to_vec() } else { emptiest.to_vec() });
         }
+        let sound = Vec::from_iter(copysets.iter().filter(|it| is_sound(*it)));
+        let sets_of = |node: NodeId| sound.iter().filter(move |set| set.contains(&node));
         let mut set = vec![first];
         while set.len() < REPLICAS {
             let is_partner =
@@ -337,12 +337,13 @@ impl Fleet {
 
     /// The best node to put beside `voters`, of those that `qualifies`.
     fn best(&self, voters: &[NodeId], qualifies: impl Fn(&Node) -> bool) -> Option<NodeId> {
-        let machines: BTreeSet<&str> = self.known(voters).map(Node::name).collect();
+        let voters = Vec::from_iter(self.known(voters));
+        let is_apart = |node: &Node| voters.iter().all(|voter| voter.name() != node.name());
         self.nodes()
-            .filter(|node| node.is_open() && !machines.contains(node.name()) && qualifies(node))
+            .filter(|node| node.is_open() && is_apart(node) && qualifies(node))
             .min_by_key(|node| {
                 (
-                    self.crowding(node, voters),
+                    voters.iter().filter(|voter| voter.fails_with(node)).count(),
                     !node.is_alive(),
                     node.is_full,
                     node.strain,
@@ -371,10 +372,9 @@ impl Fleet {
         })
     }
 
-    /// How many of `voters` would fail together with `node`. Nodes without a zone fail alone.
+    /// How many of `voters` would fail together with `node`.
     fn crowding(&self, node: &Node, voters: &[NodeId]) -> usize {
-        let zone = &node.member.info.zone;
-        self.known(voters).filter(|other| zone.is_some() && other.member.info.zone == *zone).count()
+        self.known(voters).filter(|voter| voter.fails_with(node)).count()
     }
 
     fn known<'a>(&'a self, ids: &'a [NodeId]) -> impl Iterator<Item = &'a Node> {
@@ -388,6 +388,8 @@ fn without(voters: &[NodeId], leaver: NodeId) -> Vec<NodeId> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rookery_runtime::NodeInfo;
 
     use super::*;
@@ -413,7 +415,7 @@ mod tests {
             Some("forgotten") => Health::Forgotten,
             _ => Health::Alive,
         };
-        Fleet::new(members.collect(), health, |id| words(id)[2].parse().unwrap())
+        Fleet::new(members.map(Arc::new).collect(), health, |id| words(id)[2].parse().unwrap())
     }
 
     fn sorted(voters: Vec<NodeId>) -> Vec<u64> {

@@ -678,17 +678,15 @@ impl DirectoryLeader {
     }
 
     /// The picture that placement works from. Only `members` need be exact.
-    fn fleet(&self, members: Vec<Member>) -> Fleet {
+    fn fleet(&self, members: Vec<impl Into<Arc<Member>>>) -> Fleet {
         self.fleet_with(members, &self.agent().visitors())
     }
 
     /// Visitors are being drained, so they are given nothing and relieved of what they have.
-    fn fleet_with(&self, mut members: Vec<Member>, visitors: &[NodeInfo]) -> Fleet {
-        members.extend(visitors.iter().map(|it| Member {
-            info: it.clone(),
-            arrival: 0,
-            draining: true,
-        }));
+    fn fleet_with(&self, members: Vec<impl Into<Arc<Member>>>, visitors: &[NodeInfo]) -> Fleet {
+        let visitors =
+            visitors.iter().map(|it| Member { info: it.clone(), arrival: 0, draining: true });
+        let members = members.into_iter().map(Into::into).chain(visitors.map(Arc::new)).collect();
         let mut load = self.agent().mirror.read().load.clone();
         for (&node, reserved) in self.directory.reserved.lock().iter() {
             *load.entry(node).or_default() += reserved;

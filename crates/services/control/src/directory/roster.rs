@@ -3,6 +3,8 @@
 //! Each of these owns the roster's lock, and so waits for whoever is placing a replica. A mirror
 //! that catches up under that lock knows of every replica that a node has been given.
 
+use std::sync::Arc;
+
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 
 use super::room::Room;
@@ -14,11 +16,11 @@ use crate::{Error, Result};
 
 /// The members as they were last read, with the term and the versions that they had.
 #[derive(Default)]
-pub struct LastRead((u64, Vec<Version>), Vec<Member>);
+pub struct LastRead((u64, Vec<Version>), Vec<Arc<Member>>);
 
 impl DirectoryLeader {
     /// As `Rows::members`, for a caller that comes thousands of times a second.
-    pub(super) async fn shared_members(&self, rows: &mut Rows) -> Result<Vec<Member>> {
+    pub(super) async fn shared_members(&self, rows: &mut Rows) -> Result<Vec<Arc<Member>>> {
         let edition = (self.leader.term(), rows.member_versions(SHARED).await?);
         if let LastRead(known, members) = &*self.directory.last_roster.lock()
             && *known == edition
@@ -26,6 +28,7 @@ impl DirectoryLeader {
             return Ok(members.clone());
         }
         let members = rows.members_at(&edition.1, SHARED).await?;
+        let members = Vec::from_iter(members.into_iter().map(Arc::new));
         *self.directory.last_roster.lock() = LastRead(edition, members.clone());
         Ok(members)
     }
@@ -100,7 +103,7 @@ impl DirectoryLeader {
             None => {
                 let leaving = tenants.iter().flat_map(|it| it.serving()).filter(|_| draining);
                 room.admit_drain(&fleet, id, leaving)?;
-                return Ok(fleet.named(name)?.member.clone());
+                return Ok(Member::clone(&fleet.named(name)?.member));
             }
         };
         Err(Error::Refused(format!(

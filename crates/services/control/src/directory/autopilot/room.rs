@@ -14,12 +14,12 @@ use crate::{Error, Result};
 impl Autopilot {
     /// Marks the nodes that are spare, and those that `demand` would fill too far.
     pub(in crate::directory) fn weigh(&self, fleet: &mut Fleet, demand: &Demand) {
-        let packing = self.packing();
+        let (packing, peak) = (self.packing(), demand.peak(true));
         for node in fleet.nodes_mut() {
             node.is_spare = packing.spare.contains(&node.id());
             node.is_full = packing.outlooks.get(&node.id()).is_some_and(|(_, outlook)| {
                 outlook.ceilings.is_none_or(|ceilings| {
-                    let more = demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling);
+                    let more = peak.zip(ceilings, |amount, ceiling| amount / ceiling);
                     outlook.fullness.zip(more, |now, more| now + more).greatest().1 > FILL
                 })
             });

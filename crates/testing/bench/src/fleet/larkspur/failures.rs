@@ -2,12 +2,14 @@
 //! a kill, a zone's loss and return, and a node that is frozen or starved.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use procfs::{CurrentSI, KernelStats};
 use rustix::process::Signal;
 use serde::Serialize;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::judge::Verdict;
@@ -20,7 +22,7 @@ use crate::fleet::traffic::PATIENCE;
 
 /// A rolling restart begins with the next node this often, or as soon as the last is up.
 const TURN: Duration = Duration::from_secs(14);
-/// The node that is killed, frozen or starved.
+/// The node that is killed. The one that is frozen or starved has most sessions, since this may by then have none.
 const VICTIM: usize = 1;
 /// A starved node is stopped for this long, and then runs for as long.
 const STARVING: Duration = Duration::from_millis(40);
@@ -57,6 +59,8 @@ pub struct Episode {
     parties: Option<Parties>,
     /// Of each node, near the end.
     sessions: Vec<u64>,
+    /// Of each node's cores, in each second.
+    busy_percent: Vec<Vec<u64>>,
 }
 
 #[derive(Serialize)]
@@ -100,9 +104,12 @@ impl Run<'_> {
             }
             let trial = self.options.trial(tps, episodes.len() as u32, episodes.is_empty());
             let episode = self.undergo(&mut site, event, trial).await?;
-            let Episode { verdict, sessions, .. } = &episode;
+            let Episode { verdict, sessions, busy_percent, .. } = &episode;
             eprintln!("  {episode}\n      late in each second: {:?}", verdict.late_by_second);
             eprintln!("      sessions at each node: {sessions:?}");
+            for (node, percent) in busy_percent.iter().enumerate() {
+                eprintln!("      node {node}, percent busy in each second: {percent:?}");
+            }
             self.summary.void.extend(verdict.void(&[], 0.0));
             episodes.push(episode);
         }
@@ -111,17 +118,16 @@ impl Run<'_> {
         Ok(Finding::Failures { tps, nodes, episodes })
     }
 
-    async fn undergo(&self, site: &mut Site<'_>, event: Event, trial: Trial) -> Result<Episode> {
+    /// `own` are the tenants of the `busiest` node. Returns their new clients, if it is frozen.
+    async fn strike(
+        &self,
+        cluster: &mut rookery::Cluster,
+        event: Event,
+        (busiest, own): (usize, &[(usize, Database)]),
+        Range { start, end }: Range<Instant>,
+    ) -> Result<JoinSet<Duration>> {
         let (rig, nodes) = (self.rig, usize::from(self.options.nodes_min));
-        let is_rolling = matches!(event, Event::RollingUpgrade | Event::RollingRestart);
-        let seconds = trial.seconds + u16::from(is_rolling) * nodes as u16 * TURN.as_secs() as u16;
-        let interrupted_before = site.interrupted();
-        let running = site.start(Trial { seconds, ..trial }).await?;
-        let (start, end) = (running.clock.start, running.clock.end);
-        let has_parties = matches!(event, Event::Freeze | Event::Starvation);
-        let own = if has_parties { site.named_at(VICTIM).await } else { Vec::new() };
-        sleep_until(start).await;
-        let (cluster, mut newcomers) = (cluster_of(site), JoinSet::new());
+        let mut newcomers = JoinSet::new();
         match event {
             Event::Nothing => {}
             Event::RollingUpgrade | Event::RollingRestart => {
@@ -139,7 +145,7 @@ impl Run<'_> {
             Event::ZoneLoss => (0..nodes).step_by(COPIES).for_each(|node| cluster.kill(node)),
             Event::NodeReturn | Event::ZoneReturn => cluster.restart_dead(rig)?,
             Event::Freeze => {
-                cluster.signal(VICTIM, Signal::STOP)?;
+                cluster.signal(busiest, Signal::STOP)?;
                 for (turn, (_, database)) in (0..).zip(own.iter().take(NEWCOMERS)) {
                     newcomers
                         .spawn(time_newcomer(database.clone(), start + NEWCOMER_INTERVAL * turn));
@@ -148,17 +154,35 @@ impl Run<'_> {
             Event::Starvation => {
                 while Instant::now() + Duration::from_secs(1) < end {
                     for signal in [Signal::STOP, Signal::CONT] {
-                        cluster.signal(VICTIM, signal)?;
+                        cluster.signal(busiest, signal)?;
                         sleep(STARVING).await;
                     }
                 }
             }
         }
+        Ok(newcomers)
+    }
+
+    async fn undergo(&self, site: &mut Site<'_>, event: Event, trial: Trial) -> Result<Episode> {
+        let (rig, nodes) = (self.rig, usize::from(self.options.nodes_min));
+        let is_rolling = matches!(event, Event::RollingUpgrade | Event::RollingRestart);
+        let seconds = trial.seconds + u16::from(is_rolling) * nodes as u16 * TURN.as_secs() as u16;
+        let interrupted_before = site.interrupted();
+        let running = site.start(Trial { seconds, ..trial }).await?;
+        let (start, end) = (running.clock.start, running.clock.end);
+        let has_parties = matches!(event, Event::Freeze | Event::Starvation);
+        let busiest = cluster_of(site).fleet()?.busiest().unwrap_or(VICTIM);
+        let own = if has_parties { site.named_at(busiest).await } else { Vec::new() };
+        let cores = Vec::from_iter((0..nodes).map(|node| rig.cores_of(node).to_vec()));
+        let busy_percent = spawn_blocking(move || watch_cores(&cores, start, seconds));
+        sleep_until(start).await;
+        let cluster = cluster_of(site);
+        let newcomers = self.strike(cluster, event, (busiest, &own), start..end).await?;
         ensure!(Instant::now() < end, "the traffic ended first; give more --seconds");
         sleep_until(end - Duration::from_millis(500)).await;
         if event == Event::Freeze {
             sleep_until(end).await;
-            cluster.signal(VICTIM, Signal::CONT)?;
+            cluster.signal(busiest, Signal::CONT)?;
         }
         let sessions = cluster.sessions().unwrap_or_default();
         let (tenants, samples) = running.samples().await?;
@@ -179,8 +203,33 @@ impl Run<'_> {
             samples.iter().flatten().filter(|it| u128::from(it.micros) == PATIENCE.as_micros());
         let (failed, interrupted) = (failed.count(), site.interrupted() - interrupted_before);
         let bad_seconds = verdict.bad_seconds();
-        Ok(Episode { event, verdict, bad_seconds, failed, interrupted, parties, sessions })
+        let busy_percent = busy_percent.await??;
+        Ok(Episode {
+            event,
+            verdict,
+            bad_seconds,
+            failed,
+            interrupted,
+            parties,
+            sessions,
+            busy_percent,
+        })
     }
+}
+
+/// How busy each set of cores is in each second, in percent.
+fn watch_cores(sets: &[Vec<usize>], start: Instant, seconds: u16) -> Result<Vec<Vec<u64>>> {
+    let idle_at = |second: u16| {
+        let due = start + Duration::from_secs(second.into());
+        std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        Ok(Vec::from_iter(KernelStats::current()?.cpu_time.iter().map(|core| core.idle)))
+    };
+    let ticks = (0..=seconds).map(idle_at).collect::<Result<Vec<_>>>()?;
+    let busy = |cores: &[usize], pair: &[Vec<u64>]| {
+        let idle: u64 = cores.iter().map(|&core| pair[1][core] - pair[0][core]).sum();
+        100_u64.saturating_sub(100 * idle / procfs::ticks_per_second() / cores.len() as u64)
+    };
+    Ok(sets.iter().map(|cores| ticks.windows(2).map(|pair| busy(cores, pair)).collect()).collect())
 }
 
 async fn time_newcomer(database: Database, due: Instant) -> Duration {

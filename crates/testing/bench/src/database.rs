@@ -99,7 +99,7 @@ impl Database {
 
     /// The same behind several, as if behind a load balancer: each connection goes to any that answers.
     pub fn behind(&self, addresses: &[impl AsRef<str>]) -> Result<Database> {
-        let mut config = Config::new();
+        let mut config = self.credentials();
         for address in addresses {
             let (host, port) =
                 address.as_ref().rsplit_once(':').context("an address needs a port")?;
@@ -108,11 +108,16 @@ impl Database {
         if addresses.len() > 1 {
             config.load_balance_hosts(LoadBalanceHosts::Random);
         }
+        let database = Database { config, for_pools: None, resolver: None, tls: None };
+        Ok(if addresses.len() > 1 { database.giving_up_on_silence() } else { database })
+    }
+
+    fn credentials(&self) -> Config {
+        let mut config = Config::new();
         config.user(self.config.get_user().unwrap_or_default());
         config.password(self.config.get_password().unwrap_or_default());
         config.dbname(self.config.get_dbname().unwrap_or_default());
-        let database = Database { config, for_pools: None, resolver: None, tls: None };
-        Ok(if addresses.len() > 1 { database.giving_up_on_silence() } else { database })
+        config
     }
 
     /// For a client that has other machines to turn to.
@@ -153,7 +158,13 @@ impl Database {
         if let (Some(resolver), [Host::Tcp(host)]) = (&self.resolver, self.config.get_hosts())
             && let Some(address) = resolver.look_up(host).await
         {
-            config.hostaddr(address);
+            match resolver.forwarded(address) {
+                Some(to) => {
+                    config = self.credentials();
+                    config.hostaddr(to.ip()).port(to.port()).connect_timeout(SILENCE_MAX);
+                }
+                None => _ = config.hostaddr(address),
+            }
         }
         if let Some(tls) = &self.tls {
             let (client, socket) = config.connect(tls.clone()).await?;
@@ -182,13 +193,15 @@ impl Database {
     }
 
     async fn log_in_at(&self, host: &str, port: u16) -> Result<Box<dyn Stream>> {
-        let mut address = host.to_owned();
-        if let Some(resolver) = &self.resolver {
-            address = resolver.look_up(host).await.map_or(address, |it| it.to_string());
+        let mut address = (host.to_owned(), port);
+        if let Some(resolver) = &self.resolver
+            && let Some(answer) = resolver.look_up(host).await
+        {
+            let to = resolver.forwarded(answer).unwrap_or((answer, port).into());
+            address = (to.ip().to_string(), to.port());
         }
         let patience = self.config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
-        let mut socket =
-            tokio::time::timeout(patience, TcpStream::connect((address, port))).await??;
+        let mut socket = tokio::time::timeout(patience, TcpStream::connect(address)).await??;
         socket.set_nodelay(true)?;
         if let Some(silence) = self.config.get_tcp_user_timeout() {
             sockopt::set_tcp_user_timeout(&socket, silence.as_millis() as u32)?;

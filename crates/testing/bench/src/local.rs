@@ -92,11 +92,12 @@ impl LocalCluster {
     pub async fn all_up(&self) -> Result<Status> {
         let deadline = Instant::now() + CATCH_UP_PATIENCE;
         loop {
-            let status = self.status().await?;
+            let (asked, status) = (Instant::now(), self.status().await?);
             match status.nodes.iter().find(|node| !node.up) {
                 None => return Ok(status),
                 Some(node) if Instant::now() > deadline => bail!("node {} is not up", node.index),
-                Some(_) => tokio::time::sleep(POLL_PAUSE).await,
+                // A status costs each node a handshake.
+                Some(_) => tokio::time::sleep(POLL_PAUSE.max(asked.elapsed())).await,
             }
         }
     }
@@ -269,7 +270,11 @@ impl Api {
 
     /// Has the hosts of its databases looked up at these, if there are any.
     pub fn with_name_servers(self, servers: Vec<SocketAddr>) -> Api {
-        Api { resolver: (!servers.is_empty()).then(|| Arc::new(Resolver::new(servers))), ..self }
+        if servers.is_empty() { self } else { self.with_resolver(Resolver::new(servers)) }
+    }
+
+    pub fn with_resolver(self, resolver: Resolver) -> Api {
+        Api { resolver: Some(Arc::new(resolver)), ..self }
     }
 
     pub fn resolving(&self, database: Database) -> Database {

@@ -21,18 +21,29 @@ pub struct Resolver {
     /// Each host's address, and when that expires.
     cache: Mutex<HashMap<String, (IpAddr, Instant)>>,
     redirects: Mutex<HashMap<IpAddr, IpAddr>>,
+    ports: HashMap<IpAddr, SocketAddr>,
     life_min: Duration,
 }
 
 impl Resolver {
     pub fn new(servers: Vec<SocketAddr>) -> Resolver {
-        let (cache, redirects, life_min) = Default::default();
-        Resolver { servers: servers.into(), cache, redirects, life_min }
+        let (cache, redirects, ports, life_min) = Default::default();
+        Resolver { servers: servers.into(), cache, redirects, ports, life_min }
     }
 
     /// It keeps each answer at least this long, as Java does.
     pub fn keeping(self, life_min: Duration) -> Resolver {
         Resolver { life_min, ..self }
+    }
+
+    /// For nodes that share their machine's address. Each is named by one of its own, which stands for a port there.
+    pub fn forwarding(self, ports: HashMap<IpAddr, SocketAddr>) -> Resolver {
+        Resolver { ports, ..self }
+    }
+
+    /// The port that an answer stands for, if any.
+    pub fn forwarded(&self, address: IpAddr) -> Option<SocketAddr> {
+        self.ports.get(&address).copied()
     }
 
     /// Another that asks the same servers, and remembers nothing yet.

@@ -21,7 +21,7 @@ mod slow_node;
 mod traffic;
 mod verdict;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -43,6 +43,7 @@ use crate::database::Database;
 use crate::local::{Api, LocalCluster, Program};
 use crate::process::Processes;
 use crate::report::Format;
+use crate::resolver::Resolver;
 use crate::tpcc::{self, Ledger, Manner, Terminal};
 
 /// How many tenants are filled, or checked, at once.
@@ -93,6 +94,10 @@ pub struct Fleet {
     /// Look the tenants' hosts up at these name servers [default: a local cluster's, or the system's]
     #[arg(long, value_delimiter = ',', value_name = "IP:PORT,...")]
     name_servers: Vec<SocketAddr>,
+    /// Connect to these ports where those servers answer these addresses. It is for nodes that share a machine.
+    #[arg(long, value_delimiter = ',', value_name = "IP=IP:PORT,...", requires = "name_servers")]
+    #[arg(value_parser = parse_forward)]
+    forward: Vec<(IpAddr, SocketAddr)>,
     /// Run on these primaries of `fleet postgres`, instead of on Rookery.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     postgres: Vec<String>,
@@ -151,6 +156,11 @@ impl FromStr for Part {
     }
 }
 
+fn parse_forward(text: &str) -> Result<(IpAddr, SocketAddr)> {
+    let (answer, port) = text.split_once('=').context("write it as 127.1.0.1=10.0.0.1:7001")?;
+    Ok((answer.parse()?, port.parse()?))
+}
+
 pub async fn run(options: Options, format: Format) -> Result<()> {
     match options {
         Options::Plan(roll) => format.publish(&roll.call()),
@@ -184,8 +194,11 @@ impl Fleet {
                 return Ok(Side::postgres(&self.postgres, &self.roll.call().tenants));
             }
             (Some(cluster), ..) => cluster.status().await?.api(),
+            (None, Some(url), Some(token)) if self.name_servers.is_empty() => Api::new(url, token),
             (None, Some(url), Some(token)) => {
-                Api::new(url, token).with_name_servers(self.name_servers.clone())
+                let (servers, ports) = (self.name_servers.clone(), self.forward.iter().copied());
+                Api::new(url, token)
+                    .with_resolver(Resolver::new(servers).forwarding(ports.collect()))
             }
             (None, ..) => anyhow::bail!("give --dir, or --api and --token"),
         };

@@ -53,6 +53,8 @@ struct Second {
     due: u64,
     /// Over 50 ms, or missed.
     late: u64,
+    /// Refused, given up, or of unknown outcome.
+    missed: u64,
     slowest_ms: f64,
     /// The late ones, by the node that led their tenant at the start.
     late_by_leader: BTreeMap<String, u64>,
@@ -202,7 +204,8 @@ fn timeline_of(samples: &[Sample], seconds: usize, leader: Option<&str>) -> Vec<
     let mut timeline = vec![Second::default(); seconds];
     for sample in samples {
         let (late, slowest_ms) = ((sample.micros > LIMIT_MICROS).into(), millis(sample.micros));
-        let one = Second { due: 1, late, slowest_ms, ..Second::default() };
+        let missed = (sample.micros == MISS_MICROS).into();
+        let one = Second { due: 1, late, missed, slowest_ms, ..Second::default() };
         timeline[usize::from(sample.second)].merge(&one);
     }
     let (mut due, mut late) = (0, 0);
@@ -223,6 +226,7 @@ impl Second {
     fn merge(&mut self, other: &Second) {
         self.due += other.due;
         self.late += other.late;
+        self.missed += other.missed;
         for (leader, late) in &other.late_by_leader {
             *self.late_by_leader.entry(leader.clone()).or_default() += late;
         }

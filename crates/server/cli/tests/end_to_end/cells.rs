@@ -176,6 +176,25 @@ fn a_node_on_an_empty_disk_denies_no_database_of_another_cell() {
 }
 
 #[test]
+fn a_read_of_another_cell_goes_on_when_its_contact_falls_silent() {
+    let cluster = Cluster::start_with("--nodes 6 --zones 3 --cell-nodes 3");
+    let (near, far) = (nodes_in(&cluster, 0)[0], nodes_in(&cluster, 1));
+    let ask = || cluster.get(near, "/v1/node?cell=1", Some(&cluster.token));
+    let answerer = |(status, body): (u16, String)| {
+        assert_eq!(status, 200, "{body}");
+        serde_json::from_str::<Value>(&body).unwrap()["id"].as_u64().unwrap() as usize
+    };
+    // That leaves a link, on which the next call is sent.
+    let contact = answerer(ask());
+    let paused = pid(&cluster.node(contact)).unwrap();
+    deliver(paused, Signal::STOP);
+    let answer = ask();
+    deliver(paused, Signal::CONT);
+    let next = answerer(answer);
+    assert!(next != contact && far.contains(&next));
+}
+
+#[test]
 fn a_drain_does_not_end_because_its_cell_falls_silent() {
     let cluster = Cluster::start_with("--nodes 7 --cell-nodes 3 --disk mib=4");
     let mut cells = [0, 1].map(|cell| (cell, nodes_in(&cluster, cell)));

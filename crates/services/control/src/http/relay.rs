@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use rookery_runtime::{CallError, CellId, ServiceId, format};
@@ -137,11 +137,12 @@ fn garbled(error: impl std::fmt::Display) -> Error {
 }
 
 impl ForwardedHttp {
-    /// Tries the next contact only if the call has certainly not been made.
+    /// Tries the next contact only if the call changes nothing, or has certainly not been made.
     async fn send(self, control: &Control, cell: CellId) -> Result<Response> {
         if !control.agent.cells().contains(&cell) {
             return Err(Error::no_cell(cell));
         }
+        let only_reads = self.verb.parse().is_ok_and(|it: Method| it.is_safe());
         let cell_rpc = format::encode(&CellRequest::Call(self, Call::current()));
         let network = control.cluster.network();
         for contact in control.agent.ways_into(cell) {
@@ -149,6 +150,7 @@ impl ForwardedHttp {
             let answer: ForwardedHttp =
                 match network.call(contact.id, ServiceId::Cell, cell_rpc.clone().into()).await {
                     Err(CallError::NotSent) => continue,
+                    Err(CallError::Lost) if only_reads => continue,
                     Err(CallError::Lost) => return Err(Error::silent(&contact)),
                     Ok(reply) => format::decode::<Result<_>>(&reply)??,
                 };

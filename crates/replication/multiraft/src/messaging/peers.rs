@@ -129,6 +129,10 @@ impl Peers {
         for (node, peer) in self.0.iter_mut().filter(|(_, peer)| peer.heard) {
             let silence_max = 2 * peer.pulse_interval.max(PULSE_INTERVAL) + LATENESS_MAX;
             if now - peer.heard_at > silence_max || !linked.contains(node) {
+                // The network tells of a link that is lost.
+                if linked.contains(node) {
+                    tracing::info!(%node, silence = ?(now - peer.heard_at), "a peer's heartbeats have stopped");
+                }
                 (peer.heard, peer.hears_us) = (false, false);
                 any = true;
             }

@@ -54,7 +54,7 @@ It refuses new connections, since libpq tries its next host after a refusal but 
 A frozen machine freezes the guard too. There the deadlines of the drivers' URLs apply.
 
 ## Under load
-[The figures](../docs/larkspur.md#the-figures) are of 634e9f89, on a quiet machine. 12399409, from before these changes, ran in turn with it, for the kill alone. Other changes lie between the two, and none was measured by itself.
+These figures are of 634e9f89, on a quiet machine. 12399409, from before these changes, ran in turn with it, for the kill alone. Other changes lie between the two, and none was measured by itself.
 
 | a kill, with addresses kept for 30 s | 16,800 tps | 14,000 | 11,200 |
 | --- | --- | --- | --- |
@@ -66,3 +66,16 @@ An earlier three runs at 27,000 tps showed nothing, since the fleet was over the
 **What stands in the way is uneven load.** Ending sessions fails one transaction in 3.8 million. But a node that returns gets leaders only from the next to stop, and only those of which it has a replica.
 After the rolling restarts the nodes had 0 to 392 sessions, where they began with about 225 each. At 14,000 tps nine tenths of the late transactions came in the last node's turn.
 The same unevenness meets the kill and the zone's loss that follow, in which one node then has up to 553. Leaders are not yet returned with their sessions, and for a pool that cannot be retired that would cost a second ending.
+
+
+## Again, on the shipped build
+[The figures](../docs/larkspur.md#the-figures) are of 527e77dd's changes to this area, built a little before the other changes beneath it. The rate was to be 70% of the highest that passed in a run before them. None did, so it is 70% of a guess, 34,000.
+That search began at once after the load and gave the autopilot 11 s for each rate: one node was 60% idle at 39,000. So the true share may be nearer a half.
+
+- **Returning nodes are now filled.** About six seconds after its return a killed node was 51, 61 and 65% busy, beside a mean of 47 to 55. A zone's loss fell from two to seven bad seconds to one, though on another build and at another rate.
+- **A rolling restart's bad seconds are mostly small,** 1 to 4% in 22 of 24. The busiest node had 52 to 95% of its cores in them, and under 80% in most, so evenness alone would not end them. Their cause was not traced.
+- **Five of six returns had a bad first second.** That was not traced either.
+- **A freeze** makes a fifth of all traffic late for two seconds, which is the victim's share. In the third it is 22 to 40%, when its clients all log in again. We guess that this is what takes the others over the limit.
+- **A starved node** makes 8 to 21% late at first, and 3 to 6% from the fifth second on. Half of the pools refuse to be retired, so this goal cannot be met without ending those against their wish.
+
+**The harness had starved an empty node.** Its victim was always the second, which was still held slow after its freeze, and in one run had 18 of 56,000 transactions. It now takes the one with most sessions.

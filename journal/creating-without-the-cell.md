@@ -31,4 +31,11 @@ The price: if a node returns where only a detour reaches it, and does not dial f
 On a quiet machine of 32 cores, with nodes of two, `rookery-bench tenants --tenants 6000 --creators 128` created 508, 524 and 552 a second before (12399409), and 910, 941 and 958 after (4e9d01e0), in turn.
 The goal is 2,000. The directory's leader took 1.9 ms for each in the table above, which would allow about 1,000 on two cores, so it is the likely limit. It still reads and encodes each change once for every mirror. Joins still scan all machines.
 
-**`make thousand-nodes` has not passed since.** On six cores of a crowded machine, 120 nodes had not ended after nine minutes, and with 90 a change of cells was refused, because a node did not answer. Whether the crowding explains that was not found out.
+## Again, on the shipped build
+Placing a database no longer copies each member, and judges only the copysets of the node that it starts from. With that, the same command created 1,396, 1,384 and 1,427 a second on 32 quiet cores. **Its gain by itself was not measured,** and most of the step from 950 is the build's.
+
+We had blamed the directory's leader. On ten cores, before that change, a creation took 1.7 ms there and 15 ms on all 99 nodes together, so 2,000 a second would take all of one machine's 32 cores. A profile of nodes that share cores is flat, and two fifths of it is the kernel, mostly waking threads.
+And 128 callers cannot ask for more: each waits 90 ms, of which up to 50 are for its holders' next round. A cache of the feed's last page was thought through and not built, since the whole feed took 8% of the leader in a cell of 33.
+
+## A thousand nodes on one machine
+**`make thousand-nodes` did not pass after the first changes.** On six cores of a crowded machine, 120 nodes had not ended after nine minutes, and with 90 a change of cells was refused, because a node did not answer. Whether the crowding explains that was not found out.

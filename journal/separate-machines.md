@@ -99,3 +99,7 @@ Our time on the machines ended there, so **there was no handover, and no audit o
 That would not show a transfer that was lost or doubled whole.
 
 **400 GB was not run.** The machines would have held it, and its first 28 GB loaded at 390 MB/s. We gave it up because the move and the audit would not have ended in the time that we had.
+
+## A thousand nodes
+**The question.** Do 1,020 nodes in ten cells carry ten times what one cell does, with 90,000 tenants, and serve again within 5 s of a zone's loss?
+One machine cannot say: that many idle nodes take a third of its 32 cores. It needs six servers and a clients' machine for the lone cell, and ten times as many for the fleet.

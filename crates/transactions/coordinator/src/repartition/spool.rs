@@ -29,6 +29,8 @@ use crate::two_phase::participant::{Notice, Request};
 /// A leader applies an entry that is not yet on its own disk.
 const APPLIED_PAUSE: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A block has one source's commits of a moment, which are often too few for a turn at another thread.
+const READ_BYTES_MIN: usize = 32 << 10;
 
 /// One source's.
 pub(crate) struct Spool {
@@ -252,20 +254,29 @@ impl Logs for Round {
         partition: PartitionId,
         entries: Range<u64>,
     ) -> BoxFuture<'_, Result<rookery_commits::Excerpt, Failure>> {
-        let blocks = &self.blocks[&partition];
-        let (last, block, given) =
-            blocks[blocks.partition_point(|it| it.0 <= entries.start)].clone();
+        let (all, mut blocks, mut bytes) = (&self.blocks[&partition], Vec::new(), 0);
+        for it in &all[all.partition_point(|it| it.0 <= entries.start)..] {
+            blocks.push(it.clone());
+            bytes += it.1.bytes;
+            if bytes >= READ_BYTES_MIN || it.0 >= entries.end {
+                break;
+            }
+        }
         let read = self.env.offload(move || {
-            let bytes = block.stored.read().map_err(disk_error)?;
-            let mut records: Vec<LogRecord> =
-                format::decode(&bytes).expect("its checksum was right");
-            records.iter_mut().zip(last + 1 - block.records..).for_each(|it| it.0.index = it.1);
-            records.retain(|it| {
-                let is_due =
-                    matches!(it.effect, LogEffect::Stage(_)) || Some(it.timestamp()) > given;
-                is_due && entries.start < it.index && it.index <= entries.end
-            });
-            Ok(rookery_commits::Excerpt { records, through: last.min(entries.end) })
+            let (mut records, mut through) = (Vec::new(), entries.start);
+            for (last, block, given) in blocks {
+                let bytes = block.stored.read().map_err(disk_error)?;
+                let mut own: Vec<LogRecord> =
+                    format::decode(&bytes).expect("its checksum was right");
+                own.iter_mut().zip(last + 1 - block.records..).for_each(|it| it.0.index = it.1);
+                records.extend(own.into_iter().filter(|it| {
+                    let is_due =
+                        matches!(it.effect, LogEffect::Stage(_)) || Some(it.timestamp()) > given;
+                    is_due && entries.start < it.index && it.index <= entries.end
+                }));
+                through = last.min(entries.end);
+            }
+            Ok(rookery_commits::Excerpt { records, through })
         });
         Box::pin(read)
     }

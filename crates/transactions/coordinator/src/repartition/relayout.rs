@@ -86,6 +86,8 @@ const STALLS_AT_DELAY_MAX: u32 = 6;
 /// The replay is judged no more often than this, or than a delay needs to show.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_DELAYS: u32 = 2;
+/// A long replay goes by fits and starts, so about so many samples count, the latest most.
+const SAMPLES_WEIGHED: u64 = 8;
 /// It is judged this often once it has more left to do than the tenant has, and than this.
 const SWAMPED_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const SWAMPED_BYTES_MIN: u64 = 32 << 20;
@@ -171,6 +173,8 @@ struct Builder {
     is_swamped: bool,
     /// When its replay was last judged, and how much it had then spooled and replayed.
     sample: Option<(Moment, u64, u64)>,
+    /// What was written and replayed in the samples since its last stall, by their weights.
+    weighed: (u64, u64),
 }
 
 /// What a mover does once its transaction has committed.
@@ -378,6 +382,11 @@ impl Coordinator {
 }
 
 impl Builder {
+    fn new(at: Shadowing, node: NodeId, heard_at: Moment) -> Builder {
+        let (is_swamped, sample, weighed) = Default::default();
+        Builder { at, node, heard_at, stage: Stage::Copying, is_swamped, sample, weighed }
+    }
+
     /// MOVE-8. It is a stall if the tenant writes about as fast as that is replayed. A replay that stands still
     /// waits for something else, and the writers are to blame only if they swamp it meanwhile.
     fn is_outrun(&mut self, status: &Status, delay: Duration) -> bool {
@@ -388,7 +397,7 @@ impl Builder {
         let is_catching_up = status.stage == Stage::CatchingUp;
         self.is_swamped = is_swamped;
         match self.sample {
-            _ if !is_catching_up && !is_swamped => self.sample = None,
+            _ if !is_catching_up && !is_swamped => (self.sample, self.weighed) = (None, (0, 0)),
             Some((then, ..)) if now - then < least.max(delay * SAMPLE_INTERVAL_DELAYS) => {}
             last => {
                 self.sample = Some((now, spooled, replayed));
@@ -397,7 +406,13 @@ impl Builder {
                 // Then it is not enough to gain a little.
                 let fifths = if is_swamped { 2 } else { 4 };
                 let seconds = last.map_or(0.0, |last| (now - last.0).as_secs_f64());
-                return is_catching_up && replayed > 0 && written * 5 >= replayed * fifths
+                let fade = |it: u64| if is_swamped { 0 } else { it - it / SAMPLES_WEIGHED };
+                let weighed = (fade(self.weighed.0) + written, fade(self.weighed.1) + replayed);
+                let is_slow = weighed.0 * 5 >= weighed.1 * fifths;
+                if replayed > 0 {
+                    self.weighed = if is_slow { (0, 0) } else { weighed };
+                }
+                return is_catching_up && replayed > 0 && is_slow
                     || is_swamped && written as f64 > seconds * SWAMPED_BYTES_PER_SECOND_MAX;
             }
         }
@@ -479,8 +494,7 @@ impl Mover {
                 (at, node)
             }
         };
-        let (heard_at, stage) = (coordinator.env.now(), Stage::Copying);
-        self.builder = Some(Builder { at, node, heard_at, stage, is_swamped: false, sample: None });
+        self.builder = Some(Builder::new(at, node, coordinator.env.now()));
         Ok(true)
     }
 
@@ -744,5 +758,38 @@ impl Branches {
     ) -> kv::Result<bool> {
         let answers = self.broadcast(all, Op::RaiseFence { patience, force }).await?;
         Ok(answers.iter().all(Answer::is_true))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds that are stalls, if a megabyte is written in each, and so many kilobytes are replayed.
+    fn stalls(replayed_kb: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut builder = Builder::new(Shadowing::new(1), NodeId(1), Moment::default());
+        let (stage, (rows_seen, rows, spooled_bytes, replayed_bytes)) =
+            (Stage::CatchingUp, Default::default());
+        let mut status =
+            Status { stage, rows_seen, rows, bytes: u64::MAX, spooled_bytes, replayed_bytes };
+        let is_stall = |&(second, kb): &(u64, u64)| {
+            builder.heard_at = Moment(Duration::from_secs(second));
+            status.spooled_bytes += 1_000_000;
+            status.replayed_bytes += kb * 1000;
+            builder.is_outrun(&status, Duration::ZERO)
+        };
+        (0..).zip(replayed_kb).filter(is_stall).map(|it| it.0).collect()
+    }
+
+    /// MOVE-8.
+    #[test]
+    fn a_replay_that_gains_by_fits_and_starts_slows_no_writer() {
+        assert_eq!(stalls([0, 9000, 6000, 300, 0, 500].into_iter().cycle().take(600)), [0; 0]);
+    }
+
+    #[test]
+    fn one_that_no_longer_gains_soon_stalls_at_every_sample() {
+        let stalls = stalls([4000; 300].into_iter().chain([1000; 100]));
+        assert!(stalls[0] < 330 && stalls.iter().copied().eq(stalls[0]..400), "{stalls:?}");
     }
 }

@@ -460,6 +460,7 @@ impl Binder<'_> {
     /// ANY or ALL of an array.
     fn quantify(&mut self, symbol: &str, left: &Node, right: &Node, all: bool) -> Result<Expr> {
         let (left, array) = (self.bind(left)?, self.bind(right)?);
+        self.refuse_ctid_literal(&left, [&array].into_iter())?;
         let element = match array.ty.element() {
             Some(element) => element,
             None if array.ty == Type::Unknown => Type::Unknown,

@@ -444,13 +444,18 @@ impl Binder<'_> {
 
     pub(super) fn is_ctid_and_tid(&self, tested: &Expr, other: &Expr) -> bool {
         let is_spelled = match &other.kind {
-            Kind::Constant(Value::Text(text)) => text.starts_with('('),
+            Kind::Constant(Value::Text(text)) => {
+                text.trim_start_matches(['{', '"', ' ']).starts_with('(')
+            }
             Kind::Parameter(_) => matches!(other.ty, Type::Unknown | Type::Text),
             _ => false,
         };
-        let mut hidden =
-            self.scopes.iter().flat_map(|scope| &scope.items).flat_map(|item| &item.hidden);
-        tested.ty == Type::Bytea && is_spelled && hidden.any(|column| column.expr == *tested)
+        // A subquery may have passed it on.
+        let items = self.scopes.iter().flat_map(|scope| &scope.items);
+        let mut columns = items.flat_map(|item| item.hidden.iter().chain(&item.columns));
+        tested.ty == Type::Bytea
+            && is_spelled
+            && columns.any(|it| it.name == "ctid" && it.expr == *tested)
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {

@@ -194,6 +194,14 @@ pub async fn vacuum(context: &mut Context<'_>, vacuum: &ast::VacuumStmt) -> Resu
     for target in each!(VacuumRelation in vacuum.rels) {
         let (name, columns) =
             (tree::given(target.relation.as_ref())?, tree::names(&target.va_cols));
+        if !columns.is_empty() && vacuum.is_vacuumcmd && flag("analyze") != Some(true) {
+            return Err(Error::unsupported("a list of columns without ANALYZE"));
+        }
+        if std::collections::BTreeSet::from_iter(&columns).len() < columns.len() {
+            let message =
+                format!("a column of relation \"{}\" appears more than once", name.relname);
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
         let check = |context: &Context<'_>, names: Names<'_, '_>| {
             if let Ok(Class::System(_)) = names.resolve(&name.schemaname, &name.relname) {
                 return Ok(());

@@ -30,6 +30,11 @@ impl Editor<'_, '_> {
     /// For a table that is being created.
     pub(super) fn partition_by(&mut self, oid: Oid, clause: &ast::PartitionSpec) -> Result<()> {
         self.names().require_format(Format::THIRTEEN, "a partitioned table")?;
+        // LIKE has brought it.
+        if !self.table(oid).clauses.uninherited.is_empty() {
+            let message = "cannot add NO INHERIT constraint to a partitioned table";
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         let strategy = match clause.strategy() {
             PartitionStrategy::List => Strategy::List,
             PartitionStrategy::Hash => Strategy::Hash,

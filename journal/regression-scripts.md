@@ -52,3 +52,11 @@ aggregates of one's own (73), `numrange` and multiranges (about 90), and trigger
 
 No answer differed that is not listed. One statement failed the split run in two of three: an index's predicate calls `txid_current()`, which gets 0A000 if it must wait for another partition.
 The failed `CREATE INDEX CONCURRENTLY` leaves its index, so the script's `DROP INDEX` then succeeds here alone.
+
+## The scripts of 15.20
+One run of all scripts on a whole tenant, on a quick build, had 185 differences in 41,138 statements that `known.txt` did not list: 33 other answers, 128 successes where PostgreSQL refuses, and 24 errors.
+The 17 scripts of partitioning were also run split, and each of their differences is now mended or in the manual. Others that the manual already described were listed.
+
+`make regress` still fails on the rest, most of which are of scripts that are new in that version. `rowtypes_alter`, `attribute_version` and `alter_column_type` keep a row while its type changes,
+which PostgreSQL now refuses with 22P07. Here a value names no version of its type. In the cases that were tried by hand it was shown as it was, cast, or refused, and never stored under the wrong type.
+Also left are a default that casts to a type without `USAGE`, `has_table_privilege` on `pg_authid`, and `pg_relation_is_updatable` of some views.

@@ -82,7 +82,14 @@ impl Prefetch {
     }
 
     pub fn note(&mut self, lookup: Lookup, found: Found) {
-        let Lookup { index, key, access, sees } = lookup;
+        let Lookup { index, key, mut access, sees } = lookup;
+        // Two lookups of one row may each read other columns, and it holds the locks of both.
+        let only_reads = |it: Access| it.writes().is_empty() && !it.is_conditional();
+        if let Some(earlier) = self.seen.get(&index).and_then(|it| it.get(&key[..]))
+            && (earlier.sees == sees && only_reads(earlier.access) && only_reads(access))
+        {
+            access = access | earlier.access;
+        }
         self.bytes += SEEN_OVERHEAD_BYTES + key.len() + found.as_ref().map_or(0, |it| it.1.len());
         self.seen.entry(index).or_default().insert(key.into_vec(), Seen { access, sees, found });
     }

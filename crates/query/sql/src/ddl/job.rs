@@ -26,8 +26,8 @@ use crate::write::{IndexWriter, TableWriter, Uniqueness, describe_key, on_table}
 const DOUBTFUL_DUPLICATES_MAX: usize = 10_000;
 /// Fewer rows than this are not worth a log entry of their own.
 const ASCENDING_ROWS_MIN: i64 = 16;
-/// Dealing more out at once would hold the thread for too long.
-const SHARES_MAX: usize = 4;
+/// Partitions may share a node, where commits wait behind all of their batches.
+const SHARES_MAX: usize = 2;
 
 pub struct Job {
     pub table: Oid,

@@ -33,7 +33,8 @@ was quadratic. A Bloom filter of the staged keys now spares that, and the last o
 Savepoints whose writes outgrow memory still get a run each.
 
 **Many tables.** Locks became a span at 65,536 on one index, and nothing bounded their sum. A million rows over twenty subtables got 53200 on a node of 512 MiB, and now fit.
-Beyond 160,000 in all, the indexes with the most get a span. A lower mark for every index was simpler, but a job that had also touched a thousand customers would then have locked them all.
+Beyond 160,000 in all, an index gets its span sooner, unless it is far lighter than the heaviest: a job that has also touched a thousand customers must not lock them all.
+At first (a2ea8f32) the sixteen heaviest were replaced at one go. Each is a pass over all the locks, under the leader's mutex, and with 500 subtables the node lost its leadership.
 
 **Rows that it has inserted and deleted** were copied and merged by every later scan of their range. They are now passed over, while they are in memory and hide no committed row. That is still quadratic, as in PostgreSQL.
 

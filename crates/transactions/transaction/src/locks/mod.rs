@@ -50,10 +50,11 @@ use crate::transaction::UNLOCKED_READS_MAX;
 const SPAN_WEIGHT: usize = 1 << 16;
 /// At this weight the transaction waits for that range, which bounds its memory.
 const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
-/// Beyond this weight on all indexes together, the heaviest are replaced too, as often as it has grown by a step.
+/// Beyond this weight on all indexes together, that is also tried at `EARLY_SPAN_WEIGHT`, and each time that has doubled.
 const TOTAL_WEIGHT: usize = 2 * SPAN_WEIGHT + SPAN_WEIGHT / 2;
-const TOTAL_WEIGHT_STEP: usize = SPAN_WEIGHT / 16;
-const SPANS_PER_STEP_MAX: usize = 16;
+const EARLY_SPAN_WEIGHT: usize = UNSPANNED_MAX * 5 / 4;
+/// But not on an index with so many times less than the heaviest, which others may be using.
+const LIGHTNESS: usize = 16;
 /// The first locks stay out of a span, which would otherwise claim all the rows from a job that was
 /// picked to those that were then loaded. They must not come near to needing a span themselves.
 const UNSPANNED_MAX: usize = 512;
@@ -766,7 +767,7 @@ impl LockTable {
             return self.replace_with_span(owner, claim);
         }
         let crosses_mark = (before + weight(&claim)) / SPAN_WEIGHT > before / SPAN_WEIGHT;
-        if crosses_mark {
+        if crosses_mark || self.is_span_due_early(owner, &claim, before) {
             let span = self.spanning(owner, claim.clone());
             if self.conflicting(owner, &span).next().is_none() {
                 self.replace_with_span(owner, span);
@@ -774,40 +775,19 @@ impl LockTable {
             }
         }
         let table_lock = claim.is_table_lock().then_some(claim.index);
-        let added = weight(&claim);
         self.record(owner, claim);
         self.unused_table_locks.extend(table_lock.map(|index| (owner, index, self.serial)));
-        // The sum is only worth making for one that has many.
-        if before >= UNSPANNED_MAX {
-            let total = self.total_weight(owner);
-            if total > TOTAL_WEIGHT && total % TOTAL_WEIGHT_STEP < added {
-                self.span_heaviest(owner);
-            }
-        }
-    }
-
-    fn total_weight(&self, owner: GlobalTxnId) -> usize {
-        self.holdings[&owner].weights.iter().map(|it| it.1).sum()
     }
 
     /// A load over many tables may have too few locks on each for a span, and too many in all.
-    #[cold]
-    fn span_heaviest(&mut self, owner: GlobalTxnId) {
-        let mut weights = self.holdings[&owner].weights.to_vec();
-        weights
-            .retain(|&((index, _), it)| index >= IndexId::FIRST_USER && it > UNSPANNED_MAX * 5 / 4);
-        weights.sort_by_key(|it| std::cmp::Reverse(it.1));
-        for (class, _) in weights.into_iter().take(SPANS_PER_STEP_MAX) {
-            let mut held = self.holdings[&owner].claims.iter().filter(|it| it.class() == class);
-            let Some(later) = held.nth(UNSPANNED_MAX) else { continue };
-            let span = self.spanning(owner, held.next_back().unwrap_or(later).clone());
-            if self.conflicting(owner, &span).next().is_none() {
-                self.replace_with_span(owner, span);
-            }
-            if self.total_weight(owner) <= TOTAL_WEIGHT - TOTAL_WEIGHT_STEP {
-                return;
-            }
-        }
+    fn is_span_due_early(&self, owner: GlobalTxnId, claim: &LockRequest, before: usize) -> bool {
+        let doublings = |weight: usize| (weight / EARLY_SPAN_WEIGHT).checked_ilog2();
+        let weights = || self.holdings[&owner].weights.iter().map(|it| it.1);
+        before >= UNSPANNED_MAX
+            && doublings(before + weight(claim)) > doublings(before)
+            && claim.index >= IndexId::FIRST_USER
+            && weights().sum::<usize>() > TOTAL_WEIGHT
+            && weights().all(|it| it <= before * LIGHTNESS)
     }
 
     fn record(&mut self, owner: GlobalTxnId, mut claim: LockRequest) {

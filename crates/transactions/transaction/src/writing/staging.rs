@@ -43,6 +43,7 @@ const COMPANY_LASTS: Duration = Duration::from_secs(2);
 const COMPANY_PERIOD: Duration = Duration::from_millis(100);
 /// STAGE-6. A commit may wait about twice this behind two batches.
 const PROMPT_WAIT_MAX: Duration = Duration::from_millis(4);
+const YIELDING_ROWS_MIN: usize = 32;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
 /// STAGE-5. So many times the tenant's size, which lets a migration rewrite all of it several times.
 const STAGED_SIZES_MAX: u64 = 4;
@@ -254,6 +255,10 @@ impl LocalTransaction {
             || is_doubted && !self.are_absent(index, &keys, &range, &near).await?
         {
             return Ok(false);
+        }
+        // Their locks may have become a span, which takes a pass over all that it holds.
+        if keys.len() >= YIELDING_ROWS_MIN {
+            self.yield_now().await;
         }
         self.let_searches_end(index, (first, last)).await?;
         if near.is_empty() && !self.buffer.statement().runs.is_empty() {

@@ -15,5 +15,16 @@ The second and the third could strike a whole tenant too.
 
 **Wrong guess.** That the first was all. On starved cores it took the waits of lone queries from 7,300 to 110, and the snapshots from 234 to 19, and the queue stayed. With the second too, eight quiet nodes still made only 3,900 tps.
 
+**What each gained.** `meters` on eight nodes with 384 clients: single runs of 4 or 5 s, of quick builds, on a machine whose speed swung by a third. The reference made 10,900 to 11,500.
+
+| | tps | lock waits for a commit, ms |
+| --- | --- | --- |
+| before | 3,707 | 112 |
+| with the first two | 3,880 | 107 |
+| and the third | 4,738 | 66 |
+
+So the queue is shorter, and **it still forms:** with 128 clients the same build made 6,761. The busy site's node is then full. Each of its writers is queued behind the last reader of the range for its second row, which takes a search
+for a cycle along the whole queue, and each waiter polls. That was read, and not profiled.
+
 **Not built.** A reader of two partitions could lock at the quiet one, and then read the busy one's view. It would need a model, and to know which is which.
 Holding new transactions back on a full node would shorten the time for which locks are held. But clients that queue for a row leave the processor free, which does the same.

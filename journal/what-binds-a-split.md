@@ -86,4 +86,20 @@ Eight nodes, a `quick` build, and one run of 3 or 4 s for each figure. Two more 
 The split tenant's busiest group has 4.5% of the load and the reference's 1.6%, which accounts for some of the waits. In `meters` a whole tenant waits for no lock, and a split one for 172 ms a commit. That was not traced.
 With 1,000 clients the requests for a commit rise again in `clinics`, `rooms` and `meters`, probably for snapshots. Before [readers](readers-of-one-partition.md) and [workers](skip-locked-without-waits.md#an-outbox) were mended, `outbox` made 0.7 to 1.4 times its whole rate, at 14 to 21 requests for a commit and not 2.2.
 
+### Where the processor time goes
+It was later counted, with a quick build on eight nodes and 384 clients. In `clinics` a commit makes no request to another partition, and logs one entry, like the reference's.
+
+| for a commit of `clinics` | split | reference |
+| --- | --- | --- |
+| the worker, µs | 605 | 432 |
+| the thread that sends all packets, µs | 132 | 99 |
+| the log, µs | 27 | 20 |
+| times that those three threads get the core | 5.8 | 3.9 |
+| waits for locks, ms | 19 | 1 |
+
+- **The path of a split transaction costs a quarter to a third more,** before anything is forwarded. On one node, with no follower, a tenant of two partitions took turns with a whole one (`cuts --rivals`, shipped build, three turns).
+  `clinics` took 258 to 304 µs against 207 to 239, and `meters` 316 to 369 against 236 to 282. The profile has no peak: the coordinator's own code is 4%, and the rest is spread over all. That alone puts 85% out of reach.
+- **Fewer clients are at work,** since the rest queue for the busiest rows. So less is batched, and every thread wakes half as often again for a commit. The reference's busiest group has a third of the share.
+- **Long queues and snapshots** made up the worst cases: see [queues that never drain](queues-that-never-drain.md). In `rooms` the requests for a commit rise from 0.2 to 1.4 between 128 and 384 clients. They are snapshots, mostly of readers that had waited for 100 ms.
+
 `postings` was cut from five seconds of trace. Strays need no mechanism of their own there: with the autopilot on, at 400 tps on four nodes, two further cuts took it from 27% to 2.6% within a minute, where 1.9% is the best.

@@ -57,6 +57,7 @@ pub trait Env: Send + Sync + 'static {
     fn lower_priority(&self) {}
 
     /// Somebody has many waits in a row ahead, so for a moment no task should wait to be batched.
+    /// Those that the present task wakes before it pauses run next.
     fn hurry(&self) {}
 
     /// How much latency this node is spending to save processor time: from 0, with time to spare, to 100.

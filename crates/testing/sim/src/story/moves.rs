@@ -229,6 +229,29 @@ fn a_move_leaves_large_rows_with_just_their_pieces_though_they_keep_changing() {
     });
 }
 
+#[test]
+fn an_index_that_is_dropped_once_entries_were_copied_leaves_none() {
+    const TAGS: &str = "CREATE TABLE tags (id int PRIMARY KEY, tag text);
+        CREATE INDEX doomed ON tags (tag);
+        INSERT INTO tags SELECT id, id::text FROM generate_series(1, 300) id";
+    once((Workload::Sql, 0), async |fleet| {
+        let (mut session, home) = (connect(&fleet, 3, TAGS).await, leader(&fleet, 0).await);
+        let doomed = *home.state().sizes.keys().max().unwrap();
+        slow_moves(&fleet);
+        let dropping = async {
+            await_that(&fleet, || home.state().sizes.contains_key(&doomed.shadow())).await;
+            session.run_script("DROP INDEX doomed").await.unwrap();
+            assert!(home.state().shadowing.is_some(), "the move has ended");
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), dropping).await;
+        for slot in 0..2 {
+            let sizes = leader(&fleet, slot).await.state().sizes.clone();
+            assert!(sizes.keys().all(|&it| it != doomed && !it.is_shadow()), "{sizes:?}");
+        }
+        session.run_script("DROP TABLE tags").await.unwrap();
+    });
+}
+
 /// OVERFLOW-5. The writer stays open until a row has been copied, and holds up the handover.
 #[test]
 fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
@@ -236,6 +259,7 @@ fn a_move_leaves_no_pieces_of_rows_that_shrank_after_they_were_copied() {
         INSERT INTO docs SELECT generate_series(0, 11), repeat('x', 500000)";
     once((Workload::Sql, 0), async |fleet| {
         let (mut session, home) = (connect(&fleet, 3, DOCS).await, leader(&fleet, 0).await);
+        slow_moves(&fleet);
         session.run_script("BEGIN; UPDATE docs SET doc = 'x'").await.unwrap();
         let shrinking = async {
             await_that(&fleet, || filled(&home).bytes > 1_000_000).await;

@@ -427,7 +427,7 @@ fn many_sorted_files_of_small_owners_do_not_fill_the_first_level_until_writers_a
     store.write(put(&[key(1, 0), key(3, 0)])).and_then(|()| store.flush()).unwrap();
     for number in 0..40 {
         let mut file = SortedFile::default();
-        store.write_sorted(&mut file, put(&[key(2, number)])).unwrap();
+        store.write_sorted(&mut file, put(&[key(2, 0), key(2, number + 1)])).unwrap();
         store.ingest(file).unwrap();
     }
     assert!(store.count(c"rocksdb.num-files-at-level0") < 10 && all(&store) == all(&model));

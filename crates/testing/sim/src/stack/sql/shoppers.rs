@@ -253,6 +253,11 @@ fn a_wait_for_the_serial_lock_or_an_update_lock_ends_with_lock_timeout() {
 fn a_statement_does_not_wait_for_update_locks_anew_at_each_partition() {
     wait_for_update_locks("SELECT sum(sold) FROM stock");
     wait_for_update_locks("SELECT sold FROM stock WHERE id IN (0,1,2,3,4)");
+    // Those ask all partitions at once, and this one after another.
+    wait_for_update_locks(
+        "WITH RECURSIVE chain (id) AS (SELECT 0 UNION ALL \
+         SELECT (SELECT id + 1 + sold * 0 FROM stock WHERE id = chain.id) FROM chain WHERE id < 5) TABLE chain",
+    );
 }
 
 fn wait_for_update_locks(read: &'static str) {
@@ -270,7 +275,7 @@ fn wait_for_update_locks(read: &'static str) {
                 shop.after(50).await;
             }
         };
-        join(shop.within(800, hasty.run(read)), holding).await;
+        join(shop.within(500, hasty.run(read)), holding).await;
     });
 }
 

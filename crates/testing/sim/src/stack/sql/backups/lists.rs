@@ -349,7 +349,8 @@ fn old_disks_list_no_token_or_password_that_has_ended_since() {
 }
 
 /// Whether the database is stopped, and how many tokens there are, if 0.2.0 has listed a revocation and maybe a rewind.
-fn after_a_list_of_the_last_release(is_rewound: bool) -> (bool, usize) {
+/// The list's name is overtaken if 0.2.0 has since led the old disks to later versions.
+fn after_a_list_of_the_last_release(is_rewound: bool, is_overtaken: bool) -> (bool, usize) {
     play_in(Format::ELEVEN, 1, async move |bank: Arc<Bank>| {
         bank.open_lightly(1).await;
         bank.archive().await;
@@ -361,8 +362,16 @@ fn after_a_list_of_the_last_release(is_rewound: bool) -> (bool, usize) {
             }
             bank.wait(10).await;
             bank.cut_sequels_off();
+            for (name, bytes) in bank.lists().into_iter().filter(|_| is_overtaken) {
+                let files = &mut *bank.stack.listing.files.by_address.lock();
+                files.remove(&name);
+                files.insert(format!("{}-{:016x}", name.rsplit_once('-').unwrap().0, 1), bytes);
+            }
+            // Or the leader would notice, and write a list of its own.
+            bank.stall_reads(is_overtaken);
         };
         bank.put_disks_back_after(lost).await;
+        bank.stall_reads(false);
         bank.wait(30).await;
         (bank.show(0).await.failure.is_some(), access(&bank, &[]).await.0.len())
     })
@@ -370,12 +379,13 @@ fn after_a_list_of_the_last_release(is_rewound: bool) -> (bool, usize) {
 
 #[test]
 fn a_list_of_the_last_release_stops_disks_from_before_a_rewind() {
-    assert!(after_a_list_of_the_last_release(true).0);
+    assert!(after_a_list_of_the_last_release(true, false).0);
+    assert!(after_a_list_of_the_last_release(true, true).0);
 }
 
 #[test]
 fn a_list_of_the_last_release_keeps_a_token_revoked() {
-    assert_eq!(after_a_list_of_the_last_release(false).1, 0, "a revoked token is back");
+    assert_eq!(after_a_list_of_the_last_release(false, false).1, 0, "a revoked token is back");
 }
 
 /// While the place is away, the directory takes orders, and goes through elections, before it can tell.

@@ -65,6 +65,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a split costs a transaction](cheap-split-transactions.md)
 - [A move is built from a pinned cut and the logs](building-from-a-cut.md)
 - [A move's rows travel as files](moving-as-files.md)
+- [Splitting a hundred gigabytes](a-hundred-gigabytes.md)
 - [A move copies differences, and lays them over the indexes](moving-differences.md)
 - [Marks in pages, and why a move's rows are not ingested](pages-of-marks.md)
 - [Gaining on the writers](gaining-on-the-writers.md)

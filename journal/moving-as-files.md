@@ -65,7 +65,7 @@ The files are 0.45 of the rows, and are written by the builder, in three logs an
 ## What is left
 - **A builder's failure starts the move again.** To go on, another node would need the commits since the cut, which only the builder has kept.
 - **Partitions that neither lose nor gain a row are rewritten,** once more than 1 MB moves.
-- Nothing over 8 GB has been split, and no tenant with narrow rows.
+- Nothing over 8 GB had been split, and no tenant with narrow rows. [Both came later](a-hundred-gigabytes.md).
 - From 4 to 5 the p99 rose from 44 ms to 58, over the limit. The copy throttle allows one and a half times the calm latency once there is no room.
 - The comparison is a third of the time, and reads each index of a partition on one thread.
 - One builder compresses everything, and one thread places an index's rows.

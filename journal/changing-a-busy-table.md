@@ -25,7 +25,33 @@ Many changes need no pass at all. A wider integer or a renamed label is put righ
 **A new foreign key** is enforced by nobody during the pass, so a parent that was found can go. To lock each parent's key would have been simplest. But whoever then deletes one waits
 while it holds its table, which the change needs last: a deadlock. So the parent has a log too, and the children of each key that it loses are looked for.
 
-**What is still slow.** An index takes about five times as long as in PostgreSQL. Each entry goes through the log, and through the memtables and
-compactions of three replicas, in steps that wait for each other. Ingesting a file would spare most of that ([why not yet](large-transactions.md)).
+## Making the pass quicker
+We had put the time down to the log and the memtables. But a check, which writes nothing, took 40% as long as an index, and the statement's own work was small in the profile.
+It mostly waited: for each 512 rows to come from another thread or partition, one allocation each, and then for each batch of entries to be logged and applied.
+
+- **Rows come packed,** 16,000 at a time from another thread, or from all partitions at once with only the cells that are needed (`ddl/reading.rs`). A rewrite, and a floating table, still need the merged scan.
+- **A sorted run is laid out in order,** so that merging and spilling read it as it lies.
+- **Parents that lie close together are found by a scan.** A locked `ADD FOREIGN KEY` of a large table does that too, so after a move 5,000 keys take 0.4 s, where other lookups of a carried statement took 47 s on the same starved machine.
+- **A second batch is logged while the first is applied.**
+
+A million rows beside 500 orders a second, quick builds on 8 cores, one run each. A check shows the reading by itself, and a foreign key that with the sort and the scan. The rest was not timed apart.
+
+| seconds; the orders' p99 in ms | whole: before | after | split: before | after | PostgreSQL |
+| --- | --- | --- | --- | --- | --- |
+| `VALIDATE` a check | 1.7; 10 | 0.65; 8 | 2.3; 37 | 0.75; 25 | 0.12 |
+| `VALIDATE` a foreign key | 3.0; 9 | 1.5; 11 | 4.1; 30 | 2.1; 27 | 0.33 |
+| `CREATE INDEX CONCURRENTLY` | 4.2; 15 | 2.1; 18 | 6.0; 48 | 3.4; 104 | 0.85 |
+
+That last p99 was the price of two batches of 2,048 for each of four partitions, which shared three nodes. On cores of which the host stole a fifth, two batches also put a whole database's orders seconds behind.
+So the second now goes only while the wait for the first is under 4 ms (STAGE-6), and a split index gets half as much at a time. [The figures at 20 million rows](../docs/benchmarks.md#do-migrations-stall-the-orders) are with both.
+
+**What is still slow.** The aim of twice PostgreSQL's time is missed. Each entry goes through the memtable of three replicas, at about a microsecond, and then through their compactions.
+Sorted files, as a move sends them, would spare that. But the archive and a move's replay read a commit's rows from its staged entries, and would have to read those files.
+Why a split `ADD FOREIGN KEY` held orders up for half a second was not traced.
+
+## The round trips of a change in a split database
+Dropping a subtable held its writers up for 100 ms, whatever its size. At a round trip of 10 ms and three partitions, the statement took about 20 in a row and its commit 40:
+each name and description that it changes was locked at one partition after another. Rivals only have to meet at the first. So a lock of the catalog now goes there and then to all others at once,
+and a commit's names go together (`Spread::lock_copies`). Asking all partitions without waiting would have been one round, but two changes that each got a part would deadlock.
 
 Statements that only read a busy table are in [summaries.md](summaries.md).

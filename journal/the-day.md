@@ -61,12 +61,43 @@ A pool that was ended too soon had gone to a node that was still being emptied, 
 Three nodes of two cores at 19,420 tps, where they carry about 14,000: with fair shares 29% of the small tenants' transactions were late and 62% of all, and without 31% and 64%. So the budgets cost them nothing there.
 At 15,210 tps the run with fair shares failed, at 84% busy, and the other passed, at 79%. They ran side by side, once.
 
+## With the shipped build
+A day of 450 s on ten nodes of one core, with 3,000 tenants, 256 MiB of products and a peak of 7,000 tps, scored 1.11 times an oracle that was told 1,500 tps a node (a guess), and kept 96.0% of its windows. It was one run, on a shared host.
+Of 369 spoilt windows about 95 were the kill's first second, about 135 fell in two spells of stolen time, about 60 came with copies and 20 with the repair.
+
+| seen | cause | now | by itself |
+| --- | --- | --- | --- |
+| senders stood at 95% for ten seconds after a copy, with service times of 15 ms | that was no copy. A replica that leaves sets off a compaction, which is niced and takes what is idle. It counted as load | the store's threads count by their mean over two minutes | not measured |
+| commits were late for a second or two as copies began | probably the copy throttle, which doubles until transactions take 40 ms. That leaves nothing for a login | not on a node that leads over 16 partitions in use | not measured |
+| a commit took 276 ms on a node that took 1,300 small replicas in five seconds | each snapshot wants a flush, and RocksDB slows writers at twenty files | one a second while the store is behind | not measured. The repair below made 110 replicas a second, and this one about 250 |
+| emptying made 20 moves a second (a quick build) | any node that was 70% busy for a round halved it, and a descent ends near there | it is halved only if tenants feel it, or at 85%, and may be twice as fast | below, 85 to 170 a second, with the shipped build |
+| after an overload, twice the running nodes were wanted for 45 s, and the calm began only then | wanting them counted as a change | it does not | 45 s, on the model |
+| a spell of stolen time would lower every node's knee for an hour (read, not seen) | | until 30 s after the spell | not measured |
+
+**A wrong guess:** that copies took senders to 90%, and that the throttle should therefore heed the processor. Two descents on the shared host were lost to 50 to 70% of stolen time.
+
+## On a quiet machine
+[The figures](../docs/larkspur.md#the-figures) are of 6625e6b3, which has all of the above. There was one run of each, and no time to mend what they showed.
+
+| seconds of the day | what happened |
+| --- | --- |
+| 0 to 80 | one of the four nodes led nothing after the load, and so had no pools. It was emptied to be the spare, which switched no machine off, and left all tenants and pools on three |
+| 90 to 150 | the surge took those three to 78%, and a tenth of the waking tenants' transactions were late. Seven nodes were asked for, and came as it ended |
+| 210 | two of them were emptied 30 s into the ramp, and were wanted back 9 and 26 s later. One had been stopped by then |
+| 138 to 150, and 213 to 268 | a node that had just been given replicas was held slow, the second time through half of the ramp. The symptom was not kept. A node with few tenants takes copies at full speed, which may be what slows its log |
+| 270 to 300 | one of the first three stood at 99% while new nodes had 30 to 60%. It had the pools that stay, and forwarding relieves by three tenths. A fifth of all transactions were late |
+| 345 to 490 | the lost node had a replica of every tenant. Their repair began at 405, and spread them evenly over six nodes that were not to stay. Until it ended no node could be emptied, so eight ran at a quarter of the peak |
+| 435 to 495 | the log-heavy tenants met that repair, and 25 and 43 neighbours were over in two windows |
+| 510 to 600 | three nodes began to be emptied, and were taken back for the growing tenant's split |
+
+Nodes took about 240 µs for a transaction there, against 150 to 170 when the oracle's 8,260 tps were measured. Three nodes at 20,000 tps were 78% busy.
+Likewise the descent's 7,500 tps were no load for three: six nodes of one core had 2.3 cores of work, and four are given 1.75.
+
 ## What stands in the way
-- **Copies at the peak.** Six nodes at 70% or less kept the limit. Filling a seventh took the senders to 85 to 90%, the prices rose with that, and three more nodes were asked for and filled. The next things to try are one large copy
-  from a node at a time, and a copy throttle that heeds the processor's knee and not only statements' latency.
+- **Logins.** From about 60% of two cores, 4 to 16% of the waking tenants' transactions are late, and they have over a third of the windows. The knee of 75% is that of lasting tenants.
+- **Pools that stay** gather on the nodes of the night. The next things to try are to keep all four in use, since the spare runs anyway, and to end a pool for a node that is overloaded, as for one that is to stop.
+- **A repair** should fill the nodes that will stay, and should not put off the emptying of nodes that it has no use for.
+- A node that takes copies should not be judged slow by them.
 - Prices follow the host's speed, so a ramp on a host that gets quicker has no trend. In the third run a node began to be emptied in mid-ramp, and was taken back five seconds later. A trend of the unpriced counts would not do that.
-- Emptying is slow where replicas are large: three nodes with 890 replicas each took 50 to 85 s.
-- Tenants that wake have over a third of the windows, and one late login spoils one. In the trough 0.3% of their transactions were late, and at 60% of the cores 2 to 3%. The latter alone is more than the day allows.
 - The kill alone spoils the windows of a node's tenants, which by arithmetic is about half of the allowance.
-- A lost node's idle replicas are rebuilt on the emptiest nodes, which are the first to be emptied in the evening.
 - A whole tenant whose pool follows its leader cannot have its gateway on another node.

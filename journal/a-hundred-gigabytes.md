@@ -45,7 +45,7 @@ With all four, wide rows went at 95 to 165 MB/s on a quick build, and at 40 whil
 ## Catching up slowed the writers for nothing
 The copy left 1 GB of commits, and writers added 0.7 MB a second. The reader surveys a round before it merges it. That took nearly three minutes, at one block of 3 KB for each turn at another thread. The replay then made 3 MB a second.
 
-So it was gaining, but it loads all logs' pages at about the same time, and stands nearly still for seconds. The mover judged each second by itself, and a delay never falls. Nine stalls took it to 2.56 s.
+So it was gaining, but it loads all logs' pages at about the same time, and stands nearly still for seconds. The mover judged each second by itself, and a delay never falls. Nine doublings took it to 2.56 s.
 The tenant made 750 to 1,400 transfers a second, and its clients fell eight minutes behind. The late stalls may have been real, since the builder's host was taking half its time.
 
 Two changes followed, and **neither has run at this size:**

@@ -839,7 +839,7 @@ fn a_cluster_that_was_just_recovered_does_not_pass_over_a_later_branch() {
         let refusal = bank.call("restore", restore).await;
         assert!(refusal.is_some_and(|it| it.contains("name the one to restore")));
     };
-    (0..24).for_each(|seed| _ = play(seed, story, |_, _| {}));
+    (0..24).for_each(|seed| play(seed, story, |_, _| {}));
 }
 
 /// The directory's leader is lost at every stage of the order, and the caller never asks again.

@@ -233,6 +233,14 @@ fn run(call: &Call, values: &[Value], session: &mut Session) -> Result<Vec<Value
 }
 
 fn fits(value: &Value, ty: Type) -> bool {
+    // Anonymous rows cannot be read back, so their fields are.
+    if let (Value::Array(rows), Some(Type::Record)) = (value, ty.element()) {
+        let is_sound = |row: &Value| match row {
+            Value::Record(fields, _) => fields.iter().all(|(ty, field)| fits(field, *ty)),
+            other => other.is_null(),
+        };
+        return rows.element == Type::Record && rows.items.iter().all(is_sound);
+    }
     let mut bytes = Vec::new();
     value.is_null() || ty == Type::Record || {
         binary::write(value, ty, &mut bytes);

@@ -291,8 +291,8 @@ pub fn register_later(r: &mut Registry) {
 fn text_of_arrays(rows: &Array, settings: &rookery_value::Settings) -> Result<String> {
     let mut length = None;
     let texts = rows.items.iter().map(|row| {
-        let Value::Record(fields, _) = row else { return Err(crate::argument::mistyped()) };
-        let [(ty, value @ Value::Array(array))] = &fields[..] else {
+        let fields = if let Value::Record(fields, _) = row { &fields[..] } else { &[] };
+        let [(ty, value @ Value::Array(array))] = fields else {
             return Err(Error::new(
                 SqlState::NULL_VALUE_NOT_ALLOWED,
                 "cannot accumulate null arrays",

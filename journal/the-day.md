@@ -70,7 +70,7 @@ Of 369 spoilt windows about 95 were the kill's first second, about 135 fell in t
 | senders stood at 95% for ten seconds after a copy, with service times of 15 ms | that was no copy. A replica that leaves sets off a compaction, which is niced and takes what is idle. It counted as load | the store's threads count by their mean over two minutes | not measured |
 | commits were late for a second or two as copies began | probably the copy throttle, which doubles until transactions take 40 ms. That leaves nothing for a login | not on a node that leads over 16 partitions in use | not measured |
 | a commit took 276 ms on a node that took 1,300 small replicas in five seconds | each snapshot wants a flush, and RocksDB slows writers at twenty files | one a second while the store is behind | not measured. The repair below made 110 replicas a second, and this one about 250 |
-| emptying made 20 moves a second (a quick build) | any node that was 70% busy for a round halved it, and a descent ends near there | it is halved only if tenants feel it, or at 85%, and may be twice as fast | below, 85 to 170 a second, with the shipped build |
+| emptying made 20 moves a second (a quick build) | any node that was 70% busy for a round halved it, and a descent ends near there | it is halved only if tenants feel it, or at 85%, and may be twice as fast | below, 85 to 125 a second, with the shipped build |
 | after an overload, twice the running nodes were wanted for 45 s, and the calm began only then | wanting them counted as a change | it does not | 45 s, on the model |
 | a spell of stolen time would lower every node's knee for an hour (read, not seen) | | until 30 s after the spell | not measured |
 
@@ -83,11 +83,11 @@ Of 369 spoilt windows about 95 were the kill's first second, about 135 fell in t
 | --- | --- |
 | 0 to 80 | one of the four nodes led nothing after the load, and so had no pools. It was emptied to be the spare, which switched no machine off, and left all tenants and pools on three |
 | 90 to 150 | the surge took those three to 78%, and a tenth of the waking tenants' transactions were late. Seven nodes were asked for, and came as it ended |
-| 210 | two of them were emptied 30 s into the ramp, and were wanted back 9 and 26 s later. One had been stopped by then |
+| 204 | two of them were emptied 24 s into the ramp, and were wanted back 9 and 26 s later. One had been stopped by then |
 | 138 to 150, and 213 to 268 | a node that had just been given replicas was held slow, the second time through half of the ramp. The symptom was not kept. A node with few tenants takes copies at full speed, which may be what slows its log |
 | 270 to 300 | one of the first three stood at 99% while new nodes had 30 to 60%. It had the pools that stay, and forwarding relieves by three tenths. A fifth of all transactions were late |
 | 345 to 490 | the lost node had a replica of every tenant. Their repair began at 405, and spread them evenly over six nodes that were not to stay. Until it ended no node could be emptied, so eight ran at a quarter of the peak |
-| 435 to 495 | the log-heavy tenants met that repair, and 25 and 43 neighbours were over in two windows |
+| 435 to 495 | the log-heavy tenants met that repair, and at least 25 and 43 neighbours were over in two windows |
 | 510 to 600 | three nodes began to be emptied, and were taken back for the growing tenant's split |
 
 Nodes took about 240 µs for a transaction there, against 150 to 170 when the oracle's 8,260 tps were measured. Three nodes at 20,000 tps were 78% busy.

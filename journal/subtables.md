@@ -30,13 +30,13 @@ readers here never hold a writer up, so there is nobody to outwait.
 its new subtable's trigger; an invalid index was adopted as valid.
 
 ## Figures
-Three nodes on one machine, in memory, on the quick build.
+`RTT=1ms DURATION=5 scripts/subtables`: three nodes and the load on six cores, in memory, on the quick build. The rest of the machine was saturated.
 
-| | whole | in four partitions |
+| | whole | in three partitions |
 | --- | --- | --- |
-| `pgbench`, scale 8, 8 clients, median tps of three runs of 5 s: plain; 16 ranges; 16 hashes | 559; 747; 754 | 319; 344; 354 |
-| the slowest of 200 inserts a second while a subtable of 100,000 rows is dropped, three times | 7, 7, 14 ms | 25, 101, 99 ms |
-| the same without a drop | 6 ms | 15 ms |
+| `pgbench`, scale 8, 8 clients, median tps of three runs: plain; 16 ranges; 16 hashes | 276; 283; 280 | 167; 187; 230 |
+| the slowest of 200 inserts a second while a subtable of 100,000 rows is dropped, three times | 37, 18, 28 ms | 108, 119, 292 ms |
+| the same just before each, without a drop | 40, 31, 20 ms | 101, 140, 296 ms |
 
-The runs of `pgbench` differed by up to a factor of two among themselves, on a host that stole 6%, so they show only that nothing is far slower.
-Its load took 1.8 s into a plain table, and 4.7 s into 16 subtables.
+The split runs of `pgbench` differed by up to a half among themselves. Generating its rows took 3.1 s into a plain table, and 5.0 and 6.1 s into 16 subtables, once each.
+The split tenant was as slow without a drop as with one, so this does not show that a drop stays under 50 ms there. Before a change locked its names in two rounds, a quieter machine gave 25, 101 and 99 ms, and 15 without a drop.

@@ -38,6 +38,7 @@ The orders that the kill broke off are not counted. Each copy had all 540,833 ro
 At rest a commit reached the subscriber in under 0.2 s, and Debezium in 0.5 s, which is how often it polls. After the kill Debezium was 18 s behind: it waits ten before it connects again.
 A run with PostgreSQL 15 gave equal copies too. The host took 8% of its cores, nothing was pinned, and two phases reached only 1,500 orders a second.
 With every row hashed by itself, and all programs on eight cores, the split database took only 1,400 to 1,700 orders a second. That was not compared with no slot.
+The shipped build of format 14 was run once at 300 orders a second, on a saturated machine. All three copies were equal and whole, and at rest at most 0.5 s behind. Its p99 was over 50 ms in two phases of nine: 75 ms once split, and 91 ms in the merge.
 
 ## How it is checked
 `sim/src/stack/sql/stream` runs two consumers under every fault, through splits and merges. Its tables have `REPLICA IDENTITY FULL`, so a change that is skipped,

@@ -1034,3 +1034,14 @@ This shows serving and healing, and is far outside the limit: the nodes took 7 t
 thousandth of a core for each peer. **With cells of 100 the run did not finish** in its five minutes on an idle 32-core machine. The nodes
 were up in 6 s and then kept 28 cores busy, which is what their pulses would take. These figures, and the simulated ones above, are from before
 pulses became rare in large cells. An idle node of 100 now takes [2% of a core](fewer-packets.md#heartbeats), and this run has not been repeated.
+
+## Queries on grown tables
+`make bench-queries`, on a build from before format 14. One run of each, on 18 cores.
+
+| time: geometric mean; worst; how many are over 5 | 20,000 rows | two million |
+| --- | --- | --- |
+| alone, over PostgreSQL's | 1.58; 5.6; one | 1.69; 5.9; one |
+| beside a neighbour, over PostgreSQL's | 1.47; 3.5; none | 1.90; 10.5; three |
+| split, over whole | 1.67; 5.3; one | 1.41; 4.0; none |
+
+At two million rows, the furthest behind PostgreSQL are counting a whole table and deleting a day's orders. Splitting slows claiming jobs and pages the most.

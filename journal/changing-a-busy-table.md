@@ -42,7 +42,7 @@ A million rows beside 500 orders a second, quick builds on 8 cores, one run each
 | `VALIDATE` a foreign key | 3.0; 9 | 1.5; 11 | 4.1; 30 | 2.1; 27 | 0.33 |
 | `CREATE INDEX CONCURRENTLY` | 4.2; 15 | 2.1; 18 | 6.0; 48 | 3.4; 104 | 0.85 |
 
-That last p99 was the price of two batches of 2,048 for each of four partitions, which shared three nodes. On cores of which the host stole a fifth, two batches also put a whole database's orders seconds behind.
+That last p99 was the price of two batches of 2,048 for each of four partitions, which shared three nodes. On cores of which the host stole a fifth, that build's orders were also seconds behind in a whole database; the former build was not run there.
 So the second now goes only while the wait for the first is under 4 ms (STAGE-6), and a split index gets half as much at a time. [The figures at 20 million rows](../docs/benchmarks.md#do-migrations-stall-the-orders) are with both.
 
 **What is still slow.** The aim of twice PostgreSQL's time is missed. Each entry goes through the memtable of three replicas, at about a microsecond, and then through their compactions.

@@ -39,7 +39,7 @@ use self::shop::{Books, Teller};
 use self::side::{PostgresMachine, Side};
 use self::traffic::{Clock, Traffic};
 use self::verdict::Report;
-use crate::database::Database;
+use crate::database::{Database, Setback};
 use crate::local::{Api, LocalCluster, Program};
 use crate::process::Processes;
 use crate::report::Format;
@@ -48,6 +48,7 @@ use crate::tpcc::{self, Ledger, Manner, Terminal};
 
 /// How many tenants are filled, or checked, at once.
 const AT_ONCE: usize = 16;
+const RETRIES: u32 = 3;
 const LOADING_CONNECTIONS: usize = 4;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -210,8 +211,9 @@ impl Fleet {
         let tenants = self.roll.call().tenants.into_iter();
         let mine = tenants.skip(self.part.index).step_by(self.part.count);
         let residents = mine.map(|tenant| {
-            let context = format!("settle {}", tenant.name);
-            let settling = tokio::spawn(Resident::settle(side.clone(), tenant));
+            let (context, side) = (format!("settle {}", tenant.name), side.clone());
+            let settling =
+                tokio::spawn(insist(move || Resident::settle(side.clone(), tenant.clone())));
             async { settling.await?.context(context) }
         });
         stream::iter(residents).buffer_unordered(AT_ONCE).try_collect().await
@@ -231,7 +233,8 @@ impl Run {
     ) -> Result<Report> {
         let residents = self.fleet.settle(&side).await?;
         let servers = self.fleet.servers().await?;
-        let crews = stream::iter(&residents).map(|it| it.crew(self.batched)).buffered(AT_ONCE);
+        let crews =
+            stream::iter(&residents).map(|it| insist(|| it.crew(self.batched))).buffered(AT_ONCE);
         let crews: Vec<Crew> = crews.try_collect().await?;
         let clock = self.clock().await?;
         eprintln!("{} tenants are ready, and the warm-up begins", residents.len());
@@ -301,6 +304,32 @@ impl Run {
             patience: traffic::PATIENCE,
         })
     }
+}
+
+/// Tries again after a failover, or when a busy server has turned the work away.
+async fn insist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 0..RETRIES {
+        match attempt().await {
+            Err(error) if is_transient(&error) => {}
+            outcome => return outcome,
+        }
+    }
+    attempt().await
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map_or_else(|| session::setback(error), Setback::of) != Setback::Fatal
+}
+
+async fn audit_shop(database: &Database, books: &Books) -> Result<Vec<String>> {
+    let audit = || async {
+        let (client, mut wrong) = (database.connect_within(CONNECT_PATIENCE).await?, Vec::new());
+        match books.audit(&client, &mut wrong).await {
+            Err(error) if wrong.is_empty() => Err(error),
+            _ => Ok(wrong),
+        }
+    };
+    insist(audit).await
 }
 
 async fn cpu_used(servers: &Processes, clock: Clock) -> Result<Duration> {
@@ -393,8 +422,7 @@ impl Resident {
         let audit = async {
             match &self.record {
                 Record::Shop(books) => {
-                    let client = self.database.connect_within(CONNECT_PATIENCE).await?;
-                    books.audit(&client, &mut wrong).await?;
+                    wrong = audit_shop(&self.database, books).await?;
                 }
                 Record::Orders(ledger) => {
                     ledger.audit(&self.database, &mut wrong).await?;

@@ -16,19 +16,19 @@ use tokio::time::{Instant, sleep_until};
 use super::judge::Verdict;
 use super::rig::{Retirable, Rig};
 use super::{Side, network, postgres, rookery};
-use crate::database::{Database, Setback};
+use crate::database::Database;
 use crate::disk::{Caps, Counts, Disk};
 use crate::fleet::roll::{Class, Tenant};
 use crate::fleet::shop::{self, Books, Teller};
 use crate::fleet::traffic::{Clock, Sample, Script, Traffic};
 use crate::fleet::verdict::{millis, percentile};
+use crate::fleet::{RETRIES, is_transient};
 use crate::process::Processes;
 use crate::report::MIB;
 
 /// How many tenants are filled, connected or audited at once, for each node.
 const AT_ONCE: usize = 24;
 const LARGE_FILLED_AT_ONCE: usize = 3;
-const RETRIES: u32 = 3;
 /// While loading. It is no limit, but bytes are counted only under a cap.
 const LOADING_MIB: u32 = 100_000;
 /// The load's compactions are over once the nodes write less in a second, or after so many seconds.
@@ -131,11 +131,6 @@ async fn at_once<T: Send + 'static>(
     let mut done: Vec<_> = stream::iter(tasks).buffer_unordered(count).try_collect().await?;
     done.sort_by_key(|it| it.0);
     Ok(done.into_iter().map(|it| it.1).collect())
-}
-
-/// Whether it is worth trying again, as it is when a busy server turns work away.
-fn is_transient(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error| Setback::of(error) != Setback::Fatal)
 }
 
 async fn fill(tenant: Tenant, database: Database) -> Result<(Database, Arc<Books>)> {

@@ -39,3 +39,7 @@ And 128 callers cannot ask for more: each waits 90 ms, of which up to 50 are for
 
 ## A thousand nodes on one machine
 **`make thousand-nodes` did not pass after the first changes.** On six cores of a crowded machine, 120 nodes had not ended after nine minutes, and with 90 a change of cells was refused, because a node did not answer. Whether the crowding explains that was not found out.
+
+It failed twice more with 210 nodes on ten cores, both times with "node N does not answer" while tenants changed cells. A call that was passed on to another cell failed if that link broke, even a read, which now goes to the next contact.
+And when all peers were late each node probed five times as often, though no alarm could come of it. That is mended too, and its gain was not measured.
+With both, 150 nodes on eight cores got as far as restarting nodes, and had not ended after ten minutes. Over 2,000 links were lost in each of the last minutes, and compilers filled the machine's other cores. **It has not been run on a quiet machine.**

@@ -103,3 +103,21 @@ That would not show a transfer that was lost or doubled whole.
 ## A thousand nodes
 **The question.** Do 1,020 nodes in ten cells carry ten times what one cell does, with 90,000 tenants, and serve again within 5 s of a zone's loss?
 One machine cannot say: that many idle nodes take a third of its 32 cores. It needs six servers and a clients' machine for the lone cell, and ten times as many for the fleet.
+
+Each server ran 17 nodes of the shipped a1a074bd, with the autopilot off, no TLS for clients, and the disks as they were. A node's name led to an address that the clients mapped to its port. Each cell had 1,020 steady tenants, 1,800 waking and 6,180 idle.
+
+| the lone cell: tps done | median tenant's p50, ms | servers' cores, of 24 | most stolen |
+| --- | --- | --- | --- |
+| 1,973 | 34 | 13 | 63% |
+| 4,741 | 114 | 16 | 51% |
+| 9,269, of about 15,000 | 3,930 | 17 | 52% |
+
+**So there was no baseline:** no rate kept the limit. We had expected 10,000 tps. Seventeen nodes for four cores were too many on such hosts, where the tunnel also takes its share. The fleet's one step at the second rate had only 16 of its 40 generators, and says nothing.
+
+**Joining collapsed.** With all started at once through three seeds, the first founder fell silent to its peers, and had registered 45 nodes after four minutes. A node without a cell counts as near, so it gets heartbeats and is judged by the autopilot, and each request for a cell scans all places under one lock. Which of these binds was not found out.
+With one node at a time on each server, and the autopilot off from the start, all joined in 35 s, in ten cells of 102. **That avoids the fault and does not mend it.**
+
+**Loading** took about 200 s for the generators that got through. Eleven of 40 ended at a failover that nobody had ordered, since they did not try again. Two more passes completed it. They now try again, which the second run had.
+
+[The figures](../docs/benchmarks.md#does-it-work-with-a-thousand-nodes) are of two runs on that one fleet. In the first, 13 generators ended before the start. In the second, six did or were late, one of them after a minute of 503 from a directory, and those that were still at work loaded the fleet meanwhile.
+The zone's processes were killed, so their ports refused at once. A zone that falls silent was not tried. **The return cost more than the loss** in both runs, and we did not trace why.

@@ -117,7 +117,7 @@ Each server ran 17 nodes of the shipped a1a074bd, with the autopilot off, no TLS
 **Joining collapsed.** With all started at once through three seeds, the first founder fell silent to its peers, and had registered 45 nodes after four minutes. A node without a cell counts as near, so it gets heartbeats and is judged by the autopilot, and each request for a cell scans all places under one lock. Which of these binds was not found out.
 With one node at a time on each server, and the autopilot off from the start, all joined in 35 s, in ten cells of 102. **That avoids the fault and does not mend it.**
 
-**Loading** took about 200 s for the generators that got through. Eleven of 40 ended at a failover that nobody had ordered, since they did not try again. Two more passes completed it. They now try again, which the second run had.
+**Loading** took about 200 s for the generators that got through. Eleven of 40 ended at a failover that nobody had ordered, since they did not try again. Later passes completed it. They now try again, which the second run had.
 
 [The figures](../docs/benchmarks.md#does-it-work-with-a-thousand-nodes) are of two runs on that one fleet. In the first, 13 generators ended before the start. In the second, six did or were late, one of them after a minute of 503 from a directory, and those that were still at work loaded the fleet meanwhile.
 The zone's processes were killed, so their ports refused at once. A zone that falls silent was not tried. **The return cost more than the loss** in both runs, and we did not trace why.

@@ -157,7 +157,7 @@ regress: build
 # Benchmarks run across a round trip of 1 ms. For loopback: BENCH="--rtt 0", or RTT=0 for cuts and the demo.
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build
-	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
+	target/release/rookery-bench race --dir /tmp/rookery-bench --chart target/speed.svg $(BENCH)
 
 # What a transaction costs beside PostgreSQL, on the main job and at four peaks, for about an hour on 16 cores.
 # To add another build, and compare medians with it: make bench-cpu EARLIER=OTHER/rookery

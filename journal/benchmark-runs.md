@@ -1045,3 +1045,45 @@ pulses became rare in large cells. An idle node of 100 now takes [2% of a core](
 | split, over whole | 1.67; 5.3; one | 1.41; 4.0; none |
 
 At two million rows, the furthest behind PostgreSQL are counting a whole table and deleting a day's orders. Splitting slows claiming jobs and pages the most.
+
+# One database, before 0.3.0
+This stood in docs/benchmarks.md. It was tried again with the shipped build of a1a074bd, on a machine whose other cores were saturated. Two runs of select-only gave 34,175 and 14,041 tps, and PostgreSQL 22,330 and 17,448, so it was stopped.
+
+Three nodes with default settings, beside PostgreSQL 15 with two standbys and quorum commit, direct and behind PgBouncer. All three copies share 8 cores of an idle
+AMD EPYC virtual machine, and the client has 8 others. **Loopback, data on tmpfs,** and a flush of 2 ms. Each side has its best number of clients, and three runs of
+20 to 40 s in turn, with another workload running on other cores. Runs so short pay for less compaction and vacuum than the command's 60 s.
+
+![Throughput and CPU of Rookery, PostgreSQL and PgBouncer](one-database.svg)
+
+| workload | side | clients | median tps | worst | CPU for a commit, µs | retried |
+| --- | --- | --- | --- | --- | --- | --- |
+| select-only | Rookery | 512 | 89,851 | 81,187 | 78 | |
+| | PostgreSQL | 128 | 127,030 | 118,845 | 63 | |
+| | PgBouncer | 64 | 41,405 | 38,759 | 160 | |
+| simple-update | Rookery | 512 | 15,572 | 14,649 | 468 | |
+| | PostgreSQL | 128 | 11,812 | 11,635 | 515 | |
+| | PgBouncer | 256 | 8,139 | 7,941 | 904 | |
+| tpcb-like | Rookery | 256 | 9,298 | 8,775 | 746 | |
+| | PostgreSQL | 128 | 6,914 | 6,865 | 864 | |
+| | PgBouncer | 256 | 4,749 | 4,719 | 1,491 | |
+| TPC-C | Rookery | 64 | 2,182 | 2,148 | 2,785 | 0.0% |
+| | PostgreSQL | 32 | 1,651 | 1,622 | 3,376 | 13.4% |
+| | PgBouncer | 32 | 1,292 | 1,262 | 4,758 | 13.1% |
+
+pgbench runs at scale 100 on skewed keys, at read committed on PostgreSQL. TPC-C has 16 warehouses, and is serializable. For pgbench, PgBouncer pools
+transactions, so its clients use the extended protocol, where the others use prepared statements. For TPC-C it pools sessions.
+
+These figures are through the cluster's shared port, so two thirds of Rookery's connections were forwarded. The command now connects to the leader, where a database's name leads.
+`make bench-cpu` takes these peaks and the main job's CPU at 15,000 tps. With `EARLIER=OTHER/rookery` it runs two builds in turn, and compares the median times of transactions of 4 and of 40 exchanges.
+
+The ratios depend on the setting. **Across a network, a lone read takes two round trips to PostgreSQL's one,** so the same clients get at most about half its rate ([why](early-rounds.md)).
+[On another machine](first-figures.md), with shorter runs, PostgreSQL was level in simple-update. PgBouncer pooled sessions there,
+and reached 0.54 of direct PostgreSQL in select-only and 0.93 in simple-update.
+
+**The tails.** The same command and setting: TPC-C in an open loop at about 1,155 tps, which is 70% of PostgreSQL's median. Each side's three runs are in the same order in both columns.
+
+| side | p99, ms | p99.9, ms |
+| --- | --- | --- |
+| Rookery | 67, 59, 60 | 92, 85, 83 |
+| PostgreSQL | 152, 420, 36 | 244, 706, 61 |
+| PgBouncer | 531, 50, 182 | 755, 86, 329 |

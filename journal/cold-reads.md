@@ -106,3 +106,11 @@ The shipped build of a00696fe, with `--part steady --orders batched --seed 71 --
 
 **A short trial flatters Rookery and not PostgreSQL.** For 12 s it has 1.6 times the rate. Over five minutes it wrote seven times as much for a transaction, and failed. That run was stopped during the next lower rate, before its audit, and its logs were not kept.
 A row took 110 bytes, and 242 in PostgreSQL.
+
+**We take the writes for compactions, by arithmetic.** Orders are appended at 90 places of a tenant's tables, and stock changes everywhere, so each level overlaps all of the next. A node flushes about 1 MB a second, and the last level takes ten for each: about the 11 that it wrote.
+That is well above the least pace, so the pace must swing between that and none. A split by the autopilot would write as much, and was not ruled out. Neither of these was built:
+
+| option | |
+| --- | --- |
+| a pace that falls back slowly | it would spread the same work evenly |
+| levels five times apart, not ten | it halves the rewriting of the last level, and takes an eighth more of the disk |

@@ -82,3 +82,5 @@ The third wrote twice that much more, as for a paced compaction, and passed. A f
 
 A flush goes at 16 MiB a second, or four times what the store takes in. It runs freely once a second memtable is full, or while a thread waits for it: a copy, an import, a stop.
 A replica that has just been installed does not hurry a flush that has begun, so it can wait a few seconds longer for its own.
+
+**What it gains has not been measured.** The one try, with quick builds in turn, was on a saturated machine: the simulated round trip took up to 7 ms, and every trial of the old build was void.

@@ -111,3 +111,19 @@ What fails first in the shipped build is a small tenant. At 30 tps it has two co
 
 **Not built,** with the share of a quick build's profile that each could remove: confirming all partitions of a pair of nodes at once (3%), a commit without its outcome row (3%), and no locks on the catalog (2%).
 A prepared statement as a plain call would remove up to 14%, of which the shipped build has already inlined much.
+
+## The fourth table
+The shipped build of a00696fe on three nodes, with seed 71 and trials of 10 s. One run each, on 23 cores, while the steady part had the other nine. Every answer was right.
+
+| | passes, tps | busy there, % | µs | fails, tps | what was over |
+| --- | --- | --- | --- | --- | --- |
+| two cores, 1 ms | 26,020, twice | 58 to 69 | 143 | 27,320, twice in three | one small tenant, in the second of [a flush](pacing-compactions.md#flushes) |
+| four cores, 1 ms | 49,060, once | 63 to 65 | 156 | 59,640, four times, of which three were void | 9 of 251 tenants |
+| two cores, 3 ms | 14,490, once | 48 to 55 | 209 | 15,210, once in two; 16,770 | one to four tenants, by under 4 ms |
+| PostgreSQL, 3 ms | 14,490, once | 67 to 71 | 284 | 15,210, twice | one small tenant |
+
+- **Four cores carry 1.9 times what two do,** so the one task that drives all replicas does not bind there, and it was not divided.
+- **At 3 ms round trips bind, and not the processor.** A small tenant has two connections, and a payment that waits for another takes 14 round trips. No saving of processor time would change that row.
+- A waking tenant's median is 17 ms at 1 ms. At 3 ms it is 29 on both sides, and a quarter to a third of their transactions are late. The login was not shortened.
+
+**The fewest nodes for 40,000 tps** were not sought again. An earlier build took five with seed 1, and PostgreSQL eight. Both were marginal, and both were over the limit after losing the busiest.

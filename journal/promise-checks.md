@@ -1118,3 +1118,70 @@ A gateway took up the clock of a reply that it could not read, and timestamps th
 **Leads.** The story `a_key_map_knows_each_key_that_a_carried_transaction_inserts` failed on two builds in between, because no map was in use a second after 40 inserts. The cause was not found, and the story is unchanged.
 By reading, a change of a large table can still wait for ever in a longer cycle, through a third transaction. The rules by which SKIP LOCKED's arbiter shares rows out have stories, and no model.
 The simulator knows neither subtables nor procedures that commit.
+
+## The checks of format 14
+By someone who wrote none of the product. The machine was overloaded throughout, with a load of 100 to 460 on 32 cores and up to 15% stolen. Each figure is one run.
+
+**What the documents have come to promise,** and what the clients' records now hold against it:
+
+| promise | how it is judged |
+| --- | --- |
+| a slot gives every transaction, whole and once, in a serial order | a consumer that often hangs up. Its order is replayed against what each writer read, and against real time |
+| a constraint that is added beside writers holds, and a table that is rewritten beside them keeps its rows | writers break foreign keys, checks and unique keys while those come and go |
+| partitioned tables behave as others, also during `ATTACH` and `DETACH` | two tenants have nine of them, in one of which rows change subtables |
+| each transaction of a procedure commits once, and in order | each call's steps |
+| `INSERT ... SELECT` is serializable | what it stored counts as its reads |
+| `latest` has every archived commit | restores from the archive are readers in the graph, as backups are |
+| what was sent to a frozen node, and reset, never runs | such a commit counts as failed |
+| cells outlast each other | whole cells are killed and cut off |
+
+Six histories with a planted flaw in the stream, the steps or the stored reads were each refused. Not judged from records: the drivers' URLs, allowed addresses, encrypted backups, and the nodes' budgets.
+
+**The sessions of a frozen node.** The checker was wrong to excuse only nodes that had ended: a session is promised to outlive any node but its own, and [the guard](../docs/connections.md#a-node-that-falls-silent) is documented.
+It now excuses a session only if its own node had stood still for two seconds. By that rule the product was wrong too, since it reset sessions after 1.87 s. c3ae5017 mends that.
+
+The first column is the shipped build of a1a074bd. The second is that of 400ac032, or where it says *quick*, the quick build of 6371b639, which has the same code.
+**No run lost a commit or gave a wrong row.** Failures on the overloaded machine were not shown to pass on a quiet one, but for the pools'.
+
+| check | before | the last code |
+| --- | --- | --- |
+| the promises, three nodes | **failed,** only for one early reset: 97,696 transactions, 83 faults | passed: 72,593 and 64 |
+| the promises, zones | **failed,** only for ten early resets: 93,133 and 109 | **failed,** since two tenants made under five writes a second: 47,237 and 86 |
+| the promises, cells | passed: 103,406 and 109 | passed: 86,984 and 107 |
+| the promises, moves | passed: 94,520 and 94 | **failed:** nine readers were aborted, a tenant made under five writes a second, and two statements had no answer in 90 s: 40,975 and 56 |
+| `make chaos` | passed | **failed twice,** at seed 520201. Quick: eight statements of the tenant that is far above its rate had no answer in 90 s. Shipped: heartbeats stopped during planned moves, a rival got an advisory lock, and its holder then got 57P01 |
+| `make going-back` | the restores passed, and the import at a tenth of its size. The archive's cost was not run | the same, quick |
+| `make pools` | **failed:** six errors, of which those with a text were "lost in a failover" | quick: **failed,** with 15 such. Shipped, on five cores of its own: passed |
+| `make suites` | passed, on the quick build of a00696fe | passed, quick |
+| `make known-issues` | **failed:** 41 showed, five searched in vain, one passed and four could not tell. Of those four, three showed when run again | **failed,** quick: 51 showed, four searched in vain, and four could not tell |
+| `make tenfold` | 77 of 108 cases ran, most with 300,000 rows in 256 MiB. No node passed its memory. **Seven failed:** subtables, one key, a trigger that took over 400 s, and four failovers | nine cases. **One key still fails,** after 240 s. 500 subtables pass, at 32 times the cost |
+| `make siege` | not run | not run |
+| 252 scripts of earlier bugs | 230 passed, once `fleet forget` had its consent. **Four show:** summaries, a missed table, log-heavy neighbours and the move of one family. 18 could not tell | not run |
+
+In the two statements without an answer under moves, the nodes' logs have waits in `Editor::set_log` and `StandInProxy::ask`. That may be a hang and not starvation, and was not traced.
+Of the 18 scripts, nine need other programs or an early build, three need more time or cores, and six no longer reach their verdict.
+
+**Aimed at single mechanisms,** with nothing lost:
+
+| | build | |
+| --- | --- | --- |
+| new foreign keys | a00696fe and two later ones | 705 were tried, most beside one of 17 acts at a random moment, with splits, moves and kills. None let an orphan in, or was refused without one |
+| packing, and switching nodes off | a00696fe, 6625e6b3 | nine nodes came down to four that an autoscaler really stopped, with kills, emptied disks and a restart of all. 60,726 commits |
+| disks that another program fills | a1a074bd, 9cff1a05 | four nodes, of which one, two or all were filled, beside kills, empty disks and splits. A node also stops with 4 or 20 MB left. The first run lost one of its clients to a fault of the test's |
+| three cells | a1a074bd | 48,146 transactions and 67 faults, with 14 migrations. One finding was the checker's, which took the timeout of a lone statement for its end |
+| lone queries that run again, and queues | 6625e6b3 | 16,163 reads beside writers of three partitions, with settings and notices, and 3,914 jobs |
+| announced subqueries, and scans past a transaction's own deletions | 527e77dd | 1,024 and 6,955 statements, whole and split, as PostgreSQL's |
+| aggregates of one's own, and `ltree` | 48164c1d | some 70 statements, as PostgreSQL's |
+
+**Found.**
+- A list of `ctid`s found no row, in silence. It now gets 0A000. A `ctid` names a key, so it can find another row that has taken that key, which the manual now says.
+- An index that was built while rows floated lacked 21 of 60,000 entries at a1a074bd. Its author found and mended that, and the fix was confirmed. A random test of floating rows had missed it.
+- `make tenfold`: a million rows for 20 subtables ran out of memory. The first fix then held the leader's mutex for so long that 500 subtables caused a failover.
+  Deleting and inserting under one key 20,000 times did not end in ten minutes.
+- Moving one family of 110 KB had the nodes write 160 to 198 MB to files and sockets, three times of three. The cause was not traced.
+- On this machine, long statements and planned moves now and then ended in "lost in a failover", though no node had failed. A move beside two loads of 60,000 rows did so three times of three.
+
+**Changed tests.** Freezing and starving the busiest node, and not a fixed one, is at least as strict. `make regress` lets a dozen more patterns pass, none about a tenant's rows, which is less strict.
+The stories of 6371b639 ask as much as before or more, though one no longer shows that writers are slowed. The test of extreme arguments reads an array of anonymous rows back by its fields, which is as strict as that type allows.
+
+**Leads.** The waits above. Why a busy node's heartbeats stop for a second. In a split database, upserts and cascades cost 300 to 500 µs a row. Lookups grew 75-fold once their table had outgrown the cache.

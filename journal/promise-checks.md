@@ -1185,3 +1185,22 @@ Of the 18 scripts, nine need other programs or an early build, three need more t
 The stories of 6371b639 ask as much as before or more, though one no longer shows that writers are slowed. The test of extreme arguments reads an array of anonymous rows back by its fields, which is as strict as that type allows.
 
 **Leads.** The waits above. Why a busy node's heartbeats stop for a second. In a split database, upserts and cascades cost 300 to 500 µs a row. Lookups grew 75-fold once their table had outgrown the cache.
+
+### The other long checks
+By one who wrote some of the code, on the same overloaded machine.
+
+| check | on | outcome |
+| --- | --- | --- |
+| `make upgrade` from 2b663087 | shipped 400ac032 | passed |
+| `make sim` | shipped 400ac032 | 200 new seeds of each of the six workloads passed, and not 2,000 |
+| `make crash-points` | quick, a1a074bd with the mends of the directory, the reclaimer and `local start` | all 20 passed. The 14 of commits and moves passed again on 6371b639 |
+| `make model` | the same, and then 6371b639 | **not ended:** 10 of 22 passed, and the others were stopped or never began |
+| `make compare` | shipped 400ac032 | passed: 100 seeds, 305,617 answers |
+| `make regressions` | as the crash points | **failed:** of 638 tests, nine passed without their fixes. Six of those have been mended, and tried alone |
+| `make mutants`, `make test-shipped` | | not run |
+
+The three that remain are stories of moves: `round_is_judged_only_at_its_end`, whose writers are now slowed by failed fences first, and `dropped_index_keeps_its_shadow` and `replaced_row_leaves_its_pieces`, for causes that were not found.
+So nothing shows that those three fixes are still guarded.
+
+`make compare` first failed at seed 7, by its own fault: a law took `ctid` for unique, which in PostgreSQL it is only within a subtable. It now compares `tableoid` too.
+Seed 4 twice ran out of time on the quick build, with about one core, in a forced plan that joins 5,000 rows to themselves.

@@ -339,6 +339,8 @@ fn a_deleted_range_that_spans_files_hides_the_same_rows_in_their_copies() {
 fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
     let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(8));
     let store = own_store(directory.path());
+    // Or a compaction could shrink an owner until it is no longer large.
+    store.shared.trees.routes().default.switch_compactions(true);
     write_randomly(&[&store], &mut random, 200);
     store.flush().unwrap();
     let _reader = store.snapshot();

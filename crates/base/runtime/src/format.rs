@@ -23,7 +23,7 @@ pub struct Format(pub u8);
 
 impl Format {
     pub const FIRST: Format = Format(1);
-    /// The oldest that this build can run in (F4): the last release's newest.
+    /// The oldest that this build can run in (F4): the newest of 0.2.0.
     pub const BASE: Format = Format::ELEVEN;
     /// These only name the shapes of bytes (F2).
     pub const FIVE: Format = Format(5);
@@ -37,8 +37,9 @@ impl Format {
     pub const TWELVE: Format = Format(12);
     pub const THIRTEEN: Format = Format(13);
     pub const FOURTEEN: Format = Format(14);
+    pub const FIFTEEN: Format = Format(15);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::FOURTEEN;
+    pub const NEWEST: Format = Format::FIFTEEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

@@ -74,7 +74,7 @@ impl Reclaimer {
         let last_level =
             if range.was_compacted { LastLevel::IsRewritten } else { LastLevel::Stays };
         if let Some(tree) = tree.filter(|it| !range.was_compacted || is_large(it, &range.keys))
-            && let Err(error) = tree.compact(Some(&range.keys), last_level)
+            && let Err(error) = trees.compact(&tree, Some(&range.keys), last_level)
         {
             tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }

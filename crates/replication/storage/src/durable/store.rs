@@ -16,6 +16,7 @@ mod edges;
 #[cfg(test)]
 mod file_tests;
 pub(crate) mod ingestion;
+mod listings;
 mod pieces;
 mod separation;
 mod snapshot;
@@ -57,6 +58,8 @@ use crate::{
 };
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
+/// Even that and the routes.
+const BEYOND_ALL: &[u8] = &[0xff; 32];
 /// Beside RocksDB's own files. It says what was found (S4).
 const DAMAGE_FILE: &str = "damage";
 /// Of files and folders there that end with the run.
@@ -324,7 +327,7 @@ impl DurableStore {
         }
         // RocksDB logs a failure, and more garbage brings another try.
         for tree in self.shared.trees.routes().all() {
-            _ = tree.compact(None, LastLevel::Stays);
+            _ = self.shared.trees.compact(tree, None, LastLevel::Stays);
         }
     }
 
@@ -340,7 +343,7 @@ impl DurableStore {
     /// Rewrites every shared file that has keys of this range. It blocks.
     pub(super) fn rewrite(&self, keys: &Range<Vec<u8>>) -> Result<()> {
         let default = self.shared.trees.routes().default.clone();
-        default.compact(Some(keys), LastLevel::IsRewritten)
+        self.shared.trees.compact(&default, Some(keys), LastLevel::IsRewritten)
     }
 
     fn count(&self, property: &CStr) -> u64 {
@@ -355,7 +358,7 @@ impl DurableStore {
     /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
     pub fn verify(&self, start: &[u8], visit: &mut Visit<'_>) -> Result<()> {
         let routes = self.shared.trees.routes();
-        for (owner, keys) in routes.divide(start..&[0xff; 32]) {
+        for (owner, keys) in routes.divide(start..BEYOND_ALL) {
             let mut options = ReadOptions::default();
             options.fill_cache(false);
             options.set_iterate_upper_bound(keys.end);

@@ -1,8 +1,9 @@
 // What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
-// a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
+// the end of its flush (listings.rs), a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "rocksdb/compaction_filter.h"
 #include "rocksdb/db.h"
@@ -64,17 +65,21 @@ extern "C" void rookery_place_file(rocksdb_livefile_t* file, const FilePlace* pl
   it.level = place->level;
 }
 
-// Both bounds may be null.
-extern "C" void rookery_compact(rocksdb_t* db, rocksdb_column_family_handle_t* tree, const Text* start,
-                                const Text* end, bool rewrites_last_level, char** failure) {
+// Of the compaction that this thread has asked for.
+static thread_local std::function<void()> after_flush;
+
+// RocksDB asks the tree for a partitioner as soon as it is past its flush, on this thread, if it has both bounds.
+extern "C" void rookery_compact(rocksdb_t* db, rocksdb_column_family_handle_t* tree, Text start, Text end,
+                                bool rewrites_last_level, void* state, void (*has_flushed)(void*),
+                                char** failure) {
   using LastLevel = rocksdb::BottommostLevelCompaction;
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rewrites_last_level ? LastLevel::kForceOptimized : LastLevel::kSkip;
-  rocksdb::Slice first, last;
-  if (start) first = {start->start, start->length};
-  if (end) last = {end->start, end->length};
-  auto status = db->rep->CompactRange(options, tree->rep, start ? &first : nullptr, end ? &last : nullptr);
+  rocksdb::Slice first{start.start, start.length}, last{end.start, end.length};
+  after_flush = [=] { has_flushed(state); };
+  auto status = db->rep->CompactRange(options, tree->rep, &first, &last);
+  after_flush = nullptr;
   if (!status.ok()) *failure = strdup(status.ToString().c_str());
 }
 
@@ -99,7 +104,8 @@ struct EdgesFactory : rocksdb::SstPartitionerFactory {
   explicit EdgesFactory(EndsFile it) : ends_file(it) {}
   const char* Name() const override { return "edges"; }
   std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(const Edges::Context&) const override {
-    return std::make_unique<Edges>(ends_file);
+    if (after_flush) after_flush();
+    return ends_file ? std::make_unique<Edges>(ends_file) : nullptr;
   }
 };
 

@@ -22,7 +22,7 @@ const FILE_BYTES_MIN: u64 = 512 << 10;
 unsafe extern "C" {
     fn rookery_end_files(
         options: *mut ffi::rocksdb_options_t,
-        ends_file: unsafe extern "C" fn(Text, Text, u64) -> bool,
+        ends_file: Option<unsafe extern "C" fn(Text, Text, u64) -> bool>,
     );
 }
 
@@ -41,5 +41,11 @@ unsafe extern "C" fn ends_file(last: Text, next: Text, file_bytes: u64) -> bool 
 
 pub fn end_files_with_indexes(options: &mut Options) {
     // SAFETY: the options are borrowed for the call, and own what it gives them.
-    unsafe { rookery_end_files(options.as_raw_ptr(), ends_file) }
+    unsafe { rookery_end_files(options.as_raw_ptr(), Some(ends_file)) }
+}
+
+/// As without it, but that being asked shows a compaction to be past its flush (`listings.rs`).
+pub fn end_files_anywhere(options: &mut Options) {
+    // SAFETY: likewise.
+    unsafe { rookery_end_files(options.as_raw_ptr(), None) }
 }

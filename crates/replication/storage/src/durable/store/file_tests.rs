@@ -349,40 +349,100 @@ fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
     assert_eq!(Vec::from_iter(store.shared.trees.routes().own.keys().map(|it| it.0)), [1, 3]);
 }
 
-/// TREE-6. They wait for the default tree's memtables to be written, and a later tree goes meanwhile.
-#[test]
+/// Does `work` while RocksDB neither flushes nor compacts.
 #[allow(unsafe_code)]
-fn a_flush_and_a_compaction_succeed_though_a_tree_is_dropped_as_they_begin() {
+fn paused<T>(store: &DurableStore, work: impl FnOnce() -> T) -> T {
     use librocksdb_sys::{rocksdb_continue_background_work, rocksdb_pause_background_work};
     use rocksdb::AsRawPtr;
 
-    let directory = tempfile::tempdir().unwrap();
-    let (store, mut unawaited) = (own_store(directory.path()), rocksdb::FlushOptions::default());
-    let doomed = store.shared.trees.add(Owner(2), None).unwrap().into_tree();
-    let write = || store.db().put_opt(key(1, 0), b"row", &store.unlogged).unwrap();
     // SAFETY: the database is open, and neither call fails.
     unsafe { rocksdb_pause_background_work(store.db().as_raw_ptr(), &mut std::ptr::null_mut()) };
+    let outcome = work();
+    // SAFETY: likewise.
+    unsafe { rocksdb_continue_background_work(store.db().as_raw_ptr(), &mut std::ptr::null_mut()) };
+    outcome
+}
+
+/// Leaves a paused store so many memtables that a flush which is asked for waits, before it takes any.
+fn fill_memtables(store: &DurableStore) {
+    let mut unawaited = rocksdb::FlushOptions::default();
+    let write = || store.db().put_opt(key(1, 0), b"row", &store.unlogged).unwrap();
     unawaited.set_wait(false);
     for _ in 2..MEMTABLES_MAX {
         write();
         store.db().flush_opt(&unawaited).unwrap();
     }
     write();
+}
+
+/// Lets another thread get to where it waits. If it is late, the test only proves less.
+fn let_it_wait() {
+    std::thread::sleep(Duration::from_millis(300));
+}
+
+/// TREE-6. They wait for the default tree's memtables to be written, and a later tree goes meanwhile.
+#[test]
+fn a_flush_and_a_compaction_succeed_though_a_tree_is_dropped_as_they_begin() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = own_store(directory.path());
+    let doomed = store.shared.trees.add(Owner(2), None).unwrap().into_tree();
     std::thread::scope(|threads| {
-        let flush = threads.spawn(|| store.flush());
-        let compaction = threads.spawn(|| store.rewrite(&(key(1, 0)..key(1, 1))));
-        std::thread::sleep(Duration::from_millis(300));
-        let dropped = doomed.drop_from_database();
-        // SAFETY: likewise.
-        unsafe {
-            rocksdb_continue_background_work(store.db().as_raw_ptr(), &mut std::ptr::null_mut())
-        };
+        let (flush, compaction, dropped) = paused(&store, || {
+            fill_memtables(&store);
+            let flush = threads.spawn(|| store.flush());
+            let compaction = threads.spawn(|| store.rewrite(&(key(1, 0)..key(1, 1))));
+            let_it_wait();
+            (flush, compaction, doomed.drop_from_database())
+        });
         assert_eq!(
             [dropped, flush.join().unwrap(), compaction.join().unwrap()],
             [Ok(()), Ok(()), Ok(())]
         );
     });
     assert_eq!(store.count(c"rocksdb.num-files-at-level0"), 0);
+}
+
+/// TREE-1. The owner's rows are only in memtables: those that it leaves, and those of its new tree.
+#[test]
+fn a_flush_that_has_waited_misses_no_tree_that_was_added_meanwhile() {
+    for is_compaction in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut batch) = (own_store(directory.path()), StoreBatch::default());
+        batch.push(StoreWrite::Put { key: &key(2, 0), value: b"acknowledged" });
+        store.write(batch).unwrap();
+        std::thread::scope(|threads| {
+            paused(&store, || {
+                fill_memtables(&store);
+                threads.spawn(|| match is_compaction {
+                    true => store.rewrite(&(key(1, 0)..key(1, 1))).unwrap(),
+                    false => store.flush().unwrap(),
+                });
+                let_it_wait();
+                threads.spawn(|| store.separate_at_once(Owner(2)).unwrap());
+                let_it_wait();
+            });
+        });
+        assert!(store.shared.trees.routes().own.contains_key(&Owner(2)));
+        assert_eq!(all(&crashed(&store).0), all(&store));
+    }
+}
+
+#[test]
+fn a_new_tree_does_not_wait_for_a_compaction_that_is_past_its_flush() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(9));
+    let store = own_store(directory.path());
+    store.separate(Owner(1), false).unwrap();
+    write_randomly(&[&store], &mut random, 1);
+    for tree in store.shared.trees.routes().all() {
+        store.flush().unwrap();
+        std::thread::scope(|threads| {
+            paused(&store, || {
+                threads.spawn(|| store.shared.trees.compact(tree, None, LastLevel::IsRewritten));
+                let_it_wait();
+                store.shared.trees.add(Owner(2), None).unwrap();
+            });
+        });
+    }
 }
 
 #[test]

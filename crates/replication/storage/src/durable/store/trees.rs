@@ -4,7 +4,8 @@
 //! See `journal/replicas-as-files.md`.
 //!
 //! TREE-1. All trees are flushed together, always. So a crash keeps a prefix of whole batches (S1), and
-//!         one stamp and one cut of the log hold for all of them.
+//!         one stamp and one cut of the log hold for all of them. A new tree is given out only once no flush
+//!         is left that began without it (`listings.rs`).
 //! TREE-2. A tree counts only by its *route*, a row in the default tree. So giving an owner other
 //!         files is one batch like any other, and a crash leaves the old rows or the new.
 //! TREE-3. A tree is dropped only after a flush that has the batch which ended its route.
@@ -24,7 +25,7 @@ use std::ffi::{CStr, CString, c_char, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -35,8 +36,9 @@ use rocksdb::{
     DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, Options, WriteBatch,
 };
 
-use super::STAMP_KEY;
+use super::listings::{Listing, Listings};
 use super::tuning::Tuning;
+use super::{BEYOND_ALL, STAMP_KEY};
 use crate::durable::damaged;
 use crate::durable::pacing::Pacer;
 use crate::{Error, FileId, Owner, Result, StoreFile};
@@ -125,9 +127,11 @@ unsafe extern "C" {
     fn rookery_compact(
         db: *mut ffi::rocksdb_t,
         tree: *mut ffi::rocksdb_column_family_handle_t,
-        start: *const Text,
-        end: *const Text,
+        start: Text,
+        end: Text,
         rewrites_last_level: bool,
+        state: *mut c_void,
+        has_flushed: unsafe extern "C" fn(*mut c_void),
         failure: *mut *mut c_char,
     );
 }
@@ -148,6 +152,11 @@ unsafe extern "C" fn add_file(files: *mut c_void, place: *const FilePlace) {
         bounds: (copy(&it.smallest), copy(&it.largest)), // TREE-5
     };
     files.push((String::from_utf8_lossy(&copy(&it.name)).into(), file));
+}
+
+unsafe extern "C" fn end_listing(listing: *mut c_void) {
+    // SAFETY: it is the one that was passed in, on this thread.
+    drop(unsafe { &mut *listing.cast::<Option<Listing<'_>>>() }.take());
 }
 
 /// Makes a call that reports its failure in its last argument.
@@ -266,23 +275,6 @@ impl Tree {
         files
     }
 
-    /// Runs beside the automatic compactions, and blocks.
-    pub fn compact(&self, keys: Option<&Range<Vec<u8>>>, last_level: LastLevel) -> Result<()> {
-        let bounds = keys.map(|it| [Text::of(&it.start), Text::of(&it.end)]);
-        let [start, end] = [0, 1].map(|at| bounds.as_ref().map_or(null(), |it| &raw const it[at]));
-        let rewrites = last_level == LastLevel::IsRewritten;
-        while !self.is_dropped.load(Relaxed) {
-            // SAFETY: all arguments outlive the call.
-            match checked(|it| unsafe {
-                rookery_compact(self.db.as_raw_ptr(), self.inner(), start, end, rewrites, it)
-            }) {
-                Err(Error::Io(text)) if text.starts_with(DROPPED) => {} // TREE-6
-                outcome => return outcome,
-            }
-        }
-        Ok(())
-    }
-
     /// It can still be read. Its files go with the last handle.
     pub(super) fn drop_from_database(&self) -> Result<()> {
         self.is_dropped.store(true, Relaxed);
@@ -393,6 +385,7 @@ pub struct Trees {
     last_number: AtomicU64,
     /// How many threads may be holding RocksDB's writers up, to change its files or trees.
     stalling: AtomicUsize,
+    listings: Listings,
     pacer: Pacer,
     pub tuning: Tuning,
     pub db: Arc<DB>,
@@ -468,6 +461,7 @@ impl Trees {
             count: names.len().into(),
             last_number: numbers.max().unwrap_or(0).into(),
             stalling: AtomicUsize::new(0),
+            listings: Listings::default(),
             pacer,
             tuning,
             db,
@@ -501,7 +495,7 @@ impl Trees {
         !self.retired.lock().is_empty()
     }
 
-    /// An empty one, or one of the files in a folder.
+    /// An empty one, or one of the files in a folder. It waits for flushes, so not for the writer.
     pub fn add(
         self: &Arc<Self>,
         owner: Owner,
@@ -515,6 +509,7 @@ impl Trees {
             Some((folder, files)) => Tree::import(&self.db, name, &options, folder, files),
         })?;
         self.tuning.allow_for(self.count.fetch_add(1, Relaxed) + 1);
+        self.pacer.hurry(|| self.listings.outwait()); // TREE-1
         Ok(Unrouted { tree: Some(Arc::new(tree)), trees: self.clone() })
     }
 
@@ -530,15 +525,42 @@ impl Trees {
         self.stalling.load(Relaxed) > 0
     }
 
+    /// Runs beside the automatic compactions, and blocks.
+    pub fn compact(
+        &self,
+        tree: &Tree,
+        keys: Option<&Range<Vec<u8>>>,
+        last_level: LastLevel,
+    ) -> Result<()> {
+        let (start, end) = keys.map_or((&[][..], BEYOND_ALL), |it| (&it.start, &it.end));
+        let rewrites = last_level == LastLevel::IsRewritten;
+        while !tree.is_dropped.load(Relaxed) {
+            let (start, end) = (Text::of(start), Text::of(end));
+            let mut listing = Some(self.listings.begin());
+            let state = (&raw mut listing).cast();
+            // SAFETY: all arguments outlive the call.
+            match checked(|it| unsafe {
+                let db = self.db.as_raw_ptr();
+                rookery_compact(db, tree.inner(), start, end, rewrites, state, end_listing, it)
+            }) {
+                Err(Error::Io(text)) if text.starts_with(DROPPED) => {} // TREE-6
+                outcome => return outcome,
+            }
+        }
+        Ok(())
+    }
+
     /// TREE-1 and TREE-3.
     pub fn flush(&self) -> Result<()> {
         let retired = std::mem::take(&mut *self.retired.lock());
-        // No list means all, even one that is added meanwhile.
+        let listing = self.listings.begin();
+        // No list means all that there are now.
         while let Err(error) = self.db.flush_cfs_opt(&[] as &[&Tree], &FlushOptions::default()) {
             if error.kind() != ErrorKind::ColumnFamilyDropped {
                 return Err(error.into()); // TREE-6
             }
         }
+        drop(listing);
         for tree in retired {
             self.stall(|| tree.drop_from_database())?;
             self.tuning.allow_for(self.count.fetch_sub(1, Relaxed) - 1);

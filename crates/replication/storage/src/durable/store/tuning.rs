@@ -5,7 +5,7 @@ use rocksdb::{
     MergeOperands, Options, WriteBufferManager,
 };
 
-use super::edges::{NAME_BYTES, end_files_with_indexes};
+use super::edges::{NAME_BYTES, end_files_anywhere, end_files_with_indexes};
 use crate::durable::{StorageOptions, pacing};
 use crate::{Merge, Result};
 
@@ -135,6 +135,7 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
     );
 
     tuning.set_atomic_flush(true); // TREE-1
+    end_files_anywhere(&mut tuning);
     tuning.set_write_buffer_size(memtable_bytes as usize);
     tuning.set_max_write_buffer_number(MEMTABLES_MAX);
     tuning.set_memtable_whole_key_filtering(true);
@@ -143,6 +144,7 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
     tuning.set_enable_write_thread_adaptive_yield(false);
 
     tuning.set_target_file_size_base(memtable_bytes / 2);
+    // With eight, two flushes could run at once, and a later one of other trees could take effect first (S1).
     tuning.set_max_background_jobs(options.cores.clamp(2, 6) as i32);
     // Flushed files span all keys, so compacting them rewrites the whole level beneath. That level
     // is kept as small as they are, and the one compaction that all wait for gets several threads.

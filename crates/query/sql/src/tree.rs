@@ -53,13 +53,17 @@ pub fn is_default(node: &Node) -> bool {
     matches!(node.node, Some(NodeEnum::SetToDefault(_)))
 }
 
-/// An option's argument, however it was written.
+/// An option's argument, however it was written. `None` if it has none.
 pub fn option_text(option: &ast::DefElem) -> Option<String> {
     Some(match inner(&option.arg)? {
         NodeEnum::String(text) => text.sval.clone(),
         NodeEnum::Integer(integer) => integer.ival.to_string(),
         NodeEnum::Float(float) => float.fval.clone(),
         NodeEnum::Boolean(boolean) => boolean.boolval.to_string(),
+        // The grammar takes a bare word for the name of a type, and a symbol for that of an operator.
+        NodeEnum::TypeName(name) => names(&name.names).join("."),
+        NodeEnum::List(path) => names(&path.items).join("."),
+        NodeEnum::AStar(_) => "*".into(),
         _ => return None,
     })
 }

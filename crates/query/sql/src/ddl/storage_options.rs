@@ -105,7 +105,7 @@ fn kind_of(name: &str) -> Option<Kind> {
     Some(match name {
         "autosummarize" | "autovacuum_enabled" | "deduplicate_items" | "fastupdate"
         | "user_catalog_table" | "vacuum_truncate" => Kind::Flag,
-        "vacuum_index_cleanup" => Kind::Choice,
+        "buffering" | "vacuum_index_cleanup" => Kind::Choice,
         "fillfactor" => Kind::Number(10.0, 100.0),
         "m" => Kind::Number(2.0, 100.0),
         "ef_construction" => Kind::Number(4.0, 1000.0),

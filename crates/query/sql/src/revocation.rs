@@ -13,7 +13,7 @@ use rookery_kv::{SchemaVersion, Transaction};
 use rookery_value::{AbortCause, Error, Result};
 
 use crate::Context;
-use crate::catalog::privilege::SELECT;
+use crate::catalog::privilege::{SELECT, USAGE};
 use crate::catalog::{Catalog, Entry, Oid, Roles, RowPolicy, Table, named_in};
 
 /// Something in the snapshot's catalog, and the same in the present one.
@@ -57,13 +57,25 @@ impl Comparison<'_> {
         }) {
             return false;
         }
+        let [could, can] = [0, 1].map(|at| {
+            let home = self.catalogs[at].entry(object).and_then(|it| Some(it.names().first()?.0));
+            let schema = home.filter(|&it| it != Oid::HEAD);
+            schema.is_none_or(|it| self.catalogs[at].allows(roles[at], it, None, USAGE))
+        });
         let acting = |as_owner: Both<bool>| {
             [0, 1].map(|at| if as_owner[at] { self.catalogs[at].owner(object) } else { roles[at] })
         };
         match [then.entry(object), now.entry(object)] {
             _ if then.privileges_anywhere(roles[0], object)[0] == 0 => {}
+            _ if could && !can => return false,
             [Some(Entry::Table(old)), Some(Entry::Table(new))] => {
-                return self.keeps_rows(roles, [old, new]);
+                return self.keeps_subtables(object) && self.keeps_rows(roles, [old, new]);
+            }
+            [Some(Entry::View(_)), _] if !self.keeps_definitions(vec![object]) => return false,
+            [Some(Entry::Routine(old)), _]
+                if old.is_security_definer && !self.keeps_definitions(vec![object]) =>
+            {
+                return false;
             }
             [Some(Entry::View(old)), _] => {
                 let roles = acting(
@@ -81,6 +93,13 @@ impl Comparison<'_> {
             _ => {}
         }
         true
+    }
+
+    /// Whether no subtable has been detached, and taken its rows out of reach.
+    fn keeps_subtables(&self, table: Oid) -> bool {
+        let [then, now] = self.catalogs;
+        let present = BTreeSet::from_iter(now.tree_of(table));
+        then.tree_of(table).iter().all(|it| present.contains(it) || now.entry(*it).is_none())
     }
 
     /// Whether the table's policies are known to hide no more from a reader than they did.

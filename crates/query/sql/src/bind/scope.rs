@@ -306,11 +306,12 @@ impl Binder<'_> {
             }
             .at(location);
         };
-        // `ctid` shows the whole key.
-        let mut tables =
-            self.scopes.iter().flat_map(|scope| &scope.items).flat_map(|item| &item.table);
+        // `ctid` shows the whole key, and `tableoid` a part of it.
+        let is_hidden = |it: &Output| it.name == column.name && it.expr == column.expr;
+        let mut items = self.scopes.iter().flat_map(|scope| &scope.items);
         if column.origin.is_none()
-            && let Some(row) = tables.find(|row| column.expr.as_slot() == Some(row.key()))
+            && let Some(item) = items.find(|it| it.hidden.iter().any(is_hidden))
+            && let Some(row) = &item.table
         {
             self.require_select(row.table.oid, None);
         }

@@ -15,7 +15,7 @@ use crate::catalog::{
 };
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::Expr;
+use crate::expr::{Expr, Op};
 use crate::plan::{
     Computed, IndexShape, Output, Query, Relation, Rows, Step, TableRow, TableSource,
 };
@@ -369,6 +369,12 @@ pub(super) fn tableoid(row: &TableRow, may_be_padded: bool) -> Output {
     let expr = match (row.table.is_partitioned(), may_be_padded) {
         (true, _) => Expr::slot(row.origin(), Type::Oid),
         (false, true) => own.unless_null(Expr::slot(row.key(), Type::Bytea)),
+        // It counts as a read of the row, which the policies for SELECT must allow.
+        (false, false) if row.table.has_row_security => {
+            let read =
+                Expr::apply(Op::IsNull, vec![Expr::slot(row.key(), Type::Bytea)], Type::Bool);
+            Expr::apply(Op::Case, vec![read, own.clone(), own], Type::Oid)
+        }
         (false, false) => own,
     };
     Output { name: "tableoid".to_owned(), expr, origin: None }

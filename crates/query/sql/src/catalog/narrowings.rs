@@ -68,15 +68,30 @@ impl Catalog {
         }
         // A policy can reach any function or view by its name.
         let has_policies = || after.tables().any(|it| !it.policies.is_empty());
+        // A view, or a function that runs as its owner, shows a role what its text says.
+        let may_be_shown = || {
+            after.entries().any(|it| match it {
+                Entry::Routine(own) => own.is_security_definer,
+                _ => matches!(it, Entry::View(_)),
+            })
+        };
+        let home = |it: &Entry| it.names().first().map(|it| it.0);
         match (old, new) {
+            (Some(old), Some(new)) if home(old) != home(new) => true,
+            (Some(Entry::View(old)), Some(Entry::View(new))) if old.sql != new.sql => true,
+            (Some(Entry::Routine(old)), Some(Entry::Routine(new)))
+                if !old.acts_as(new) && may_be_shown() =>
+            {
+                true
+            }
             (Some(Entry::Table(old)), Some(Entry::Table(new))) => {
-                new.has_row_security
-                    && (true, new.forces_row_security, &new.policies)
-                        != (old.has_row_security, old.forces_row_security, &old.policies)
+                old.parent().is_some() && old.parent() != new.parent()
+                    || new.has_row_security
+                        && (true, new.forces_row_security, &new.policies)
+                            != (old.has_row_security, old.forces_row_security, &old.policies)
             }
             (Some(Entry::View(old)), Some(Entry::View(new))) => {
-                (old.schema, &old.name, &old.sql) != (new.schema, &new.name, &new.sql)
-                    && has_policies()
+                old.name != new.name && has_policies()
             }
             (Some(Entry::Routine(old)), Some(Entry::Routine(new))) => {
                 old.is_security_definer != new.is_security_definer

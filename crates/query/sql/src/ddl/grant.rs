@@ -6,6 +6,7 @@ use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::editor::Editor;
 use crate::catalog::{Acl, AclItem, Entry, Oid, Privileges, Relation, Roles, Securable, privilege};
+use crate::system::is_system_schema;
 use crate::tree::{self, each};
 
 /// One statement's change to one list.
@@ -32,6 +33,8 @@ impl Editor<'_, '_> {
         for name in &grant.objects {
             match grant.targtype() {
                 ast::GrantTargetType::AclTargetAllInSchema => {
+                    let schema = self.names().require_schema(&tree::dotted(name).concat())?;
+                    objects.extend(Some(schema).filter(|&it| is_system_schema(it)));
                     objects.extend(self.all_in_schema(grant.objtype(), name)?)
                 }
                 _ if let Some(oid) = self.find_extension_function(grant.objtype(), name)? => {
@@ -41,8 +44,12 @@ impl Editor<'_, '_> {
             }
         }
         let grantees = self.grantees(grant)?;
-        // All may use the system's schemas.
-        for object in objects.into_iter().filter(|&it| !crate::system::is_system_schema(it)) {
+        // All may use the system's schemas and what is in them, by way of PUBLIC.
+        let takes_from_all = !grant.is_grant && grantees.contains(&Roles::PUBLIC);
+        if takes_from_all && objects.iter().any(|&it| is_system_schema(it)) {
+            return Err(Error::unsupported("revoking a privilege in a system schema from PUBLIC"));
+        }
+        for object in objects.into_iter().filter(|&it| !is_system_schema(it)) {
             let kind = self.catalog.security(object).kind;
             for (names, privileges) in requested(grant, kind)? {
                 if names.is_empty() {

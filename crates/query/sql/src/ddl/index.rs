@@ -288,6 +288,7 @@ impl Editor<'_, '_> {
             Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
+        self.require_owner(table.oid)?;
         self.reindex_table(&table, only, is_concurrent)
     }
 
@@ -303,6 +304,7 @@ impl Editor<'_, '_> {
         for subtable in Vec::from_iter(table.subtables().map(|it| self.table(it))) {
             let heir = only.and_then(|it| subtable.heir_of(it));
             if heir.is_some() == only.is_some() {
+                self.permitted.insert(subtable.oid);
                 self.reindex_table(&subtable, heir, is_concurrent)?;
             }
         }

@@ -256,6 +256,9 @@ impl Editor<'_, '_> {
                 self.table(oid).indexes.last().expect("it was just added").oid
             }
         };
+        if self.command == "CREATE INDEX" {
+            self.permitted.insert(oid);
+        }
         self.link(oid, own, theirs.oid);
         Ok(())
     }
@@ -432,7 +435,10 @@ impl Editor<'_, '_> {
             }
             None => own.oid = self.catalog.new_oid()?,
         }
-        self.permitted.insert(oid);
+        // A table that this statement makes has no owner yet.
+        if self.context.catalog().entry(oid).is_some() {
+            self.permit(oid, crate::catalog::privilege::TRIGGER)?;
+        }
         self.link(oid, own.oid, theirs.oid);
         self.put_trigger_in_tree(oid, own, may_replace)
     }
@@ -446,6 +452,7 @@ impl Editor<'_, '_> {
         let (name, parent) = (&command.name, table.parent().map(|it| self.catalog.table(it)));
         let leaves_out = self.is_only && table.subtables().next().is_some();
         let column = table.position_of(name).map(|at| &table.columns[at]);
+        self.require_owner_of_what_goes(table, command)?;
         match command.subtype() {
             Kind::AtAddColumn if parent.is_some() => {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, "cannot add column to a partition"))
@@ -510,6 +517,21 @@ impl Editor<'_, '_> {
             }
             _ => self.admit_rules_among_relatives(table, command, leaves_out),
         }
+    }
+
+    /// A column or a check goes from every subtable, and not as what merely depends on it does.
+    fn require_owner_of_what_goes(
+        &self,
+        table: &Table,
+        command: &ast::AlterTableCmd,
+    ) -> Result<()> {
+        let is_shared = match command.subtype() {
+            Kind::AtDropColumn => table.position_of(&command.name).is_some(),
+            Kind::AtDropConstraint => table.checks.iter().any(|it| it.name == command.name),
+            _ => false,
+        };
+        let tree = if is_shared { self.catalog.tree_of(table.oid) } else { Vec::new() };
+        tree.into_iter().try_for_each(|it| self.require_owner(it))
     }
 
     fn admit_rules_among_relatives(

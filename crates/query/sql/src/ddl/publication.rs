@@ -253,6 +253,16 @@ impl Editor<'_, '_> {
     pub(super) fn give_publication_away(&mut self, name: &str, heir: &ast::RoleSpec) -> Result<()> {
         let heir = self.find_role(heir)?;
         self.require_member(heir)?;
+        let publication = self.find_publication(name)?;
+        if !self.is_owner() && publication.owner != heir {
+            self.catalog.require(heir, Oid::DATABASE, privilege::CREATE)?;
+            let is_schema = |it: &Oid| matches!(self.catalog.entry(*it), Some(Entry::Schema(_)));
+            if publication.has_all_tables || publication.members.keys().any(is_schema) {
+                return Err(crate::role::denied(format!(
+                    "permission denied to change owner of publication \"{name}\""
+                )));
+            }
+        }
         self.change_publication(name, |it| it.owner = heir)
     }
 }

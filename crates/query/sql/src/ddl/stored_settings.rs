@@ -6,6 +6,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::editor::Editor;
 use crate::catalog::{Oid, Roles, SettingList, SettingScope};
+use crate::role::denied;
 use crate::tree;
 
 /// A login takes four lists, and must have room left for what its client asks for.
@@ -14,14 +15,19 @@ const LIST_BYTES_MAX: usize = 12 << 10;
 enum Edit {
     Set(String, String),
     Reset(String),
-    ResetAll,
+    ResetAll { is_by_owner: bool },
+}
+
+/// Policies go by such settings, so only the database's owner stores them. In PostgreSQL it takes a superuser.
+fn is_applications(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("rookery.")
 }
 
 impl Edit {
     fn concerns(&self, name: &str) -> bool {
         match self {
             Edit::Set(own, _) | Edit::Reset(own) => own == name,
-            Edit::ResetAll => true,
+            Edit::ResetAll { is_by_owner } => *is_by_owner || !is_applications(name),
         }
     }
 
@@ -74,11 +80,16 @@ impl Editor<'_, '_> {
     fn edit_of(&self, set: &ast::VariableSetStmt) -> Result<Edit> {
         let (session, name) = (&*self.context.session, set.name.to_ascii_lowercase());
         let refusal = || Error::unsupported(format!("this form of {} ... SET", self.command));
+        if is_applications(&name) && !self.is_owner() {
+            return Err(denied(format!("permission denied to set parameter \"{name}\"")));
+        }
         let value = match rookery_syntax::classify_set(set) {
             Class::Set { setting: Setting::Default(_) | Setting::Reset(Some(_)), .. } => {
                 return Ok(Edit::Reset(name));
             }
-            Class::Set { setting: Setting::Reset(None), .. } => return Ok(Edit::ResetAll),
+            Class::Set { setting: Setting::Reset(None), .. } => {
+                return Ok(Edit::ResetAll { is_by_owner: self.is_owner() });
+            }
             _ if matches!(&*name, "session_authorization" | "rookery.idempotency_key") => {
                 return Err(refusal());
             }

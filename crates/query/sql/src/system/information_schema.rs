@@ -8,7 +8,7 @@ use super::relation::schema_owner;
 use super::{Sheet, SystemTable, definition, each, spelling, values, whole};
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table, Timing};
+use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Roles, Table, Timing};
 
 const CHARACTER_BYTES_MAX: i64 = 4;
 const TEXT_BYTES_MAX: i64 = 1 << 30;
@@ -92,7 +92,7 @@ fn domains() -> SystemTable {
         udt_schema name, udt_name name, scope_catalog name = null, scope_schema name = null, scope_name name = null,
         maximum_cardinality int4 = null, dtd_identifier name = 1";
     whole(13100, "domains", columns, |context, sheet| {
-        for domain in context.catalog().domains() {
+        for domain in context.catalog().domains().filter(|it| is_shown(context, it.oid)) {
             let value @ Attribute { ty, typmod, .. } = Attribute::of(&domain.value);
             let default =
                 value.stored_default().map(|it| spelling::spell(context, domain.oid, &it, false));
@@ -165,6 +165,16 @@ fn path(context: &Context<'_>, schema: Oid, name: &str) -> impl Iterator<Item = 
 
 pub fn path_of(context: &Context<'_>, class: Class<'_>) -> impl Iterator<Item = Value> + use<> {
     path(context, class.schema(), class.name())
+}
+
+/// The standard shows a role only what it has some privilege on.
+pub(super) fn is_shown(context: &Context<'_>, object: Oid) -> bool {
+    let role = context.role();
+    role == Roles::OWNER || context.catalog().privileges_anywhere(role, object) != [0, 0]
+}
+
+pub(super) fn shows_definition(context: &Context<'_>, object: Oid) -> bool {
+    context.catalog().owns(context.role(), object)
 }
 
 pub fn yes(truth: bool) -> &'static str {
@@ -298,8 +308,9 @@ pub fn time_precision(ty: Type, typmod: Typmod) -> [Value; 2] {
 fn views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if class.kind() == "v" {
         let is_writable = yes(writable_columns(context, class).contains(&true));
-        let rest =
-            values![definition::view(context, class).unwrap_or_default(), is_writable, is_writable];
+        let text = shows_definition(context, class.oid())
+            .then(|| definition::view(context, class).unwrap_or_default());
+        let rest = values![text, is_writable, is_writable];
         sheet.push(path_of(context, class).chain(rest));
     }
 }

@@ -9,6 +9,7 @@ use rookery_value::{Result, Type, Value};
 
 use super::builtin::{self, OPERATOR, PROCEDURES, Procedure};
 use super::class::Names;
+use super::information_schema::{is_shown, shows_definition};
 use super::{
     PG_CATALOG, Sheet, SystemTable, fixed, function, information_schema, spelling, values, whole,
 };
@@ -290,7 +291,7 @@ fn specific_name(context: &Context<'_>, routine: &Routine) -> [Value; 3] {
 }
 
 fn routines(context: &Context<'_>, sheet: &mut Sheet) {
-    for routine in context.catalog().routines() {
+    for routine in context.catalog().routines().filter(|it| is_shown(context, it.oid)) {
         let specific = specific_name(context, routine);
         let own = values![
             specific[0].clone(),
@@ -307,7 +308,7 @@ fn routines(context: &Context<'_>, sheet: &mut Sheet) {
         let rest = values![
             (!routine.is_procedure).then_some("0"),
             if routine.language == Language::Sql { "SQL" } else { "EXTERNAL" },
-            quoted_body(routine),
+            shows_definition(context, routine.oid).then(|| quoted_body(routine)),
             routine
                 .aggregation
                 .as_ref()
@@ -322,7 +323,7 @@ fn routines(context: &Context<'_>, sheet: &mut Sheet) {
 }
 
 fn parameters(context: &Context<'_>, sheet: &mut Sheet) {
-    for routine in context.catalog().routines() {
+    for routine in context.catalog().routines().filter(|it| is_shown(context, it.oid)) {
         for (parameter, number) in routine.parameters.iter().zip(1..) {
             let (data_type, udt) = type_columns(context, parameter.ty);
             let mode = ["IN", "OUT", "INOUT", "IN", "OUT"][parameter.mode as usize];
@@ -334,7 +335,8 @@ fn parameters(context: &Context<'_>, sheet: &mut Sheet) {
             ];
             let rest = values![
                 number.to_string(),
-                parameter.default.as_ref().map(|it| default(context, it, parameter.ty))
+                (parameter.default.as_ref().filter(|_| shows_definition(context, routine.oid)))
+                    .map(|it| default(context, it, parameter.ty))
             ];
             sheet.push(
                 specific_name(context, routine).into_iter().chain(own).chain(udt).chain(rest),

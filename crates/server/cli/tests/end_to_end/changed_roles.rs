@@ -257,3 +257,80 @@ fn a_login_does_without_a_role_that_it_may_no_longer_become() {
     sql(&url, "REVOKE staff FROM clerk");
     assert_eq!(sql(&as_clerk(&url), "SELECT current_user"), "clerk");
 }
+
+#[test]
+fn a_reader_on_an_older_snapshot_loses_what_was_put_out_of_its_reach() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let schema = "CREATE SCHEMA s; CREATE SCHEMA vault; GRANT USAGE ON SCHEMA s TO staff;
+        CREATE TABLE s.wages (amount int) PARTITION BY LIST (amount); CREATE TABLE s.board PARTITION OF s.wages DEFAULT PARTITION BY LIST (amount);
+        CREATE TABLE s.chair PARTITION OF s.board DEFAULT; INSERT INTO s.wages VALUES (100);
+        CREATE VIEW s.inmost AS TABLE s.wages; CREATE VIEW s.shown AS TABLE s.inmost; GRANT SELECT ON s.wages, s.shown TO staff;
+        CREATE FUNCTION s.report() RETURNS SETOF int SECURITY DEFINER STABLE LANGUAGE sql AS 'TABLE s.wages'";
+    let narrow =
+        |view| format!("CREATE OR REPLACE VIEW s.{view} AS SELECT * FROM s.wages WHERE false");
+    for (change, query, still_reads) in [
+        (&*narrow("shown"), "TABLE s.shown", false),
+        (&narrow("inmost"), "TABLE s.shown", false),
+        (&(narrow("shown") + "; DROP VIEW s.shown"), "TABLE s.shown", false),
+        (
+            "CREATE OR REPLACE FUNCTION s.report() RETURNS SETOF int SECURITY DEFINER STABLE LANGUAGE sql AS 'SELECT 0'",
+            "SELECT s.report()",
+            false,
+        ),
+        ("ALTER TABLE s.wages SET SCHEMA vault", "TABLE s.wages", false),
+        (
+            "ALTER TABLE s.wages SET SCHEMA vault; DROP TABLE vault.wages CASCADE",
+            "TABLE s.wages",
+            false,
+        ),
+        ("ALTER TABLE s.board DETACH PARTITION s.chair", "TABLE s.wages", false),
+        (
+            "ALTER TABLE s.board DETACH PARTITION s.chair; DROP TABLE s.chair",
+            "TABLE s.wages",
+            false,
+        ),
+        ("DROP TABLE s.chair", "TABLE s.wages", true),
+        ("ALTER TABLE s.wages SET SCHEMA public", "TABLE s.wages", true),
+    ] {
+        sql(&url, "DROP SCHEMA IF EXISTS s, vault CASCADE; DROP TABLE IF EXISTS wages");
+        sql(&url, &format!("{SCHEMA}; {schema}"));
+        let mut clerk = Wire::open(&as_clerk(&url));
+        clerk.query("BEGIN; TABLE news");
+        sql(&url, "UPDATE news SET n = 2");
+        sql(&url, change);
+        let heard = clerk.query(query);
+        assert!(heard.contains(if still_reads { "row 100" } else { "40001" }), "{change}: {heard}");
+    }
+}
+
+#[test]
+fn a_role_keeps_off_what_only_the_owner_gives() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, &format!("{SCHEMA}; ALTER ROLE clerk CREATEROLE; ALTER ROLE other REPLICATION"));
+    sql(&url, "ALTER ROLE clerk SET app.shop = '1'; ALTER ROLE clerk SET lock_timeout = '9s'");
+    let mut clerk = Wire::open(&as_clerk(&url));
+    for refused in [
+        "ALTER ROLE other PASSWORD 'taken'",
+        "ALTER ROLE other LOGIN",
+        "ALTER ROLE clerk SET app.shop = '2'",
+        "ALTER ROLE clerk IN DATABASE shop SET app.shop = '2'",
+        "ALTER ROLE clerk RESET app.shop",
+        "ALTER ROLE staff SET app.shop = '2'",
+    ] {
+        assert!(clerk.query(refused).contains("42501"), "{refused}");
+    }
+    clerk.query("ALTER ROLE clerk RESET ALL");
+    assert_eq!(sql(&url, "SELECT setconfig::text FROM pg_db_role_setting"), "{app.shop=1}");
+
+    let mut owner = Wire::open(&url);
+    for unsupported in [
+        "REVOKE ALL ON SCHEMA information_schema FROM PUBLIC",
+        "REVOKE SELECT ON ALL TABLES IN SCHEMA pg_catalog FROM PUBLIC",
+        "REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public, pg_catalog FROM clerk, PUBLIC",
+    ] {
+        assert!(owner.query(unsupported).contains("0A000"), "{unsupported}");
+    }
+    sql(&url, "GRANT SELECT ON ALL TABLES IN SCHEMA pg_catalog TO clerk");
+}

@@ -23,14 +23,8 @@ use crate::tree::{self, each};
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
         self.names().refuse_other_database(&tree::names(&node.funcname))?;
-        if let Some(call) = self.routine_call(node, false)? {
-            return match call.as_invocation().is_some_and(|it| it.routine.returns_set) {
-                true => {
-                    let collation = call.collation;
-                    Ok(self.set_call(unnest(call.ty)?, vec![call])?.collated(collation))
-                }
-                false => Ok(call),
-            };
+        if let Some(call) = self.own_call(node)? {
+            return Ok(call);
         }
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
@@ -65,15 +59,25 @@ impl Binder<'_> {
         Ok(expr)
     }
 
+    pub(super) fn own_call(&mut self, node: &FuncCall) -> Result<Option<Expr>> {
+        match self.routine_call(node, false)? {
+            Some(call) if call.as_invocation().is_some_and(|it| it.routine.returns_set) => {
+                let collation = call.collation;
+                Ok(Some(self.set_call(unnest(call.ty)?, vec![call])?.collated(collation)))
+            }
+            call => Ok(call),
+        }
+    }
+
     /// `mood('happy')`, unless a function or a built-in type has that name.
     fn cast_to_enum(&mut self, node: &FuncCall) -> Result<Option<Expr>> {
         let (path, [argument]) = (tree::names(&node.funcname), &node.args[..]) else {
             return Ok(None);
         };
         let is_function = |name| {
-            Type::from_name(name).is_some_and(|ty| ty.extension().is_none())
+            self.all_names().built_in_type(&[name]).is_some()
                 || Effect::named(name).next().is_some()
-                || rookery_function::signatures().any(|it| it.name == name)
+                || rookery_function::prevailing_signatures(name).next().is_some()
         };
         let names = self.all_names();
         let path = match path[..] {

@@ -19,15 +19,8 @@ impl Binder<'_> {
     pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {
         let names = tree::names(&name.names);
         self.names().refuse_other_database(&names).at(name.location)?;
-        let own = if let [own] | ["pg_catalog", own] | [_, "pg_catalog", own] = names[..] {
-            own
-        } else {
-            ""
-        };
-        let ty = match Type::from_name(own)
-            .filter(|ty| ty.extension().is_none())
-            .or_else(|| self.own_type(&names, name.location))
-        {
+        let built_in = self.all_names().built_in_type(&names);
+        let ty = match built_in.or_else(|| self.own_type(&names, name.location)) {
             Some(ty) if self.catalog.domain_of(ty).is_some() => {
                 return Err(Error::unsupported(
                     "a domain other than as the type of a table's column, a variable or a cast",
@@ -133,7 +126,7 @@ impl Binder<'_> {
             return Ok(self.function("_pg_bits", vec![expr, length], &[])?.with_typmod(typmod));
         }
         let location = expr.location;
-        if !cast::allowed(expr.ty, ty, CastContext::Explicit) {
+        if !self.may_cast(&expr, ty, CastContext::Explicit) {
             return cannot_cast(expr.ty, ty, cast.location);
         }
         let expr = self.convert_fields(expr, ty, CastContext::Explicit)?;
@@ -174,7 +167,7 @@ impl Binder<'_> {
 
     pub fn coerce(&mut self, expr: Expr, ty: Type, context: CastContext) -> Result<Expr> {
         let expr = self.learnt(expr);
-        if !cast::allowed(expr.ty, ty, context) {
+        if !self.may_cast(&expr, ty, context) {
             return cannot_cast(expr.ty, ty, expr.location);
         }
         self.convert(expr, ty)
@@ -183,7 +176,7 @@ impl Binder<'_> {
     /// Converts a value to what `column` holds.
     pub fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {
         let expr = self.learnt(expr);
-        if !cast::allowed(expr.ty, column.ty, CastContext::Assignment) {
+        if !self.may_cast(&expr, column.ty, CastContext::Assignment) {
             let (name, wanted, given) = (&column.name, column.ty, expr.ty);
             let message =
                 format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
@@ -193,7 +186,13 @@ impl Binder<'_> {
             return Err(error.with_hint("You will need to rewrite or cast the expression."))
                 .at(expr.location);
         }
-        let expr = self.convert_with(expr, column.ty, column.typmod)?;
+        let mut expr = self.convert_with(expr, column.ty, column.typmod)?;
+        // OUTDATED-1: no such row is stored.
+        if column.ty.relation().is_some() && !matches!(expr.kind, Kind::Constant(_)) {
+            expr = Expr::apply(Op::UpToDate(column.ty), vec![expr.clone()], column.ty)
+                .typed_like(&expr)
+                .at(expr.location);
+        }
         Ok(fit(expr, column.typmod, CastContext::Assignment))
     }
 
@@ -217,13 +216,13 @@ impl Binder<'_> {
     /// Converts the branches of `construct` to one type.
     pub(super) fn unify(&mut self, construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         let exprs: Vec<_> = exprs.into_iter().map(|expr| self.learnt(expr)).collect();
-        let ty =
-            cast::common_type(construct, exprs.iter().map(|expr| expr.ty)).or_else(|error| {
-                let mut typed = exprs.iter().filter(|expr| expr.ty != Type::Unknown);
-                let first = typed.next().map(|expr| expr.ty.category());
-                let odd = typed.find(|expr| Some(expr.ty.category()) != first);
-                Err(error).at(odd.map_or(-1, |expr| expr.location))
-            })?;
+        let common = || cast::common_type(construct, exprs.iter().map(|expr| expr.ty));
+        let ty = self.topmost_row_type(&exprs).map_or_else(common, Ok).or_else(|error| {
+            let mut typed = exprs.iter().filter(|expr| expr.ty != Type::Unknown);
+            let first = typed.next().map(|expr| expr.ty.category());
+            let odd = typed.find(|expr| Some(expr.ty.category()) != first);
+            Err(error).at(odd.map_or(-1, |expr| expr.location))
+        })?;
         exprs.into_iter().map(|expr| self.convert(expr, ty)).collect()
     }
 
@@ -265,6 +264,12 @@ impl Binder<'_> {
                     self.note_relative(location, literal.clone());
                 }
                 literal
+            }
+            _ if self.catalog.is_row_type_beneath(expr.row_type(), to) => {
+                let from = expr.row_type();
+                self.rely_on_type(from);
+                self.rely_on_type(to);
+                Expr::apply(Op::CastNames { from, to, is_immutable: false }, vec![expr], to)
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
             _ if to.definition().is_some() => {

@@ -17,8 +17,7 @@ use crate::tree;
 impl<'a> Binder<'a> {
     pub fn domain_at(&mut self, name: &TypeName) -> Option<&'a Arc<Domain>> {
         let path = tree::names(&name.names);
-        let is_built_in = matches!(path[..], [own] if Type::from_name(own).is_some())
-            || path.first() == Some(&"pg_catalog");
+        let is_built_in = self.all_names().built_in_type(&path).is_some();
         if is_built_in || !name.array_bounds.is_empty() || !name.typmods.is_empty() {
             return None;
         }

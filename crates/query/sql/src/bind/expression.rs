@@ -134,6 +134,7 @@ impl Binder<'_> {
             NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => {
                 return Err(Error::unsupported("XML"));
             }
+            _ if let Some(own) = self.own_call_in_place_of(node, Self::own_call)? => (Ok(own), -1),
             NodeEnum::MergeSupportFunc(node) => (self.merge_action(), node.location),
             _ => (self.json(node), -1),
         };

@@ -9,9 +9,9 @@ use rookery_value::cast::CastContext;
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
-use crate::catalog::{Aggregation, Oid};
+use crate::catalog::{Aggregation, DeclaredType, Oid};
 use crate::expr::{Collation, Expr, Fold, Op};
-use crate::{system, tree};
+use crate::{ddl, system, tree};
 
 /// The built-in aggregate that gathers the arguments.
 pub(super) const GATHERER: &str = "_pg_rows";
@@ -36,6 +36,11 @@ impl Binder<'_> {
         let initial = self.coerce(initial, ty, CastContext::Explicit)?;
         let all = [&[Expr::null(ty).collated(collation)], &arguments[..]].concat();
         let (step, is_strict) = self.aggregate_part(aggregation.step, &all)?;
+        // The step may have become strict since the aggregate was made.
+        if is_strict && aggregation.initial.is_none() {
+            let first = arguments.first().map(|it| DeclaredType::Type(it.ty));
+            ddl::aggregate::require_first_state(first, DeclaredType::Type(ty))?;
+        }
         let extra = if aggregation.has_extra { arguments.len() } else { 0 };
         let finish =
             aggregation.finish.map(|it| self.aggregate_part(it, &all[..=extra])).transpose()?;

@@ -189,7 +189,7 @@ impl Binder<'_> {
                         Type::Bool,
                     ),
                 };
-                let former = Expr::apply(Op::Field(position), vec![model.clone()], column.ty);
+                let former = column.of(model, position);
                 let operands = vec![is_absent, former, value];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
             }

@@ -29,6 +29,12 @@ enum Overload {
     Own(Arc<Routine>, Signature),
 }
 
+impl Overload {
+    fn is_own_that_takes(&self, ty: Type) -> bool {
+        matches!(self, Overload::Own(own, _) if own.inputs().any(|it| it.ty.concrete() == Some(ty)))
+    }
+}
+
 impl AsRef<Signature> for Overload {
     fn as_ref(&self) -> &Signature {
         match self {
@@ -98,7 +104,10 @@ impl Binder<'_> {
             }
         }
         let (arguments, names) = self.arguments(&node.args)?;
-        let types = Vec::from_iter(arguments.iter().map(|it| self.learnt(it.clone()).ty));
+        let is_taken = |ty| overloads.iter().any(|it| it.is_own_that_takes(ty));
+        let types = Vec::from_iter(
+            arguments.iter().map(|it| self.type_for_call(&self.learnt(it.clone()), is_taken)),
+        );
         let name = path.join(".");
         let is_fixed = |it: &&Overload| !matches!(it, Overload::Own(own, _) if own.is_variadic());
         let choose = |overloads| {
@@ -109,7 +118,10 @@ impl Binder<'_> {
         };
         let present = choose(&overloads[..]);
         let converts_defaults = present.is_err();
-        let choice = self.reconcile(present, choose(&without_defaults[..]))?;
+        let choice = match self.reconcile(present, choose(&without_defaults[..])) {
+            Err(error) if !is_procedure && self.leaves_to_newer(&path, &error) => return Ok(None),
+            choice => choice?,
+        };
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
         if routine.aggregation.is_none() {
             refuse_aggregate_syntax(&name, node)?;
@@ -165,7 +177,10 @@ impl Binder<'_> {
             return Ok(None);
         }
         overloads.retain(|it| it.as_ref().parameter_types().count() == types.len());
-        let choice = choose_named(&path.join("."), &overloads, types, &[])?;
+        let choice = match choose_named(&path.join("."), &overloads, types, &[]) {
+            Err(error) if self.leaves_to_newer(path, &error) => return Ok(None),
+            choice => choice?,
+        };
         let Overload::Own(routine, _) = choice.overload else { return Ok(None) };
         Ok(Some((routine.clone(), (choice.arguments, choice.result))))
     }
@@ -218,9 +233,9 @@ impl Binder<'_> {
         }
     }
 
-    /// All that a name stands for, unless they are all built in. An earlier one hides a later one like it.
-    fn overloads(&self, path: &[&str], spread: bool) -> Vec<Overload> {
-        let name = match path {
+    /// The name by which built-in functions are meant too, or else an empty one.
+    fn built_in_name<'n>(&self, path: &[&'n str]) -> &'n str {
+        match path {
             [name]
                 if extension::of_function(name).is_none_or(|it| {
                     it.shares(name) || self.all_names().extension_at(it.name, &[]).is_some()
@@ -236,28 +251,43 @@ impl Binder<'_> {
                 name
             }
             _ => "",
-        };
+        }
+    }
+
+    /// A built-in function that may be newer than the tenant's own is tried only if none of those fits.
+    fn leaves_to_newer(&self, path: &[&str], refusal: &Error) -> bool {
+        let name = self.built_in_name(path);
+        refusal.state == SqlState::UNDEFINED_FUNCTION
+            && (signatures_named(name).count() > prevailing_signatures(name).count()
+                || super::own_names::is_of_syntax(name))
+    }
+
+    /// All that a name stands for but the newer built-in ones, unless they are all built in. An earlier one hides a later one like it.
+    fn overloads(&self, path: &[&str], spread: bool) -> Vec<Overload> {
+        let (name, names) = (self.built_in_name(path), self.all_names());
         let built_in = prevailing_signatures(name).chain(Effect::named(name).map(AsRef::as_ref));
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
-        // A call of `lower` locks no name, unless the tenant has a `lower` too.
-        let names = self.all_names();
-        if !all.is_empty() && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
+        let early = names.schemas_before_catalog();
+        // A call of `lower` locks no name, unless the tenant has a `lower` too, or may hide it.
+        if !all.is_empty()
+            && early.is_empty()
+            && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
         {
             return Vec::new();
         }
         for routine in names.routines_at(path) {
             let signature = routine.signature(spread);
+            if early.iter().any(|it| names.schema_named(it) == Some(routine.schema)) {
+                all.retain(
+                    |it| !matches!(it, Overload::BuiltIn(it) if it.takes_the_same(&signature)),
+                );
+            }
             if !all.iter().any(|earlier| earlier.as_ref().takes_the_same(&signature)) {
                 all.push(Overload::Own(routine.clone(), signature));
             }
         }
-        if all.iter().any(|it| matches!(it, Overload::Own(..))) {
-            let own = all.len();
-            for newer in signatures_named(name) {
-                if !all[..own].iter().any(|it| it.as_ref().takes_the_same(newer)) {
-                    all.push(Overload::BuiltIn(newer));
-                }
-            }
+        if !all.iter().any(|it| matches!(it, Overload::Own(..))) {
+            all.clear();
         }
         all
     }

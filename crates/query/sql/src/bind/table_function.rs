@@ -146,7 +146,10 @@ impl Binder<'_> {
             Some(NodeEnum::FuncCall(call)) => {
                 (self.routine_call(call, false).at(call.location)?, call.location)
             }
-            _ => (None, -1),
+            Some(syntax) => {
+                (self.own_call_in_place_of(syntax, |it, call| it.routine_call(call, false))?, -1)
+            }
+            None => (None, -1),
         };
         match call.as_ref().and_then(Expr::as_apply) {
             Some((Op::Routine(own), operands))

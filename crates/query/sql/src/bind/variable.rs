@@ -8,7 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::{Binder, Origin, Provenance, Usage};
 use crate::catalog::{Routine, Table};
-use crate::expr::{Collation, Expr, Kind};
+use crate::expr::{Collation, Expr, Kind, Op};
 use crate::plan::Output;
 use crate::routine::Datum;
 use crate::system::Field;
@@ -156,9 +156,17 @@ impl Binder<'_> {
         let at = all.iter().position(|it| it.label.as_deref() == label && it.name == name)?;
         let Variable { ty, typmod, collation, ref fields, .. } = all[at];
         let value = Expr::new(Kind::Parameter(at), ty).with_typmod(typmod).carrying(collation);
-        let Some(fields) = fields.as_ref().filter(|_| ty == Type::Record) else {
+        let Some(fields) = fields else { return Some(value) };
+        if let Some(present) = self.catalog.fields(ty) {
+            let shape = |it: &Field| (it.name.clone(), it.ty);
+            return Some(match present.iter().map(shape).eq(fields.iter().map(shape)) {
+                true => value,
+                false => Expr::apply(Op::UpToDate(ty), vec![value], ty),
+            });
+        }
+        if ty != Type::Record {
             return Some(value);
-        };
+        }
         let like = Expr::row(fields.iter().enumerate().map(|(at, it)| it.of(&value, at)).collect());
         Some(value.collated(like.collation))
     }
@@ -188,8 +196,12 @@ impl Binder<'_> {
             variable => {
                 let mut fields = variable.and_then(|it| it.fields.clone());
                 let declared = self.catalog.fields(row.ty).unwrap_or_default();
-                for (field, declared) in fields.iter_mut().flatten().zip(declared) {
-                    field.collation = declared.collation;
+                for (at, field) in fields.iter_mut().flatten().enumerate() {
+                    let is_meant = |it: &&Field| it.name == field.name;
+                    let found = declared.get(at).filter(is_meant);
+                    if let Some(declared) = found.or_else(|| declared.iter().find(is_meant)) {
+                        field.collation = declared.collation;
+                    }
                 }
                 Ok(fields)
             }
@@ -233,6 +245,12 @@ impl Binder<'_> {
             field: field.map(|it| it.1.to_owned()),
         });
         if let Some((name, field)) = field {
+            // As in PostgreSQL, a variable's own field is there whatever has become of its type.
+            if let Some((Op::UpToDate(_), [outdated])) = expr.as_apply()
+                && self.fields_of_variable(outdated)?.iter().flatten().any(|it| it.name == field)
+            {
+                expr = outdated.clone();
+            }
             let found = self.fields_of(&expr, field)?.into_iter().find(|it| it.name == field);
             expr = found.ok_or_else(|| Variable::lacks_field(name, field))?.expr;
         }

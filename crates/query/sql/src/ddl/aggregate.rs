@@ -39,6 +39,16 @@ fn word_in(option: &ast::DefElem) -> Result<String> {
     tree::option_text(option).map_or_else(|| Ok(tree::names(&name_in(option)?.names).join(".")), Ok)
 }
 
+/// A strict step without an initial value takes the first input for its state.
+pub fn require_first_state(input: Option<DeclaredType>, state: DeclaredType) -> Result<()> {
+    if !input.is_some_and(|it| passes_for(it, state)) {
+        return invalid(
+            "must not omit initial value when transition function is strict and transition type is not compatible with input type",
+        );
+    }
+    Ok(())
+}
+
 fn admit_options(options: &[&ast::DefElem], is_old_style: bool, new: &mut Routine) -> Result<()> {
     for option in options {
         match (&*option.defname, word_in(option).unwrap_or_default().as_str()) {
@@ -95,13 +105,8 @@ impl Editor<'_, '_> {
         }
         let all = [&[state], &inputs[..]].concat();
         let step = self.state_function(required("sfunc")?, &all)?;
-        if step.is_strict
-            && initial.is_none()
-            && !inputs.first().is_some_and(|&it| passes_for(it, state))
-        {
-            return invalid(
-                "must not omit initial value when transition function is strict and transition type is not compatible with input type",
-            );
+        if step.is_strict && initial.is_none() {
+            require_first_state(inputs.first().copied(), state)?;
         }
         let has_extra = option("finalfunc_extra").map_or(Ok(false), tree::option_flag)?;
         let finish = option("finalfunc")

@@ -6,7 +6,7 @@
 //!
 //! Left out: inherited and typed tables.
 
-mod aggregate;
+pub(crate) mod aggregate;
 mod alter;
 mod archive;
 mod backfill;

@@ -5,9 +5,11 @@ use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Type, Value
 use smallvec::SmallVec;
 
 use super::{Effect, Expr, Kind, Op};
+use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::execute::Frame;
 use crate::routine::Invocation;
+use crate::system::outdated_rows::{altered_type, has_in_place};
 
 const COMPOUND_BYTES_MAX: usize = 256 << 20;
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -27,6 +29,7 @@ pub(super) trait Surroundings {
     fn invoke(&mut self, call: &Invocation, arguments: &[Value]) -> Result<Value>;
 
     fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value>;
+    fn row_types(&self) -> Result<&Catalog>;
 }
 
 impl Surroundings for Context<'_> {
@@ -44,6 +47,10 @@ impl Surroundings for Context<'_> {
 
     fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
         Context::cast_names(self, value, from, to)
+    }
+
+    fn row_types(&self) -> Result<&Catalog> {
+        Ok(self.catalog())
     }
 }
 
@@ -145,7 +152,8 @@ impl Op {
     /// For the ops that need all their operands.
     pub(super) fn apply(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
         let steps = match self {
-            Op::InSorted { .. } | Op::Subscript | Op::Field(_) | Op::IsNull | Op::IsNotNull => 0,
+            Op::InSorted { .. } | Op::Subscript | Op::IsNull | Op::IsNotNull => 0,
+            Op::Field(_) | Op::DeclaredField { .. } => 0,
             _ => values.iter().map(Effort::steps_over).sum(),
         };
         spend(steps, context)?;
@@ -235,6 +243,16 @@ impl Op {
             (Op::Field(position), [Value::Record(fields, _)]) => {
                 fields.get(*position).map(|(_, field)| field.clone()).unwrap_or_default()
             }
+            (Op::DeclaredField { row, position, field }, [value @ Value::Record(own, names)]) => {
+                if has_in_place((own, names.as_ref()), *position, (&field.0, field.1)) {
+                    return Ok(own[*position].1.clone());
+                }
+                let catalog = context.row_types()?;
+                let present = catalog.fields(*row).unwrap_or_default();
+                let at = present.iter().position(|it| (&it.name, it.ty) == (&field.0, field.1));
+                catalog.followed_field(value, *row, &present, at.ok_or_else(altered_type)?)?
+            }
+            (Op::UpToDate(ty), [value]) => context.row_types()?.up_to_date(value, *ty)?,
             _ => return Err(Error::internal("an operator was given values of the wrong type")),
         })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_function::Call;
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{FieldNames, Type, Typmod};
+use rookery_value::{FieldNames, Text, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
@@ -110,6 +110,16 @@ pub enum Op {
     /// An aggregate of the tenant's own. It takes the rows of its arguments, and the first state.
     #[serde(skip)]
     Fold(Arc<super::Fold>),
+    /// The field of this name and type in a row of the type `row`, which had it at `position` when this was bound (OUTDATED-1).
+    #[serde(skip)]
+    DeclaredField {
+        row: Type,
+        position: usize,
+        field: Arc<(Text, Type)>,
+    },
+    /// A value of this type, with the fields that its rows would be given today (OUTDATED-1).
+    #[serde(skip)]
+    UpToDate(Type),
 }
 
 pub struct Subquery {

@@ -55,7 +55,12 @@ impl Expr {
             return None;
         }
         let operands = operands.iter().map(|operand| operand.portable(columns, context, frame));
-        Some(Portable::Apply(op.clone(), operands.collect::<Option<_>>()?))
+        let op = match op {
+            // A stored row is never outdated.
+            &Op::DeclaredField { position, .. } => Op::Field(position),
+            op => op.clone(),
+        };
+        Some(Portable::Apply(op, operands.collect::<Option<_>>()?))
     }
 
     /// For what was [`Portable`]: column `i` is `row[i]`.
@@ -96,6 +101,7 @@ impl Op {
             | Op::Subquery(_)
             | Op::Domain(_)
             | Op::Routine(_)
+            | Op::UpToDate(_)
             | Op::Fold(_) => false,
             _ => self.volatility() == Volatility::Immutable,
         }
@@ -156,6 +162,10 @@ impl Surroundings for NoSession {
 
     fn cast_names(&self, _: &Value, _: Type, _: Type) -> Result<Value> {
         Err(Error::internal("a cast by the catalog was sent to another partition"))
+    }
+
+    fn row_types(&self) -> Result<&crate::catalog::Catalog> {
+        Err(Error::internal("a row that needs the catalog was sent to another partition"))
     }
 }
 

@@ -231,11 +231,12 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             Action::ReturnNext(sql) => Box::pin(self.return_next(sql.as_ref())).await?,
             Action::ReturnQuery(source) => {
                 let rows = Box::pin(self.start(source)).await?;
-                Box::pin(self.give(rows)).await?;
+                Box::pin(self.give(rows, None)).await?;
             }
             Action::Result(sql) if self.call.result != Type::Void => {
+                let subtable = Box::pin(self.subtable_given(sql)).await?;
                 let rows = self.query(sql).await?;
-                Box::pin(self.give(rows)).await?;
+                Box::pin(self.give(rows, subtable)).await?;
                 let is_single = !self.call.routine.returns_set;
                 return Ok(Flow::Return(self.set.pop_if(|_| is_single)));
             }
@@ -328,13 +329,27 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         })
     }
 
+    /// The row type of a query's column, if that is of a subtable of the table whose rows the function gives.
+    async fn subtable_given(&mut self, sql: &Sql) -> Result<Option<Type>> {
+        let wanted @ Type::Row(_) = self.call.result else { return Ok(None) };
+        let given = self.plan(sql).await?.first_output().map(|it| it.row_type());
+        Ok(given.filter(|&it| self.context.catalog().is_row_type_beneath(it, wanted)))
+    }
+
     /// Adds a query's rows to the set, or only its first if the function gives no set.
-    async fn give(&mut self, mut rows: Rows) -> Result<()> {
+    async fn give(&mut self, mut rows: Rows, subtable: Option<Type>) -> Result<()> {
         let (call, before) = (self.call, self.set.len());
         let is_whole = call.admit_columns(self.context.catalog(), rows.columns())?;
         while let Some(row) = rows.next(self.context).await? {
             let row = rows.as_record(row)?;
-            let item = self.result(if is_whole { row.field(0) } else { row })?;
+            let mut row = if is_whole { row.field(0) } else { row };
+            if let Some(from) = subtable.filter(|_| is_whole && !row.value.is_null()) {
+                row = Datum::new(
+                    self.context.cast_names(&row.value, from, call.result)?,
+                    call.result,
+                );
+            }
+            let item = self.result(row)?;
             self.set.push(item);
             if !call.routine.returns_set {
                 break;

@@ -195,7 +195,8 @@ impl Context<'_> {
                     (0..fields.len()).find(|&at| Field::name_at(names.as_ref(), at) == *field);
                 let at = found.ok_or_else(|| Variable::lacks_field(name, field))?;
                 let (typmod, domain) = declared
-                    .and_then(|all| all.get(at).map(|it| (it.typmod, it.domain)))
+                    .and_then(|all| all.into_iter().find(|it| it.name == *field))
+                    .map(|it| (it.typmod, it.domain))
                     .or_else(|| Some((*whole.field_typmods?.get(at)?, None)))
                     .unwrap_or_default();
                 let ((ty, value), checked) = (fields[at].clone(), new.checked.clone());
@@ -293,8 +294,11 @@ impl Interpreter<'_, '_> {
             Some(Expr { kind: Kind::Parameter(at), .. }) => {
                 query.mentions.get(*at).and_then(|it| self.domains.get(&it.variable)).copied()
             }
-            Some(copied) if let Some((Op::Field(at), [row])) = copied.as_apply() => {
-                catalog.fields(row.ty).and_then(|all| all.get(*at)?.domain)
+            Some(copied)
+                if let Some((Op::DeclaredField { row, field, .. }, _)) = copied.as_apply() =>
+            {
+                let all = catalog.fields(*row).unwrap_or_default();
+                all.iter().find(|it| it.name == field.0).and_then(|it| it.domain)
             }
             _ => column.domain(catalog),
         };

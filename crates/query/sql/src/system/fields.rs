@@ -29,7 +29,19 @@ impl Field {
 
     /// Its value in `row`, where it is at `position`. It is not declared as its domain, since not every way to make a row checks that.
     pub(crate) fn of(&self, row: &Expr, position: usize) -> Expr {
-        let value = Expr::apply(Op::Field(position), vec![row.clone()], self.ty);
+        let op = match row.ty {
+            Type::Row(_) => {
+                let field = Arc::new((self.name.clone(), self.ty));
+                Op::DeclaredField { row: row.ty, position, field }
+            }
+            _ => Op::Field(position),
+        };
+        let row = match row.as_apply() {
+            // Another field that cannot be followed does not matter.
+            Some((Op::UpToDate(_), [outdated])) => outdated,
+            _ => row,
+        };
+        let value = Expr::apply(op, vec![row.clone()], self.ty);
         value.with_typmod(self.typmod).carrying(self.collation)
     }
 

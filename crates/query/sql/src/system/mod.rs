@@ -39,6 +39,7 @@ mod name;
 mod operator;
 mod operator_class;
 mod operator_tables;
+pub mod outdated_rows;
 mod partitioning;
 mod privilege;
 mod procedure_oids;
@@ -68,7 +69,7 @@ pub use partitioning::subtable_condition;
 use row_type::relation_of;
 
 use crate::Context;
-use crate::catalog::{Entry, Oid, Roles};
+use crate::catalog::{Entry, Oid};
 use crate::plan::{Rows, RowsKey};
 
 pub const PG_CATALOG: Oid = Oid(11);
@@ -247,12 +248,8 @@ impl SystemTable {
 
     /// The rows that one entry gives.
     fn fill_from(&self, context: &Context<'_>, entry: &Entry, sheet: &mut Sheet) {
-        // The standard shows a role only what it has some privilege on.
-        let role = context.role();
         if let Body::Each(fill) = self.body
-            && (self.schema() == PG_CATALOG
-                || role == Roles::OWNER
-                || context.catalog().privileges_anywhere(role, entry.oid()) != [0, 0])
+            && (self.schema() == PG_CATALOG || information_schema::is_shown(context, entry.oid()))
         {
             entry.shown_relations().for_each(|one| fill(context, Class::Own(one), sheet));
         }

@@ -80,6 +80,9 @@ impl Context<'_> {
         if from == to && to.element().unwrap_or(to).is_row() {
             return Ok(self.as_names(value, from));
         }
+        if self.catalog().is_row_type_beneath(from, to) {
+            return self.catalog().conform(&self.catalog().up_to_date(value, from)?, to);
+        }
         if to.definition().is_some() {
             let is_of_rows = from.element().unwrap_or(from).is_row();
             let value = if is_of_rows {

@@ -82,7 +82,8 @@ impl<'a> Names<'a, '_> {
     }
 
     pub(super) fn is_row_type_visible(self, RowType { class, .. }: RowType<'_>) -> bool {
-        Type::from_name(class.name()).is_none()
+        self.built_in_type(&[class.name()]).is_none()
+            && self.extension_type_at(&[class.name()]).is_none()
             && self.type_at(&[class.name()]).is_none()
             && self.is_visible(class)
     }

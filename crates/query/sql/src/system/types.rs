@@ -105,6 +105,22 @@ impl<'a> Names<'a, '_> {
         }
     }
 
+    /// The type that a dotted name stands for, if that is one of `pg_catalog` which the search path finds first.
+    pub fn built_in_type(self, path: &[&str]) -> Option<Type> {
+        let ([name] | [.., "pg_catalog", name]) = *path else { return None };
+        let hides = |schema: &String| {
+            self.type_at(&[schema, name]).or_else(|| self.rows_at(&[schema, name])).is_some()
+        };
+        let ty = Type::from_name(name).filter(|it| it.extension().is_none())?;
+        (path.len() > 1 || !self.schemas_before_catalog().iter().any(hides)).then_some(ty)
+    }
+
+    /// Those whose names hide built-in ones. Stored text has none (STORED-1).
+    pub fn schemas_before_catalog(&self) -> &[String] {
+        let place = self.search_path.iter().position(|it| it == "pg_catalog");
+        &self.search_path[..place.filter(|_| !self.is_of_stored_text()).unwrap_or(0)]
+    }
+
     pub fn extension_type_at(self, path: &[&str]) -> Option<Type> {
         let (name, qualifier) = path.split_last()?;
         let ty = Type::from_name(name)?;
@@ -121,7 +137,9 @@ impl<'a> Names<'a, '_> {
         self.refuse_other_database(path)?;
         let found = self.type_at(path).filter(|ty| !ty.is_array());
         found.and_then(|ty| self.catalog.enumeration(ty)).ok_or_else(|| match path {
-            [name] | ["pg_catalog", name] if let Some(ty) = Type::from_name(name) => {
+            _ if let Some(ty) =
+                self.built_in_type(path).or_else(|| self.extension_type_at(path)) =>
+            {
                 Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("must be owner of type {ty}"))
             }
             _ => Error::new(
@@ -163,8 +181,7 @@ impl<'a> Names<'a, '_> {
         if ty.extension().is_some() {
             return self.extension_type_at(&[&name]).is_some();
         }
-        Type::from_name(&name)
-            .filter(|it| it.extension().is_none())
+        self.built_in_type(&[&name])
             .or_else(|| self.type_at(&[&name]))
             .or_else(|| self.rows_at(&[&name]))
             == Some(ty)

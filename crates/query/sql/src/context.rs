@@ -168,22 +168,6 @@ impl TransactionState {
         self.described.has_recorded
     }
 
-    /// Whether its rows and its locks are all that its statements have left behind.
-    pub fn is_all_in_rows(&self) -> bool {
-        self.private.is_none()
-            && self.duties.is_untouched()
-            && self.searches.is_empty()
-            && self.notifications.is_empty()
-            && self.advisory.is_empty()
-            && self.tids.is_empty()
-            && !self.asked_for_lock
-    }
-
-    /// For one that has taken over the rows and locks of such a one.
-    pub fn note_adopted_rows(&mut self) {
-        self.has_written = true;
-    }
-
     /// Whether there is anything for [`Context::run_deferred`] to do.
     pub fn has_deferred(&self) -> bool {
         !self.duties.is_empty()

@@ -30,7 +30,7 @@ use rookery_backend::protocol::{
     Action, Backlog, HeldLock, Need, Progress, Reply, Request, Step, StepId, Then, TxnOutcome,
     Verdict, Work,
 };
-use rookery_backend::replay_log::{MadeRows, ReplayedStep};
+use rookery_backend::replay_log::ReplayedStep;
 use rookery_backend::resend::seems_lasting;
 use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
@@ -101,9 +101,6 @@ pub struct RemoteTransaction {
     was_routed: bool,
     /// All the steps of a transaction that is adrift, and otherwise none.
     replay_log: Vec<ReplayedStep>,
-    /// Those of the last reply, and whether the `replay_log` is of such rows (P4).
-    made_rows: Option<Box<MadeRows>>,
-    is_adrift_with_rows: bool,
     pub backlog: Backlog,
     /// The transaction of a step whose reply has yet to be acted on.
     in_flight: Option<StepId>,
@@ -158,8 +155,6 @@ impl RemoteTransaction {
             writing_queries: WritingQueries::default(),
             was_routed: false,
             replay_log: Vec::new(),
-            made_rows: None,
-            is_adrift_with_rows: false,
             backlog,
             in_flight: None,
             may_owe_outcome: false,
@@ -297,7 +292,8 @@ impl RemoteTransaction {
             if let Some(id) = step.work.snapshot_to_import().filter(|_| !self.holds_locks()) {
                 Box::pin(self.find_exporter(id)).await;
             }
-        } else if self.may_shift(partition, is_guess) && !is_sent_once {
+        } else if (partition != self.anchor || is_guess) && !is_sent_once {
+            // Even where it is already, since only a beginning can be sent on to the right place.
             let shift = self.shift(partition, step, ending, watch, client.as_deref_mut());
             if let Some(reply) = Box::pin(shift).await? {
                 return Ok(reply);
@@ -385,11 +381,6 @@ impl RemoteTransaction {
         serving.find(is_led_here).unwrap_or(self.anchor)
     }
 
-    /// Even to where it is already, since only a beginning can be sent on to the right place. Rows cannot be adopted there.
-    fn may_shift(&self, partition: PartitionId, is_guess: bool) -> bool {
-        partition != self.anchor || is_guess && !self.is_adrift_with_rows
-    }
-
     /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
     /// nothing, and it must go on where it is: see [`rookery_backend::replay_log`].
     async fn shift(
@@ -414,10 +405,7 @@ impl RemoteTransaction {
             (self.anchor, step.loose) = (better, false);
             reply = self.attempt(step, ending, watch, client).await;
         }
-        // One that has waited for that long has superseded the first (MADE-5).
-        let is_final =
-            |it: &Error| self.is_adrift_with_rows && it.state == SqlState::DEADLOCK_DETECTED;
-        if reply.result.as_ref().is_err_and(|it| is_retryable(it) && !is_final(it))
+        if reply.result.as_ref().is_err_and(is_retryable)
             && fatal_panics == self.gateway.registry.fatal_panics()
         {
             (self.state, self.anchor) = former;
@@ -458,11 +446,7 @@ impl RemoteTransaction {
         if !(is_whole && reply.effects.is_relocatable && reply.fate == TxnOutcome::Open) {
             return self.replay_log.clear();
         }
-        self.is_adrift_with_rows = self.made_rows.is_some();
-        match self.made_rows.take() {
-            Some(made) => self.replay_log = vec![ReplayedStep::adopting(step, made)],
-            None => self.replay_log.push(ReplayedStep::new(step, reply)),
-        }
+        self.replay_log.push(ReplayedStep::new(step, reply));
         if self.replay_log.iter().map(ReplayedStep::size_bytes).sum::<usize>() > PRELUDE_BYTES_MAX {
             self.replay_log = Vec::new();
         }
@@ -512,7 +496,7 @@ impl RemoteTransaction {
         }
         let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = self.read_answer(answer, step, is_too_large);
-        self.made_rows = reply.take_made_rows();
+        reply.tie_writes_to_anchor();
         if reply.fate == TxnOutcome::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {

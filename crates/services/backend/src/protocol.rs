@@ -243,7 +243,7 @@ pub enum Work<'a> {
     Inherit(Box<Draws>),
     /// From format 6.
     ImportSnapshot(&'a str),
-    /// From format 12, and only in a [`ReplayedStep`].
+    /// Only a gateway of 0.3.0 sends it, in a [`ReplayedStep`], and is refused.
     Adopt(Box<MadeRows>),
     /// From format 13. A transaction's first: it has it read the snapshot at which a new slot begins.
     SnapshotForSlot,
@@ -394,7 +394,7 @@ pub enum Progress {
     Described(Description),
     /// Only builds of formats 6 and 7 send it, for a transaction that has written.
     Adrift(Box<(Progress, Draws)>),
-    /// From format 12, for one that is adrift though it has written. The gateway [takes that off](Reply::take_made_rows).
+    /// Only a leader of 0.3.0 sends it, for a transaction that has written. The gateway [takes that off](Reply::tie_writes_to_anchor).
     Made(Box<(Progress, MadeRows)>),
     /// From format 13, for [`Work::SnapshotForSlot`], with the id by which others can import it.
     Snapshot(Box<(rookery_coordinator::StreamSnapshot, u128)>),

@@ -10,15 +10,12 @@
 //! P2. The first stays open until then. If the second fails in a way that applied nothing, the
 //!     first goes on, so the client sees no error that it would not have seen anyway.
 //! P3. Only a statement that has done nothing but send rows is taken again. No bytes show what
-//!     else one did, so a notice or any change of the session ties the transaction to its anchor.
-//! P4. So does a write, unless it only inserts rows that could be anywhere. The prelude is then one step, which
-//!     runs no statement, and adopts those rows and all the locks ([`MadeRows`]).
+//!     else one did, so a write, a notice or any change of the session ties the transaction to its anchor.
 
 use std::pin::pin;
 
 use futures::FutureExt;
 use rookery_budget::interruptible_polls;
-pub use rookery_coordinator::MadeRows;
 use rookery_kv as kv;
 use rookery_runtime::{Env, format};
 use rookery_sql::kv_error;
@@ -28,7 +25,7 @@ use serde_bytes::ByteBuf;
 
 use crate::Backend;
 use crate::advisory::AdvisoryLocks;
-use crate::protocol::{Progress, Reply, Step, Then, Work};
+use crate::protocol::{Progress, Reply, Step, Then};
 use crate::session::Session;
 use crate::step::Open;
 use crate::work::Worker;
@@ -42,44 +39,13 @@ impl Worker<'_, '_, '_> {
             && self.open.state.notifications.is_empty()
             && self.session.is_untouched()
     }
-
-    /// P4. What it has done to its session, the gateway keeps.
-    pub fn may_have_only_made_rows(&self) -> bool {
-        self.open.kv.is_unattached()
-            && self.open.kv.has_writes()
-            && self.open.state.is_all_in_rows()
-            && !self.session.has_held_locks()
-    }
-
-    /// For a statement that has taken all its locks.
-    pub async fn pack_made_rows(&mut self) -> Result<()> {
-        self.open.made_rows = self.open.kv.made_rows().await.map_err(kv_error)?.map(Box::new);
-        self.session.effects.is_relocatable = self.open.made_rows.is_some();
-        Ok(())
-    }
-}
-
-impl Progress {
-    pub(crate) fn with_made_rows(self, made: Option<Box<MadeRows>>) -> Progress {
-        match made {
-            Some(made) => Progress::Made(Box::new((self, *made))),
-            None => self,
-        }
-    }
 }
 
 impl Reply {
-    /// P4. Call it before looking at the result.
-    pub fn take_made_rows(&mut self) -> Option<Box<MadeRows>> {
-        match std::mem::replace(&mut self.result, Ok(Progress::BatchFull)) {
-            Ok(Progress::Made(made)) => {
-                self.result = Ok(made.0);
-                Some(Box::new(made.1))
-            }
-            result => {
-                self.result = result;
-                None
-            }
+    /// P3, which a leader of 0.3.0 does not keep. Call it before looking at the result.
+    pub fn tie_writes_to_anchor(&mut self) {
+        if let Ok(Progress::Made(made)) = &self.result {
+            (self.result, self.effects.is_relocatable) = (Ok(made.0.clone()), false);
         }
     }
 }
@@ -98,18 +64,6 @@ impl ReplayedStep {
         let encoded = format::encode(&*step);
         step.following = following;
         ReplayedStep { step: encoded.into(), wire: reply.wire.to_vec().into() }
-    }
-
-    /// P4. It stands for all of the transaction up to the end of `step`.
-    pub fn adopting(step: &mut Step<'_>, made: Box<MadeRows>) -> ReplayedStep {
-        let (work, following) = (
-            std::mem::replace(&mut step.work, Work::Adopt(made)),
-            std::mem::take(&mut step.following),
-        );
-        let earlier = std::mem::take(&mut step.replay_log);
-        let encoded = format::encode(&*step);
-        (step.work, step.following, step.replay_log) = (work, following, earlier);
-        ReplayedStep { step: encoded.into(), wire: ByteBuf::new() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -152,9 +106,6 @@ async fn agrees(
         // What follows is a `Work::Inherit`, which marks a write.
         let step =
             format::decode(&earlier.step).ok().filter(|it: &Step| it.following.is_empty())?;
-        if let Work::Adopt(made) = &step.work {
-            return adopt(made, open).await.ok()?;
-        }
         let (mut session, mut wire) =
             (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {
@@ -171,16 +122,4 @@ async fn agrees(
         (is_done && session.effects.is_relocatable && wire == *earlier.wire).then_some(())?;
     }
     Some(())
-}
-
-/// P4.
-async fn adopt(made: &MadeRows, open: &mut Open) -> kv::Result<Option<()>> {
-    open.kv.name_statement("(the statements before it moved to another partition)");
-    made.made_up_keys().for_each(|key| open.kv.note_made_up(key));
-    if open.kv.begin_adoption(made) && made.make_again(open.kv.kv()).await? {
-        open.superseding = open.kv.end_adoption(made).await?;
-    }
-    open.state.note_adopted_rows();
-    open.has_run_statement = true;
-    Ok(open.superseding.is_some().then_some(()))
 }

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
 use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
-use rookery_coordinator::{Begun, MadeRows, Superseding};
+use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::panic::Panicked;
@@ -136,9 +136,6 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Prolonged,
-    /// Both last for one step: see [`crate::replay_log`].
-    pub made_rows: Option<Box<MadeRows>>,
-    pub superseding: Option<Superseding>,
     /// The statement that may be reading only its anchor's view.
     pub viewing: Option<kv::QueryId>,
     /// How many more views it may try, with this one.
@@ -177,8 +174,7 @@ impl Open {
     fn conclude_reply(&mut self, reply: &mut Reply, result: Result<Progress>) {
         reply.effects.lingers = self.kv.is_split() && result.is_ok();
         reply.effects.has_run_statement = self.has_run_statement;
-        let made = self.made_rows.take().filter(|_| reply.effects.is_relocatable);
-        reply.result = result.map(|it| it.with_made_rows(made));
+        reply.result = result;
     }
 
     /// After a step that `is_relocatable` unless this finds otherwise. Returns the
@@ -188,12 +184,10 @@ impl Open {
         result: &Result<Progress>,
         is_relocatable: &mut bool,
     ) -> Option<PartitionId> {
-        self.superseding = None;
         *is_relocatable = *is_relocatable
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
             && self.portals.is_empty()
-            && (self.made_rows.is_some() || !self.kv.has_writes())
             && self.kv.drift()
             && self.kv.scheduling.as_mut().is_none_or(|it| it.let_drift());
         if *is_relocatable { None } else { self.kv.pin_anchor() }
@@ -484,7 +478,7 @@ impl Backend {
             None => self.begin(advisory_locks, step, *began).await?,
         };
         open.begin_step(advisory_locks.account.quota.size_bytes, *began, *views_left);
-        let (begins, budget) = (begins && !open.kv.has_writes(), open.budget.clone());
+        let budget = open.budget.clone();
         // Not the leader that let this step in: the node may have led again since a reader began.
         let (leader, owner) = (open.leader.clone(), open.kv.owner());
         *freed = open.kv.await_end();
@@ -627,8 +621,6 @@ impl Backend {
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Prolonged::new(),
-            made_rows: None,
-            superseding: None,
             viewing: None,
             views_left: 0,
         });

@@ -80,9 +80,6 @@ impl Worker<'_, '_, '_> {
         self.confirm_again(&progress).await?;
         let progress = progress?;
         self.claim_idempotency_key(commits).await?;
-        if self.session.effects.is_relocatable && self.open.kv.has_writes() {
-            Box::pin(self.pack_made_rows()).await?;
-        }
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.open.portals.clear();
             // As in PostgreSQL, they are no part of any statement.
@@ -135,17 +132,14 @@ impl Worker<'_, '_, '_> {
         let midway = self.open.stream.take();
         // Rare work is boxed, to keep the future of every step small.
         Ok(match (work, midway) {
-            (Work::Nothing | Work::Inherit(_) | Work::Adopt(_), _) => done(""),
+            (Work::Nothing | Work::Inherit(_), _) => done(""),
+            (Work::Adopt(_), _) => return Err(kv_error(rookery_kv::Error::StaleRead(None))),
             (Work::Describe { text, declared }, _) => {
                 Progress::Described(Box::pin(self.describe(text, declared, then)).await?)
             }
             (Work::Execute(query, output), _) => {
                 let progress = self.execute(query, output, matches!(then, Then::Commit(_))).await;
-                if self.session.effects.is_relocatable && !self.has_only_sent_rows() {
-                    let goes_on =
-                        matches!((&progress, then), (Ok(Progress::Done { .. }), Then::Stay));
-                    self.session.effects.is_relocatable = goes_on && self.may_have_only_made_rows();
-                }
+                self.session.effects.is_relocatable &= self.has_only_sent_rows();
                 if self.open.kv.has_detour() {
                     self.session.effects.hint = Box::pin(self.hint(query)).await;
                 }
@@ -200,7 +194,7 @@ impl Worker<'_, '_, '_> {
         // A value that has only been written can wait: to commit it is to confirm the leader.
         let is_silent =
             matches!(progress, Ok(Progress::Done { rows: 0, .. } | Progress::AwaitsCopyData));
-        if !(is_silent && self.open.kv.has_writes()) || self.session.effects.is_relocatable {
+        if !(is_silent && self.open.kv.has_writes()) {
             self.open.kv.confirm_sequences(self.witness).await;
         }
         if std::mem::take(&mut self.open.state.asked_for_lock) && !self.begins && progress.is_ok() {
@@ -340,7 +334,7 @@ impl Worker<'_, '_, '_> {
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
-        self.session.effects.is_relocatable = prepared.is_pure_read() || prepared.is_insert();
+        self.session.effects.is_relocatable = prepared.is_pure_read();
         self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;

@@ -53,7 +53,7 @@ pub use export::{Export, Inventory};
 pub use repartition::leader_asks::NEEDS_UPGRADE;
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
-pub use route::made_rows::{MadeRows, Superseding};
+pub use route::made_rows::MadeRows;
 pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};
 pub use two_phase::deadlock::AdvisoryWaitEdge;

@@ -14,7 +14,6 @@ use rookery_transaction::{
     PresentLeaders, ReadyCommit, Returned, SAMPLE_RUNS, Until, ViewVerdict,
 };
 
-use crate::route::made_rows::{MadeRows, Superseding};
 use crate::route::router::AnchorChoice;
 use crate::route::split::SplitTransaction;
 use crate::two_phase::branches::Branches;
@@ -247,33 +246,6 @@ impl TenantTransaction {
     pub fn drift(&mut self) -> bool {
         let Kind::Split(split) = &mut self.kind else { return false };
         split.is_unattached().then(|| split.set_adrift()).is_some()
-    }
-
-    /// Whether it is split, and has so far needed no partition in particular.
-    pub fn is_unattached(&self) -> bool {
-        matches!(&self.kind, Kind::Split(split) if split.is_unattached())
-    }
-
-    /// All that it has done, if another transaction could adopt that: see [`crate::route::made_rows`].
-    pub async fn made_rows(&mut self) -> kv::Result<Option<MadeRows>> {
-        match &mut self.kind {
-            Kind::Split(split) if split.is_unattached() => Box::pin(split.made_rows()).await,
-            _ => Ok(None),
-        }
-    }
-
-    /// For one that has done nothing. If it agrees, [`MadeRows::make_again`] follows, and then [`TenantTransaction::end_adoption`].
-    pub fn begin_adoption(&mut self, made: &MadeRows) -> bool {
-        if let Kind::Split(split) = &mut self.kind { split.begin_adoption(made) } else { false }
-    }
-
-    /// `None` if it has failed.
-    pub async fn end_adoption(&mut self, made: &MadeRows) -> kv::Result<Option<Superseding>> {
-        if let Kind::Split(split) = &mut self.kind {
-            split.end_adoption(made).await
-        } else {
-            Ok(None)
-        }
     }
 
     pub fn has_detour(&self) -> bool {
@@ -534,7 +506,7 @@ impl TenantTransaction {
     pub fn has_writes(&self) -> bool {
         match &self.kind {
             Kind::Whole(whole) => whole.has_writes(),
-            Kind::Split(split) => split.wrote,
+            Kind::Split(split) => split.has_writes(),
         }
     }
 

@@ -793,14 +793,6 @@ impl LocalTransaction {
         Ok(claimed.max(last.map(|(key, _)| key)).unwrap_or_default())
     }
 
-    /// All that it holds, if that is at most so many, and this leader has them.
-    pub fn locks(&self, count_max: usize) -> Option<Vec<(IndexId, KeyRange, Access)>> {
-        let shared = self.leader.lock().ok()?;
-        shared.check_unwounded(self.owner).ok()?;
-        let locks = Some(shared.locks.held_by(self.owner)).filter(|it| it.len() <= count_max)?;
-        Some(locks.iter().map(|it| (it.index, it.to_range(), it.access)).collect())
-    }
-
     /// The transactions whose locks stand in the way of this one, but for those that have prepared.
     pub fn holders(
         &self,

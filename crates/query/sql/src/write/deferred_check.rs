@@ -82,13 +82,6 @@ impl DeferredChecks {
         self.due.is_empty() && self.deferred.is_empty()
     }
 
-    pub fn is_untouched(&self) -> bool {
-        self.is_empty()
-            && self.passed.is_empty()
-            && self.defer_all.is_none()
-            && self.defer.is_empty()
-    }
-
     pub fn wait_on(&self, table: Oid) -> bool {
         self.waiting.contains(&table)
     }

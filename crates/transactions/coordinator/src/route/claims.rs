@@ -196,7 +196,7 @@ impl Router {
                         {
                             self.parents.note_likely((parent, &key), partition);
                         }
-                        if self.made.writes == 0 && partition != self.anchor {
+                        if !self.wrote && partition != self.anchor {
                             self.prefetch.keep(&claim, partition, &row);
                         }
                         self.prefetch.note(claim, Some((partition, row.into_vec())));

@@ -126,8 +126,8 @@ impl FreshKeys {
         self.0.get(key)?.iter().find_map(|it| it.streak())
     }
 
-    pub fn spend(&mut self, key: &[u8]) -> SmallVec<[Origin; 1]> {
-        self.0.remove(key).unwrap_or_default()
+    pub fn spend(&mut self, key: &[u8]) {
+        self.0.remove(key);
     }
 
     /// For when a statement's rows may have reached the client, who could use them elsewhere.

@@ -36,6 +36,11 @@ pub(crate) struct Parents {
 }
 
 impl Parents {
+    /// A function that rolls back does not undo what its statement has gathered before.
+    pub fn forget(&mut self) {
+        *self = Parents { gathered: self.gathered, ..Parents::default() };
+    }
+
     pub fn likely(&self, (index, key): Parent<'_>) -> Option<PartitionId> {
         self.likely.get(&(index, key.into())).copied()
     }

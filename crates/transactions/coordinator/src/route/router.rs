@@ -15,7 +15,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Redirect;
 use crate::route::claims::Claims;
 use crate::route::fresh::{self, FreshKeys, Origin};
-use crate::route::made_rows::Made;
 use crate::route::merge::Merge;
 use crate::route::parents::Parents;
 use crate::route::prefetch::{Found, Prefetch, Wanted};
@@ -49,7 +48,8 @@ pub(crate) struct Router {
     pub new_keys: Vec<(IndexId, Key, PartitionId)>,
     /// It has inserted a row that goes [where it was made](rookery_layout::Placement::WhereMade).
     pub has_made_rows: bool,
-    pub made: Made,
+    /// Even if that was undone.
+    pub wrote: bool,
 }
 
 /// A transaction would rather be anchored where its first row is, but for copies and rows that go where they are made.
@@ -70,6 +70,34 @@ impl AnchorChoice {
 }
 
 impl Router {
+    /// Forgets all that rests on a lock or a write, since a rollback may have undone that.
+    pub fn forget_locks(&mut self) {
+        // Each field is named, so that a new one forces a decision.
+        let Router {
+            whereabouts,
+            merges,
+            prefetch,
+            vouchers,
+            fresh,
+            parents,
+            claims,
+            // These say where it runs.
+            layout: _,
+            anchor: _,
+            mooring: _,
+            detour: _,
+            drawn: _,
+            has_made_rows: _,
+            // These forbid shortcuts, and may be owed to a write that stands.
+            displaced: _,
+            wrote: _,
+            // Where a key is, is a hint, and one that is wrong costs a request.
+            new_keys: _,
+        } = self;
+        (*whereabouts, *merges, *prefetch, *vouchers, *fresh, *claims) = Default::default();
+        parents.forget();
+    }
+
     pub fn route(&mut self, owners: &[PartitionId]) -> kv::Result<()> {
         self.mooring = match (self.mooring, owners) {
             (AnchorChoice::Loose, &[owner]) if owner != self.anchor => {
@@ -193,13 +221,7 @@ impl Router {
         if self.may_be_fresh(&lookup) || self.may_be_new(&lookup) {
             return Box::pin(self.claim(branches, lookup)).await;
         }
-        self.check_not_adopting()?;
         self.get(branches, lookup).await
-    }
-
-    /// MADE-4. To ask all partitions would be to wait for the transaction whose rows it adopts.
-    fn check_not_adopting(&self) -> kv::Result<()> {
-        if self.made.is_adopting { Err(kv::Error::StaleRead(None)) } else { Ok(()) }
     }
 
     /// Looks up a key that is probably new, at as few partitions as will prove that.
@@ -224,7 +246,6 @@ impl Router {
             self.fresh = Some((index, lookup.key.into_vec()));
             return Ok(None);
         }
-        self.check_not_adopting()?;
         let found = self.get(branches, lookup).await?;
         match streak {
             _ if found.is_some() || !inserts => {}
@@ -420,7 +441,7 @@ impl Router {
         // Another key may have been claimed since this one was.
         let may_be_fresh = is_fresh
             || self.vouchers.has(key) && self.layout.scheme.placement(index).can_be_parent();
-        let origins = self.vouchers.spend(key);
+        self.vouchers.spend(key);
         let is_mapped = branches.terms.site.ceilings.maps.has(index);
         let partitions = self.destination(branches, index, key, &row).await?;
         // A new key is no argument of its statement, but its family may be.
@@ -432,13 +453,6 @@ impl Router {
         }
         self.route_key(&partitions, index, key)?;
         self.prefetch.forget(index, key);
-        if self.mooring.is_open() && self.layout.scheme.goes_where_made(index) {
-            self.made.note(
-                index,
-                (key, &row),
-                if may_be_fresh { origins.into_vec() } else { Vec::new() },
-            );
-        }
         let op =
             Op::Insert { index, key: key.to_vec().into(), row: row.into(), is_fresh: may_be_fresh };
         post_each(branches, &partitions, op).await?;

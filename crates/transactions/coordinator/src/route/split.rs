@@ -21,7 +21,6 @@ use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
 use crate::route::fresh::{self, FreshKeys, Origin};
-use crate::route::made_rows::{self, MadeRows, Superseding};
 use crate::route::merge::Merge;
 use crate::route::offers::Wanted;
 use crate::route::router::{AnchorChoice, Router, lookup, post_each};
@@ -56,7 +55,6 @@ pub(crate) struct SplitTransaction {
     unadmitted_since: Option<Moment>,
     lock_timeout: Option<Duration>,
     pub owner: GlobalTxnId,
-    pub wrote: bool,
     pub read_only: bool,
     /// It has yet to be found to stand.
     has_local_view: bool,
@@ -122,7 +120,7 @@ impl SplitTransaction {
             claims: Default::default(),
             new_keys: Vec::new(),
             has_made_rows: false,
-            made: Default::default(),
+            wrote: false,
         };
         SplitTransaction {
             growth,
@@ -140,7 +138,6 @@ impl SplitTransaction {
             drew_here: false,
             borrowed: None,
             id: None,
-            wrote: false,
             read_only: false,
             has_local_view: false,
             is_watch_due: false,
@@ -193,29 +190,9 @@ impl SplitTransaction {
         std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)
     }
 
-    /// Whether it has so far needed no partition in particular.
+    /// Whether it has so far needed only to read copies, and so could as well be anchored anywhere.
     pub fn is_unattached(&self) -> bool {
-        self.router.mooring.is_open()
-    }
-
-    pub async fn made_rows(&mut self) -> kv::Result<Option<MadeRows>> {
-        if self.coordinator.format() < Format::TWELVE || self.savepoints > 0 || self.id.is_some() {
-            return Ok(None);
-        }
-        let (mut branches, router) = self.enter().await?;
-        router.made_rows(&mut branches).await
-    }
-
-    pub fn begin_adoption(&mut self, made: &MadeRows) -> bool {
-        self.begin_statement();
-        self.set_lock_timeout(Some(made_rows::LOCK_WAIT_MAX));
-        self.router.begin_adoption(made)
-    }
-
-    pub async fn end_adoption(&mut self, made: &MadeRows) -> kv::Result<Option<Superseding>> {
-        self.router.made.is_adopting = false;
-        self.set_lock_timeout(None);
-        self.branches().await?.end_adoption(made).await
+        self.router.mooring.is_open() && !self.router.wrote
     }
 
     pub fn set_adrift(&mut self) {
@@ -433,8 +410,7 @@ impl SplitTransaction {
     }
 
     async fn enter_to_write(&mut self) -> kv::Result<(MutexGuard<'_, Branches>, &mut Router)> {
-        self.wrote = true;
-        self.router.made.writes += 1;
+        self.router.wrote = true;
         self.router.merges.retain(|merge| merge.scan().sees == Sees::EarlierStatements);
         self.enter().await
     }
@@ -955,9 +931,6 @@ impl Transaction for SplitTransaction {
     fn record_change(&mut self, message: Vec<u8>) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move {
             let (mut branches, router) = self.enter_to_write().await?;
-            if router.mooring.is_open() {
-                router.made.note(IndexId::STREAM, (&[], &message), Vec::new());
-            }
             branches.intend_to_write().await?;
             branches.members.entry(router.anchor).and_modify(|anchor| anchor.wrote = true);
             branches.here()?.record_change(message).await
@@ -965,8 +938,7 @@ impl Transaction for SplitTransaction {
     }
 
     fn discard(&mut self, index: IndexId) {
-        self.wrote = true;
-        self.router.made.writes += 1;
+        self.router.wrote = true;
         self.router.prefetch.keep_nothing();
         self.growth.free(index, self.site.size(index).bytes);
         self.unsent.push_back(Unsent::Discard(index));
@@ -980,9 +952,7 @@ impl Transaction for SplitTransaction {
     }
 
     fn rollback_to(&mut self, savepoint: Savepoint) {
-        let Router { whereabouts, parents, vouchers, fresh, .. } = &mut self.router;
-        (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
-        self.router.prefetch.keep_nothing();
+        self.router.forget_locks();
         self.savepoints = savepoint.0;
         self.growth.restore(savepoint);
         self.abandon_writes();
@@ -1089,7 +1059,7 @@ impl Transaction for SplitTransaction {
     }
 
     fn has_writes(&self) -> bool {
-        self.wrote
+        self.router.wrote
     }
 
     fn export_snapshot(&mut self) -> BoxFuture<'_, kv::Result<Option<u128>>> {

@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
 use rookery_layout::{Account, Layout, Owners, PartitionId};
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{AnchorGuard, GlobalTxnId, LocalTransaction, OVERTAKE_AFTER, Tally};
+use rookery_transaction::{AnchorGuard, LocalTransaction, OVERTAKE_AFTER, Tally};
 
 use crate::Coordinator;
 use crate::two_phase::member::{Branch, Called, Place, TermAttestation, Terms};
@@ -57,8 +57,6 @@ pub(crate) struct Branches {
     pub doom: Option<kv::Error>,
     /// Its snapshot is only its anchor's view (LOCAL-1).
     pub local_view: Option<LocalView>,
-    /// MADE-5. The transaction whose rows it has adopted.
-    pub superseded: Option<GlobalTxnId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,7 +118,6 @@ impl Branches {
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
             local_view: None,
-            superseded: None,
         })
     }
 
@@ -145,9 +142,6 @@ impl Branches {
         let member = self.members.entry(partition).or_insert_with(|| {
             self.signals.has_remote_branch.store(true, Relaxed);
             let mut member = Branch::new(Place::Unjoined);
-            member
-                .queue
-                .extend(self.superseded.filter(|it| it.anchor == partition).map(Op::Supersede));
             member.queue.extend(std::iter::repeat_n(Op::Mark(Mark::Savepoint), self.savepoints));
             member.queue.extend(self.lock_timeout.map(|it| Op::Mark(Mark::LockTimeout(Some(it)))));
             member.queue.extend((self.mode == Mode::Writing).then_some(Op::IntendToWrite));

@@ -119,7 +119,7 @@ pub(crate) enum Op {
     RenewWatch,
     /// A `Scan` or an `Evaluate` for SKIP LOCKED: see [`crate::route::offers`].
     Offer(offers::Wanted, Scan, Option<ByteBuf>),
-    /// MADE-5.
+    /// From 0.3.0, which is refused: see [`crate::route::made_rows`].
     Supersede(GlobalTxnId),
     /// From format 13: how far the change stream has come in the view that it keeps.
     StreamedBytes,
@@ -390,10 +390,7 @@ impl Op {
                 Box::pin(wanted.answer(at, scan, fragment, coordinator)).await
             }
             Op::Meanwhile(tables) => at.meanwhile(&tables).await.map(Answer::Meanwhile),
-            Op::Supersede(maker) => {
-                at.leader().supersede(maker);
-                Ok(Answer::Done)
-            }
+            Op::Supersede(_) => Err(kv::Error::LeaderLost),
             Op::StreamedBytes => Ok(Answer::Growth(at.viewed_state()?.streamed_bytes() as i64)),
             Op::Reserve(rows, wanted) => Ok(Answer::Reserved(at.reserve(&rows, wanted as usize))),
             Op::ReportWatch => Ok(Answer::Done),

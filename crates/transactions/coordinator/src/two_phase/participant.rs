@@ -107,7 +107,7 @@ pub(crate) enum Request {
     WaitedElsewhere(Vec<GlobalTxnId>, Duration),
     /// From format 12: the sender's clock. It is answered with this partition's.
     ExchangeClocks(Timestamp),
-    /// From format 12, to a transaction's anchor: MADE-3 and MADE-5.
+    /// From 0.3.0, like the next: see [`crate::route::made_rows`].
     HasLocks(GlobalTxnId),
     Supersede(GlobalTxnId),
     /// From format 12, like the next. To the home.
@@ -257,9 +257,7 @@ impl Services {
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::IsOpen(owner) => reply(Ok(is_open(owner))),
             Request::AreOpen(owners) => reply(Ok(Vec::from_iter(owners.into_iter().map(is_open)))),
-            Request::HasLocks(owner) => {
-                reply(leader.confirm().await.map(|()| leader.has_locks(owner)))
-            }
+            Request::HasLocks(_) => reply(Ok(false)),
             Request::Supersede(owner) => {
                 leader.supersede(owner);
                 reply(Ok(()))

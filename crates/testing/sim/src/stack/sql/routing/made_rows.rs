@@ -72,7 +72,8 @@ async fn headers(it: Story) {
     // Its leader may have changed, which skips values.
     ask(&client, "SELECT setval('posting_id_seq', 399)").await.unwrap();
     post(&client, 400..420).await;
-    assert_eq!(it.crossing(post(&client, 420..460)).await, 0.0);
+    let crossing = it.crossing(post(&client, 420..460)).await;
+    assert!(crossing > 0.0 && crossing < 1.0, "{crossing} cross");
     // It sees its own header, and does not wait for that.
     for turn in 460..468 {
         assert_eq!(number(&client, HEADER).await, turn);
@@ -143,12 +144,12 @@ async fn post_by_id(client: &Client, turns: std::ops::Range<i64>) {
 const KEYS: [&str; 2] = ["serial", "uuid DEFAULT gen_random_uuid()"];
 
 #[test]
-fn a_header_that_has_moved_is_stored_once_and_keeps_its_key_to_itself() {
+fn a_header_is_stored_once_and_keeps_its_key_to_itself() {
     for key in KEYS {
         play(0, move |it| async move {
             let (client, rival) = (trained(&it, key).await, it.connect().await);
-            assert_eq!(it.crossing(post_by_id(&client, 440..480)).await, 0.0);
-            // The rival comes before the header has moved, and after.
+            post_by_id(&client, 440..480).await;
+            // The rival comes before the next statement, and after.
             for turn in 480..496 {
                 let id = begin_posting(&client, turn).await;
                 let take = async {
@@ -181,7 +182,7 @@ fn a_header_that_has_moved_is_stored_once_and_keeps_its_key_to_itself() {
 }
 
 #[test]
-fn a_change_of_the_schema_waits_for_a_header_wherever_that_goes() {
+fn a_change_of_the_schema_waits_for_a_header_wherever_its_entries_are() {
     play(0, |it| async move {
         let (client, other) = (trained(&it, KEYS[0]).await, it.connect().await);
         for turn in 440..448 {
@@ -201,23 +202,47 @@ fn a_change_of_the_schema_waits_for_a_header_wherever_that_goes() {
     });
 }
 
-/// The other has the account, and waits for the header where that was made.
+/// The other has the account, and waits for the header. One of the two gives way.
 #[test]
-fn a_header_that_was_left_behind_holds_nobody_up() {
+fn a_deadlock_through_a_header_is_found_also_in_a_pipeline() {
     play(0, |it| async move {
         let (client, other) = (trained(&it, KEYS[0]).await, it.connect().await);
         for turn in 440..448 {
             number(&other, &format!("BEGIN; {}", pay(turn, "coins + 1"))).await;
-            begin_posting(&client, turn).await;
+            let (id, account) = (begin_posting(&client, turn).await, 1000 + turn * 7 % 40);
             let began = it.fleet.outside.now();
-            let counting = ask(&other, "SELECT count(*) FROM posting; COMMIT");
-            let go_on = async {
+            let take = async {
                 it.wait(100).await;
-                ask(&client, &format!("{}; COMMIT", pay(turn, "coins + 1"))).await
+                let taken = ask(&other, &format!("INSERT INTO posting VALUES ({id}, -1)")).await;
+                ask(&other, "ROLLBACK").await.unwrap();
+                taken.err()
             };
-            let (counted, paid) = join(counting, go_on).await;
-            assert!(counted.is_ok() && paid.is_ok(), "{counted:?} {paid:?}");
+            let go_on = async {
+                let entry = format!("INSERT INTO entry (account) VALUES ({account})");
+                let paid = ask(&client, &format!("{entry}; {}", pay(turn, "coins + 1"))).await;
+                ask(&client, "ROLLBACK").await.unwrap();
+                paid.err()
+            };
+            let errors = join(take, go_on).await;
+            let errors = Vec::from_iter([errors.0, errors.1].into_iter().flatten());
+            assert!(errors == ["40P01"] || errors == ["40001"], "{errors:?}");
             assert!((it.fleet.outside.now() - began).as_secs() < 3);
         }
+    });
+}
+
+#[test]
+fn a_header_that_an_exception_undid_is_not_committed() {
+    play(0, |it| async move {
+        let client = trained(&it, KEYS[0]).await;
+        let script = "
+            CREATE FUNCTION try_another() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN INSERT INTO posting (turn) VALUES (-1); RAISE 'no';
+                EXCEPTION WHEN others THEN RETURN NEW; END $$;
+            CREATE TRIGGER try AFTER INSERT ON posting FOR EACH ROW WHEN (NEW.turn > 0)
+                EXECUTE FUNCTION try_another()";
+        ask(&client, script).await.unwrap();
+        post_by_id(&client, 440..480).await;
+        assert_eq!(number(&client, "SELECT count(*) FROM posting WHERE turn = -1").await, 0);
     });
 }

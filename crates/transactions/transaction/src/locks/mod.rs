@@ -375,6 +375,20 @@ impl IndexLocks {
 }
 
 impl Holdings {
+    /// For a lock that comes, goes or changes. A class is listed for as long as it has one, and its ranges are freed by that list.
+    #[inline]
+    fn reweigh(&mut self, class: Class, before: usize, after: usize) {
+        let place = self.weights.iter().position(|it| it.0 == class).unwrap_or_else(|| {
+            self.weights.push((class, 0));
+            self.weights.len() - 1
+        });
+        let total = (self.weights[place].1 + after).checked_sub(before);
+        match total.expect("a claim that is held is weighed") {
+            0 => drop(self.weights.remove(place)),
+            total => self.weights[place].1 = total,
+        }
+    }
+
     /// Tells which of its locks a new span of `class` replaces: all but the first few.
     fn spannable(&self, class: Class) -> impl Fn(&LockRequest) -> bool + use<> {
         let (mut held, mut total) = (self.claims.iter().filter(|it| it.class() == class), 0);
@@ -439,8 +453,7 @@ impl LockTable {
         let mut latest = holdings.claims.iter().enumerate().rev().take(CLAIMS_SEARCHED_MAX);
         let Some((place, _)) = latest.find(|it| is_it(it.1)) else { return };
         holdings.claims.remove(place);
-        let class = holdings.weights.iter_mut().find(|it| it.0 == claim.class());
-        class.expect("a claim that is held is weighed").1 -= weight(claim);
+        holdings.reweigh(claim.class(), weight(claim), 0);
         self.indexes.entry(claim.index).or_default().remove_key(owner, key, claim.access);
         if !self.holds(owner, &read) {
             self.record(owner, read);
@@ -802,10 +815,7 @@ impl LockTable {
             Span::Range(range) => locks.ranges.add((owner, claim.access, range.clone())),
         }
         let holdings = self.holdings.entry(owner).or_default();
-        match holdings.weights.iter_mut().find(|(class, _)| *class == claim.class()) {
-            Some((_, total)) => *total += weight(&claim),
-            None => holdings.weights.push((claim.class(), weight(&claim))),
-        }
+        holdings.reweigh(claim.class(), 0, weight(&claim));
         holdings.claims.push(claim);
     }
 
@@ -872,8 +882,10 @@ impl LockTable {
         let ranges = &mut self.indexes.get_mut(&claim.index).expect("it has the span").ranges;
         let mut listed = ranges.remove(owner, access, span);
         listed.2.end = Some(KeyRange::successor(key));
-        self.holdings.get_mut(&owner).expect("it holds the span").claims[place].span =
-            Span::Range(listed.2.clone());
+        let holdings = self.holdings.get_mut(&owner).expect("it holds the span");
+        let before = weight(&holdings.claims[place]);
+        holdings.claims[place].span = Span::Range(listed.2.clone());
+        holdings.reweigh(claim.class(), before, weight(&holdings.claims[place]));
         ranges.add(listed);
         true
     }

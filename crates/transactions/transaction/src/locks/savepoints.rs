@@ -188,12 +188,7 @@ impl LockTable {
         }
         // What takes its place has been undone already.
         let held = holdings.claims.swap_remove(place);
-        let class = holdings.weights.iter().position(|it| it.0 == held.class());
-        let class = class.expect("a claim that is held is weighed");
-        holdings.weights[class].1 -= weight(&held);
-        if holdings.weights[class].1 == 0 {
-            holdings.weights.remove(class);
-        }
+        holdings.reweigh(held.class(), weight(&held), 0);
         let locks = self.indexes.entry(held.index).or_default();
         match &held.span {
             Span::Key(key) => locks.remove_key(owner, key, held.access),
@@ -212,6 +207,8 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rookery_kv::KeyRange;
     use rookery_layout::PartitionId;
 
@@ -330,6 +327,34 @@ mod tests {
         }
     }
 
+    fn assert_weighed(locks: &LockTable) {
+        for Holdings { claims, weights, .. } in locks.holdings.values() {
+            let mut counted = BTreeMap::new();
+            claims.iter().for_each(|it| *counted.entry(it.class()).or_default() += weight(it));
+            assert_eq!(counted, BTreeMap::from_iter(weights.clone()));
+        }
+    }
+
+    #[test]
+    fn a_span_that_was_stretched_to_a_longer_or_a_shorter_key_is_undone_and_freed() {
+        for (length, last_length) in [(4, 300), (300, 4)] {
+            let mut locks = LockTable::default();
+            let savepoint = save(&mut locks, 1);
+            for number in 0..=70_000_u32 {
+                let mut key = number.to_be_bytes().to_vec();
+                key.resize(if number < 70_000 { length } else { last_length }, 0);
+                locks.try_acquire(OWNER, LockRequest::insert(ROWS, &key)).unwrap();
+            }
+            assert_weighed(&locks);
+            undo(&mut locks, savepoint);
+            assert_weighed(&locks);
+            locks.release(OWNER);
+            while locks.sweep() {}
+            locks.shrink();
+            assert!(locks.indexes.is_empty());
+        }
+    }
+
     /// Whatever spans come and go, no write that stands loses its lock, and no read.
     #[test]
     fn no_sequence_of_rollbacks_frees_a_write_that_stands_or_a_read() {
@@ -375,7 +400,11 @@ mod tests {
                         let (first, are_keys) = (below(60_000) as u16, below(3) == 0);
                         for number in first..first + [1, 30, 256, 1100][below(4)] {
                             let claim = match are_keys {
-                                true => LockRequest::key(index, &number.to_be_bytes(), access),
+                                true => {
+                                    let tail = vec![0; usize::from(number % 3) * 100];
+                                    let key = [&number.to_be_bytes()[..], &tail].concat();
+                                    LockRequest::key(index, &key, access)
+                                }
                                 false => LockRequest { index, ..range(number, access) },
                             };
                             locks.try_acquire(OWNER, claim.clone()).unwrap();
@@ -385,6 +414,7 @@ mod tests {
                         }
                     }
                 }
+                assert_weighed(&locks);
             }
             locks.release(OWNER);
             while locks.sweep() {}

@@ -12,6 +12,8 @@ use crate::expr::{Act, Effect};
 
 /// No table has this id, since the catalog's start higher.
 pub(crate) const LOCKS: IndexId = IndexId::ADVISORY_LOCKS;
+/// For one transaction. Unlike locks on rows, many cannot be replaced by one on their range.
+const TRANSACTION_LOCKS_MAX: usize = 250_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AdvisoryLock {
@@ -103,6 +105,11 @@ impl Context<'_> {
         self.session.refuse_if_reading_ahead()?;
         if self.session.prolong(lock)? {
             return Ok(answer(true, wait));
+        }
+        let held = &self.state.advisory;
+        if held.len() >= TRANSACTION_LOCKS_MAX && !held.contains_key(&lock) {
+            let message = format!("a transaction can hold {TRANSACTION_LOCKS_MAX} advisory locks");
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
         }
         let is_taken = match lock.take(self.kv, wait).await {
             Err(error) if error.state == SqlState::READ_ONLY_SQL_TRANSACTION => {

@@ -8,6 +8,11 @@ impl LockRequest {
     fn is_advisory(&self) -> bool {
         self.index == IndexId::ADVISORY_LOCKS
     }
+
+    /// A lock on a row that nobody asked for costs a wait. An advisory one is an answer, so SQL bounds their number instead.
+    pub(super) fn may_be_spanned(&self) -> bool {
+        !self.is_advisory()
+    }
 }
 
 impl LockTable {
@@ -45,6 +50,31 @@ impl LockTable {
                 self.set_savepoint(owner, Savepoint(depth));
             }
             self.restore(owner, claims.into_iter());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_kv::Access;
+    use rookery_layout::PartitionId;
+
+    use super::super::WEIGHT_MAX;
+    use super::*;
+
+    #[test]
+    fn no_number_of_locks_takes_an_advisory_one_that_was_not_asked_for() {
+        let owner = GlobalTxnId { id: 1, anchor: PartitionId(1) };
+        let lock =
+            |index, key: usize| LockRequest::key(index, &key.to_be_bytes(), Access::EXCLUSIVE);
+        for (tables, count) in [(20, 3000), (0, WEIGHT_MAX + 10)] {
+            let mut locks = LockTable::default();
+            for (table, key) in (0..tables).flat_map(|it| (0..9000).map(move |key| (it, key))) {
+                locks.try_acquire(owner, lock(IndexId(1000 + table), key)).unwrap();
+            }
+            let advisory = |key| lock(IndexId::ADVISORY_LOCKS, key);
+            (0..count).for_each(|it| locks.try_acquire(owner, advisory(2 * it)).unwrap());
+            assert!((0..2 * count).all(|it| locks.holds(owner, &advisory(it)) == (it % 2 == 0)));
         }
     }
 }

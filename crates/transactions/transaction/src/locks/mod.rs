@@ -419,7 +419,7 @@ impl LockTable {
             return Ok(());
         }
         let claim = match self.weight(owner, claim.class()) {
-            WEIGHT_MAX.. => {
+            WEIGHT_MAX.. if claim.may_be_spanned() => {
                 self.note_absorbed(owner, &claim);
                 self.spanning(owner, claim)
             }
@@ -775,6 +775,9 @@ impl LockTable {
     }
 
     fn grant(&mut self, owner: GlobalTxnId, claim: LockRequest) {
+        if !claim.may_be_spanned() {
+            return self.record(owner, claim);
+        }
         let before = self.weight(owner, claim.class());
         if before >= WEIGHT_MAX {
             return self.replace_with_span(owner, claim);
@@ -832,6 +835,7 @@ impl LockTable {
     }
 
     fn replace_with_span(&mut self, owner: GlobalTxnId, span: LockRequest) {
+        assert!(span.may_be_spanned(), "a span holds advisory locks that nobody took");
         let holdings = self.holdings.entry(owner).or_default();
         let is_spannable = holdings.spannable(span.class());
         let claims = Vec::from_iter(holdings.claims.extract_if(.., |it| is_spannable(it)));

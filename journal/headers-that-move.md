@@ -19,3 +19,10 @@ The first transaction is now a writer, so the second could wait for it, directly
 **Wrong guess.** That the catalog's version is the same at all partitions. It was in every run on real nodes, by chance, and never in the simulator, where no header moved. Digests of the locked definitions are enough.
 
 **Left.** A header stays if a savepoint comes before it, if it is updated before another row is used, if it has a second unique key, or if its statement draws twice.
+
+## Taken out
+Independent tests found [six bugs](bugs/moved-header-had-two-owners.md) in this. It was the second design of the shortcut to lose rows, so it was taken out and not patched.
+The header had two owners for a while, and each new feature had to know that.
+
+If it is built again, let it be one handover. The second transaction takes its locks. One request then checks that the first still has its own, and ends it.
+The rows come from the write buffer. That needs no digest and no timer, and costs one round trip.

@@ -13,4 +13,4 @@ new build on the way is enough.
 
 **Test.** `a_header_is_committed_as_its_client_was_told_wherever_its_entries_are`.
 
-**Cost.** A transaction that begins with a header committed across partitions unless it happened to begin at its other rows, until [headers moved](../headers-that-move.md).
+**Cost.** A transaction that begins with a header commits across partitions unless it happens to begin at its other rows. [Moving its header](../headers-that-move.md) was tried since.

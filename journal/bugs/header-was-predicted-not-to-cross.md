@@ -10,4 +10,4 @@
 
 **Test.** `a_header_that_names_no_owner_goes_where_it_is_made`, `ordinary_variations_of_a_schema_are_cut_near_the_best_and_as_predicted`.
 
-**Cost.** The autopilot no longer split such a database, until [headers moved](../headers-that-move.md).
+**Cost.** The autopilot seldom splits such a database. It did while [headers moved](../headers-that-move.md).

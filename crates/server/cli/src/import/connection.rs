@@ -19,7 +19,7 @@ use crate::client;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 /// With these, both sides write every value alike, and read what the other wrote.
-const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC';
+pub const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC';
     SET extra_float_digits = 3; SET bytea_output = hex; SET standard_conforming_strings = on; SET search_path = '';
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
     SET default_transaction_read_only = off; SET check_function_bodies = off;

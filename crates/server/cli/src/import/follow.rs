@@ -13,7 +13,7 @@ use postgres_protocol::escape::escape_identifier;
 
 use super::Import;
 use super::changes::Script;
-use super::connection::Server;
+use super::connection::{SETTINGS, Server};
 use super::pgoutput::Message;
 use super::progress::{COMMITTED_LATE, Phase, Progress, SCHEMA, SCHEMA_CHANGED};
 use super::rows::{Checksums, compare};
@@ -33,6 +33,7 @@ pub struct Follower<'a, 'b> {
     pub source: &'a mut Source<'b>,
     target: &'a mut Client,
     pub tables: &'a [Table],
+    schema: &'a Schema,
     progress: Progress,
     /// How far the slot has been read.
     slot_lsn: u64,
@@ -44,10 +45,11 @@ impl<'a, 'b> Follower<'a, 'b> {
         source: &'a mut Source<'b>,
         target: &'a mut Client,
         tables: &'a [Table],
+        schema: &'a Schema,
     ) -> Result<Self> {
         let progress =
             Progress::read(target)?.context("the import's own tables have been dropped")?;
-        Ok(Follower { source, target, tables, progress, slot_lsn: 0 })
+        Ok(Follower { source, target, tables, schema, progress, slot_lsn: 0 })
     }
 
     /// Applies the next commits before `end` in the open transaction, or else all that a snapshot has.
@@ -105,7 +107,11 @@ impl<'a, 'b> Follower<'a, 'b> {
     }
 
     fn begin(&mut self) -> Result<()> {
-        let begin = format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.source.usual_path);
+        // A row without a key is found by its text, which must tell floats apart.
+        let begin = format!(
+            "BEGIN; SET CONSTRAINTS ALL DEFERRED; {}; SET LOCAL extra_float_digits = 3",
+            self.schema.usual_settings
+        );
         Ok(self.target.batch_execute(&begin)?)
     }
 
@@ -181,9 +187,11 @@ impl<'a, 'b> Follower<'a, 'b> {
             let (snapshot, end) = (Snapshot::take(self.tables, &mut reader)?, self.flush()?);
             self.begin()?;
             self.apply(end, Some(&snapshot))?;
-            self.target.batch_execute("SET LOCAL search_path = ''")?;
+            self.target.batch_execute(SETTINGS)?;
             compare(&mut reader, self.target, self.tables)?;
-            self.target.batch_execute("ROLLBACK; BEGIN")?;
+            self.target.batch_execute("ROLLBACK")?;
+            self.schema.try_foreign_keys(self.target)?;
+            self.target.batch_execute("BEGIN")?;
             self.progress.advance(self.target, Phase::Following)?;
         }
         self.catch_up()

@@ -188,6 +188,24 @@ impl Source<'_> {
         Ok(())
     }
 
+    /// The replica identities that are not the default, as they are without any import. Each comes as a table and a clause.
+    pub fn own_identities(&mut self) -> Result<Vec<(String, String)>> {
+        let notes = [self.notes(true)?, self.notes(false)?].into_iter().flatten();
+        let (tables, former): (Vec<_>, Vec<_>) = notes.flat_map(|it| it.identities).unzip();
+        let query = format!(
+            "SELECT name, CASE WHEN own ~ '^[0-9]+$' THEN coalesce(
+                     (SELECT format('USING INDEX %I', relname) FROM pg_class WHERE oid::text = own), 'NOTHING') ELSE own END
+             FROM (SELECT {NAME}, CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING'
+                     WHEN 'i' THEN coalesce((SELECT indexrelid::text FROM pg_index WHERE indrelid = c.oid AND indisreplident), 'NOTHING')
+                     ELSE coalesce((SELECT min(was) FROM unnest($1::text[], $2::text[]) given (given, was)
+                         WHERE given IN (c.oid::text, {NAME})), 'FULL') END
+                 FROM {RELATIONS} WHERE relkind IN ('r', 'p')) tables (name, own)
+             WHERE own <> 'DEFAULT' ORDER BY 1"
+        );
+        let rows = self.client.query(&query, &[&tables, &former])?;
+        Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+    }
+
     /// But for those that another import needs, or a publication that has come since.
     fn restore_identities(&mut self) -> Result<()> {
         let query = format!(

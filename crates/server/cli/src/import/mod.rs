@@ -14,6 +14,8 @@
 //! IMPORT-6. The new database is dropped, or the source made writable again, only on proof that no
 //!           client was sent there: by that phase, or because the database is empty.
 //! IMPORT-7. Until then the source takes every statement that it took before, and none waits long.
+//! IMPORT-9. Rows are written and indexes built under the settings that the source's sessions have, since a function
+//!           that is said to be immutable may still depend on those.
 
 mod changes;
 pub mod connection;
@@ -29,6 +31,7 @@ mod rules;
 mod schema;
 mod settings;
 mod source;
+mod unwritten;
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -178,10 +181,10 @@ impl Import {
             schema.try_rules(&mut target)?;
             let tables = source.tables()?;
             source.check_published(&tables)?;
-            rows::copy((server, &destination), &source.usual_path, &tables, &progress)?;
+            rows::copy((server, &destination), &schema.usual_settings, &tables, &progress)?;
             *reached = Stage::Copied;
-            schema.create_indexes(&mut target, &source.usual_path)?;
-            let mut follower = Follower::new(source, &mut target, &tables)?;
+            schema.create_indexes(&mut target)?;
+            let mut follower = Follower::new(source, &mut target, &tables, &schema)?;
             follower.catch_up_and_compare(server)?;
             *reached = Stage::CaughtUp;
             if !self.finish {
@@ -271,6 +274,11 @@ impl Import {
             None => source.locale()?,
         };
         let Some(Locale { tag, is_exact }) = locale else { return Ok(None) };
+        if tag == "PG-UNICODE-FAST" {
+            return Ok(Some(
+                "locale PG_UNICODE_FAST: upper and lower would map each letter to one; to accept that, give --locale C.UTF-8".into(),
+            ));
+        }
         if tag == "C" && self.locale.is_none() {
             let features = source.case_folding_features(&schema.text())?.join(", ");
             if !features.is_empty() {

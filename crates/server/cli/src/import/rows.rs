@@ -48,7 +48,7 @@ fn each_row(
 /// Those that have not been copied yet.
 pub fn copy(
     (source, target): (&Server, &Server),
-    usual_path: &str,
+    usual_settings: &str,
     tables: &[Table],
     progress: &Progress,
 ) -> Result<()> {
@@ -59,7 +59,7 @@ pub fn copy(
     let work = || {
         let (mut source, mut target) = (source.connect()?, target.connect()?);
         while let Some(table) = next() {
-            let copied = copy_table((&mut source, &mut target), usual_path, table, &bar);
+            let copied = copy_table((&mut source, &mut target), usual_settings, table, &bar);
             copied.with_context(|| format!("cannot copy {}", table.name))?;
         }
         Ok(())
@@ -73,12 +73,12 @@ pub fn copy(
 /// IMPORT-1 and IMPORT-2.
 fn copy_table(
     (source, target): (&mut Client, &mut Client),
-    usual_path: &str,
+    usual_settings: &str,
     table: &Table,
     bar: &ProgressBar,
 ) -> Result<()> {
     let snapshot = Snapshot::take(std::slice::from_ref(table), source)?;
-    target.batch_execute(&format!("BEGIN; {usual_path}"))?;
+    target.batch_execute(&format!("BEGIN; {usual_settings}"))?;
     Progress::note_copied(target, table, &snapshot)?;
     let written = format!("{} {}", table.name, table.written_columns());
     let mut rows = target.copy_in(&format!("COPY {written} FROM STDIN"))?;

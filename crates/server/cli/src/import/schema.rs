@@ -1,13 +1,13 @@
 //! The source's schema, as `pg_dump` writes it, and when each part of it is created.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use postgres::Client;
-use postgres::error::SqlState;
+use postgres::error::{DbError, SqlState};
 use rookery_auth::{hash, hex};
 
 use super::connection::is_transient;
@@ -36,6 +36,10 @@ pub struct Schema {
     rules: Vec<Rule>,
     /// The keys of those that may be left out.
     without: Vec<String>,
+    /// It gives a transaction the settings that the source's sessions have (IMPORT-9).
+    pub usual_settings: String,
+    /// These are tried once all else is there, and never kept.
+    trials: Vec<Object>,
 }
 
 struct Object {
@@ -81,10 +85,30 @@ impl Object {
         Ok(target.query_one(&query, &[]).with_context(|| self.title.clone())?.get(0))
     }
 
-    fn refresh(name: &str) -> Object {
-        let (title, sql) =
-            (format!("materialized view {name}"), format!("REFRESH MATERIALIZED VIEW {name}"));
+    fn last((title, sql): (String, String)) -> Object {
         Object { title, sql, stage: Stage::Last, validation: None }
+    }
+
+    fn refresh(name: &str) -> Object {
+        Object::last((
+            format!("materialized view {name}"),
+            format!("REFRESH MATERIALIZED VIEW {name}"),
+        ))
+    }
+
+    /// A dump has its functions before their tables, so their bodies can be judged only later.
+    fn second_trial(&self) -> Option<Object> {
+        let rest = self.sql.strip_prefix("CREATE ")?;
+        (rest.starts_with("FUNCTION ") || rest.starts_with("PROCEDURE "))
+            .then(|| Object::last((self.title.clone(), format!("CREATE OR REPLACE {rest}"))))
+    }
+
+    /// The name of the publication that it makes, fills or comments on.
+    fn publication(&self) -> Option<&str> {
+        let heads = ["CREATE PUBLICATION ", "ALTER PUBLICATION ", "COMMENT ON PUBLICATION "];
+        let rest = heads.iter().find_map(|it| self.sql.strip_prefix(it))?;
+        let tokens = pg_query::scan_tokens(&rest.replace(QUOTED_BREAK, "\n")).ok()?;
+        rest.get(..tokens.first()?.end as usize)
     }
 
     fn parse(text: &str) -> Option<Object> {
@@ -94,7 +118,7 @@ impl Object {
         let place = if schema == "-" { String::new() } else { format!("{schema}.") };
         // These are for the next object, and say how PostgreSQL is to store it.
         let sql = sql.split("\n\nSET default_table").next()?;
-        // An import sets these itself, and they mean nothing to Rookery.
+        // An import changes these at the source, so they are read from its catalog.
         let is_identity =
             |it: &str| it.starts_with("ALTER TABLE ONLY ") && it.contains(" REPLICA IDENTITY ");
         let sql = String::from_iter(sql.split_inclusive('\n').filter(|it| !is_identity(it)));
@@ -124,6 +148,10 @@ impl Object {
         }
         Some(object)
     }
+}
+
+fn refusal(error: &anyhow::Error) -> Option<&DbError> {
+    error.downcast_ref().and_then(postgres::Error::as_db_error)
 }
 
 /// In a transaction, which goes on after an error.
@@ -204,10 +232,24 @@ fn hide_quoted_breaks(dump: &str) -> Result<String> {
     Ok(hidden)
 }
 
+/// Takes the source's own out of `objects`, and leaves those of imports out. Each is brought whole or not at all.
+fn take_publications(objects: &mut Vec<Object>) -> Vec<Rule> {
+    let mut scripts = BTreeMap::<String, String>::new();
+    for object in objects.extract_if(.., |it| it.publication().is_some()) {
+        let name = object.publication().unwrap_or_default();
+        *scripts.entry(name.into()).or_default() += &object.sql.replace(QUOTED_BREAK, "\n");
+    }
+    scripts.retain(|name, _| !name.starts_with("rookery_import_"));
+    let rule = |(name, sql): (String, _)| {
+        Rule::new(name.trim_matches('"'), format!("publication {name}"), Ok(sql))
+    };
+    scripts.into_iter().map(rule).collect()
+}
+
 impl Schema {
-    pub fn dump(source: &mut Source, import: &Import) -> Result<Schema> {
+    fn objects(source: &Source) -> Result<Vec<Object>> {
         let mut command = Command::new("pg_dump");
-        command.args(["--schema-only", "--no-owner", "--no-publications", "--no-subscriptions"]);
+        command.args(["--schema-only", "--no-owner", "--no-subscriptions"]);
         command.args([
             "--no-tablespaces",
             "--no-security-labels",
@@ -234,10 +276,15 @@ impl Schema {
         let text = text.find(HEADING).map_or("", |start| &text[start..]);
         let text = hide_quoted_breaks(text).context("cannot follow what pg_dump wrote")?;
         let objects: Option<Vec<_>> = text.split(HEADING).skip(1).map(Object::parse).collect();
-        let mut objects = objects.context("cannot follow what pg_dump wrote")?;
+        objects.context("cannot follow what pg_dump wrote")
+    }
+
+    pub fn dump(source: &mut Source, import: &Import) -> Result<Schema> {
+        let mut objects = Schema::objects(source)?;
         // Default privileges are read from the catalog, which says whose they are.
         objects.retain(|it| !it.title.starts_with("default acl "));
-        let (mut rules, of_extensions) = (Vec::new(), source.functions_of_extensions()?);
+        let (mut rules, of_extensions) =
+            (take_publications(&mut objects), source.functions_of_extensions()?);
         for Object { title, sql, .. } in objects.extract_if(.., |it| it.title.starts_with("acl ")) {
             let statements = sql.lines().map(|it| it.replace(QUOTED_BREAK, "\n"));
             rules.extend(
@@ -251,6 +298,9 @@ impl Schema {
         }
         let whole = String::from_iter(objects.iter().map(|it| &*it.sql));
         let fingerprint = hex(&hash(whole.as_bytes()));
+        let usual_settings = source.usual_settings(&whole, &import.without)?;
+        let mut trials = Vec::from_iter(objects.iter().filter_map(Object::second_trial));
+        trials.extend(source.trigger_trials()?.into_iter().map(Object::last));
         for (name, is_needed) in source.unpopulated_views()? {
             let refresh = Object::refresh(&name);
             match is_needed {
@@ -258,16 +308,30 @@ impl Schema {
                 false => objects.retain(|it| it.sql != refresh.sql),
             }
         }
-        if let Some(first) = objects.iter().position(|it| it.sql.starts_with("REFRESH ")) {
-            let (title, sql) = (
-                "the settings for materialized views, which the URL's options can override".into(),
-                source.usual_settings(&whole)?,
-            );
-            objects.insert(first, Object { title, sql, stage: Stage::Last, validation: None });
-        }
+        let identity = |(table, clause)| {
+            (
+                format!("table {table}"),
+                format!("ALTER TABLE ONLY {table} REPLICA IDENTITY {clause}"),
+            )
+        };
+        let settings = "the source's settings, which the URL's options can override".to_owned();
+        let unwritten = (source.own_identities()?.into_iter().map(identity))
+            .chain(source.shared_identities()?)
+            .chain([(settings, usual_settings.clone())]);
+        let first = objects.iter().position(|it| it.sql.starts_with("REFRESH "));
+        let first = first.unwrap_or(objects.len());
+        objects.splice(first..first, unwritten.map(Object::last));
+        rules.extend(source.differences()?);
         rules.extend(source.privileges(&import.name)?);
         rules.extend(source.settings(&import.name, &whole)?);
-        Ok(Schema { objects, fingerprint, rules, without: import.without.clone() })
+        Ok(Schema {
+            objects,
+            fingerprint,
+            rules,
+            without: import.without.clone(),
+            usual_settings,
+            trials,
+        })
     }
 
     /// Without its comments.
@@ -293,12 +357,22 @@ impl Schema {
     pub fn faults(&self, target: &mut Client) -> Result<Omissions> {
         let _spinner = spinner("trying the schema".into());
         target.batch_execute("BEGIN")?;
-        let failures = attempt_all(&self.objects, target)?;
+        let mut failures = attempt_all(&self.objects, target)?;
+        for (trial, error) in attempt_all(&self.trials, target)? {
+            let said = refusal(&error).filter(|it| *it.code() == SqlState::FEATURE_NOT_SUPPORTED);
+            let is_said = |it: &DbError| {
+                failures
+                    .iter()
+                    .any(|known| refusal(&known.1).map(DbError::message) == Some(it.message()))
+            };
+            if said.is_some_and(|it| !is_said(it)) {
+                failures.push((trial, error));
+            }
+        }
         let mut omissions = self.bring_rules(target)?;
         target.batch_execute("ROLLBACK")?;
         let describe = |(object, error): &(&Object, anyhow::Error)| {
-            let said = error.downcast_ref().and_then(postgres::Error::as_db_error);
-            format!("{}: {}", object.title, said.map_or("", |it| it.message()))
+            format!("{}: {}", object.title, refusal(error).map_or("", DbError::message))
         };
         omissions.faults.splice(..0, failures.iter().map(describe));
         Ok(omissions)
@@ -342,7 +416,7 @@ impl Schema {
     }
 
     /// Those that are not there yet, each in a transaction of its own.
-    pub fn create_indexes(&self, target: &mut Client, usual_path: &str) -> Result<()> {
+    pub fn create_indexes(&self, target: &mut Client) -> Result<()> {
         let done: i32 =
             target.query_one(&format!("SELECT indexes FROM {SCHEMA}.progress"), &[])?.get(0);
         for object in
@@ -350,9 +424,21 @@ impl Schema {
         {
             let _spinner = spinner(format!("building {}", object.title));
             let script = format!(
-                "{usual_path}; {};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1",
-                object.sql
+                "{}; {};\nUPDATE {SCHEMA}.progress SET indexes = indexes + 1",
+                self.usual_settings, object.sql
             );
+            target.batch_execute(&script).with_context(|| object.title.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Finds orphans while the source is still in use. It keeps no key (IMPORT-3).
+    pub fn try_foreign_keys(&self, target: &mut Client) -> Result<()> {
+        let _spinner = spinner("checking foreign keys".into());
+        for object in &self.objects {
+            let Some(validation) = &object.validation else { continue };
+            let script =
+                format!("BEGIN; {}; {} {validation}; ROLLBACK", self.usual_settings, object.sql);
             target.batch_execute(&script).with_context(|| object.title.clone())?;
         }
         Ok(())

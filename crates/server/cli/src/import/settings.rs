@@ -102,11 +102,15 @@ fn stored(client: &mut Client) -> Result<Vec<Setting>> {
     Ok(client.query(query, &[])?.into_iter().map(setting).collect())
 }
 
+fn may_read_files(client: &mut Client) -> Result<bool> {
+    let query = "SELECT has_table_privilege('pg_file_settings', 'SELECT')
+        AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')";
+    Ok(client.query_one(query, &[])?.get(0))
+}
+
 /// The decisive ones that this session began with, each with whether Rookery's sessions begin with the same.
 fn initial(client: &mut Client, schema: &str) -> Result<Vec<(String, String, bool)>> {
-    let may_read_files = "SELECT has_table_privilege('pg_file_settings', 'SELECT')
-        AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')";
-    let in_files = match client.query_one(may_read_files, &[])?.get(0) {
+    let in_files = match may_read_files(client)? {
         true => "UNION SELECT lower(name) FROM pg_file_settings WHERE name LIKE '%.%'",
         false => "",
     };
@@ -152,6 +156,21 @@ impl Source<'_> {
         let options = self.server.config.get_options().unwrap_or_default();
         let options = options.to_lowercase().replace('-', "_");
         let (mut all, mut rules) = (Vec::new(), Vec::new());
+        if !may_read_files(&mut client)? {
+            let title =
+                "any setting of the application's in postgresql.conf that the schema does not name";
+            let reason = Err("this role may not read pg_file_settings".into());
+            rules.push(Rule { is_dispensable: true, ..Rule::new("", title.into(), reason) });
+        }
+        // A client that names no encoding has the database's.
+        let encoding = self.texts("SELECT current_setting('server_encoding')")?.concat();
+        if encoding != "UTF8" {
+            all.push(Setting {
+                level: Level::Server,
+                name: "client_encoding".into(),
+                value: encoding,
+            });
+        }
         for (name, value, is_usual) in initial.iter().filter(|it| it.0 != READ_ONLY) {
             let cover = match stored.iter().find(|it| it.name == *name).map(|it| it.level) {
                 Some(Level::Server | Level::Database) => continue,
@@ -199,8 +218,8 @@ impl Source<'_> {
     }
 
     /// Like `usual_path`, with all else that decides what a query gives. Rookery may lack one of the rarer, so those are
-    /// left out unless the `schema` could depend on them.
-    pub fn usual_settings(&mut self, schema: &str) -> Result<String> {
+    /// left out unless the `schema` could depend on them. So are those that the import goes `without`.
+    pub fn usual_settings(&mut self, schema: &str, without: &[String]) -> Result<String> {
         let query = format!("SELECT name, reset_val FROM pg_settings
             WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'extra_float_digits', 'bytea_output')
                 OR name = 'default_text_search_config' AND $2
@@ -213,6 +232,7 @@ impl Source<'_> {
         let mut script = String::new();
         for row in self.client.query(&query, &[&schema, &may_search_by_default(&schema)])? {
             let value = match row.get(0) {
+                name if without.iter().any(|it| it.eq_ignore_ascii_case(name)) => continue,
                 "TimeZone" => self.common_name_of_zone(row.get(1))?,
                 _ => row.get(1),
             };

@@ -25,8 +25,7 @@ pub struct Source<'a> {
     pub client: Client,
     /// Of its replication slot, and of its publication.
     pub slot: String,
-    /// It gives a transaction the search path that the source's sessions have. Whatever writes rows or builds
-    /// an index needs it, since functions may rely on it.
+    /// It gives a transaction the search path that the source's sessions have.
     pub usual_path: String,
 }
 
@@ -179,6 +178,9 @@ impl Source<'_> {
                  WHERE (pubupdate OR pubdelete) AND to_jsonb(r) ->> 'prattrs' IS NOT NULL
                      AND NOT EXISTS (SELECT FROM {KEY}) AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate
                          AND (indisreplident OR indisprimary AND relreplident = 'd'))
+             UNION ALL SELECT 'table ' || {NAME} || ': it has a virtual column, and to be followed it needs a key as its replica identity'
+                 FROM {RELATIONS} WHERE relkind = 'r' AND (relreplident IN ('f', 'n') OR NOT EXISTS (SELECT FROM {KEY}))
+                     AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
              UNION ALL SELECT 'function ' || p.oid::regprocedure || ': it has a backslash, and standard_conforming_strings is off'
                  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, pg_settings s
                  WHERE nspname !~ '^pg_' AND nspname <> 'information_schema' AND strpos(prosrc, chr(92)) > 0
@@ -200,7 +202,7 @@ impl Source<'_> {
             FROM pg_database, to_jsonb(pg_database) d WHERE datname = current_database()";
         let row = self.client.query_one(query, &[])?;
         let name = row.get::<_, &str>(0).split('.').next().unwrap_or_default();
-        let is_by_bytes = ["C", "POSIX", "PG_UNICODE_FAST"].contains(&name);
+        let is_by_bytes = ["C", "POSIX"].contains(&name);
         Ok(match is_by_bytes {
             true => row.get::<_, bool>(2).then(|| Locale { tag: "C".into(), is_exact: true }),
             false => Some(Locale { tag: name.replace('_', "-"), is_exact: row.get(1) }),

@@ -3,6 +3,7 @@
 mod interrupted;
 mod rules;
 mod sources;
+mod unwritten;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};

@@ -121,7 +121,13 @@ impl Binder<'_> {
         // PostgreSQL has versions of these that ignore case.
         let minds_case = name.starts_with("regexp_")
             || matches!(name, "replace" | "split_part" | "strpos" | "translate");
-        if minds_case && matches!(types[..], [Type::Citext, Type::Citext | Type::Unknown, ..]) {
+        let is_of_citext = match types[..] {
+            [Type::Citext, Type::Citext | Type::Unknown, ..] => true,
+            // What earlier releases stored goes on heeding case.
+            [Type::Unknown, Type::Citext, ..] => !self.names().is_of_stored_text(),
+            _ => false,
+        };
+        if minds_case && is_of_citext {
             return Err(
                 Error::unsupported(format!("{name} of citext")).with_hint("Cast it to text.")
             );
@@ -146,6 +152,14 @@ impl Binder<'_> {
                 if error.state == SqlState::UNDEFINED_FUNCTION =>
             {
                 return self.field(arguments.remove(0), name).map_err(|_| error);
+            }
+            // Only a literal is read as that type. For a parameter PostgreSQL chooses among the casts' functions.
+            (Err(_), Some(to @ (Type::Date | Type::Timestamp)), [Type::Unknown])
+                if matches!(arguments[0].kind, expr::Kind::Parameter(_)) =>
+            {
+                let moment =
+                    self.coerce(arguments.remove(0), Type::Timestamptz, CastContext::Explicit)?;
+                return self.coerce(moment, to, CastContext::Explicit);
             }
             (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
                 return self.coerce(arguments.remove(0), to, CastContext::Explicit);

@@ -168,7 +168,12 @@ impl Binder<'_> {
             self.require_executable(|| oid_of_operator_function(symbol, &[row.ty, Type::Hstore]));
             return self.with_hstore_fields(row.clone(), fields.clone()).at(location);
         }
-        let ignores_case = types[0] == Type::Citext && matches!(symbol, "~~" | "!~~" | "~" | "!~");
+        let is_match = matches!(symbol, "~~" | "!~~" | "~" | "!~");
+        if let (true, [Type::Unknown, Type::Citext]) = (is_match, &types[..]) {
+            let tested = self.coerce(operands[0].clone(), Type::Citext, CastContext::Implicit)?;
+            return self.operator(symbol, vec![tested, operands[1].clone()], location);
+        }
+        let ignores_case = is_match && types[0] == Type::Citext;
         let symbol = if ignores_case { &format!("{symbol}*") } else { symbol };
         let mut call = resolve_operator(symbol, &types).at(location)?;
         if let Some(extension) = rookery_function::extension::of_operator(&call)

@@ -185,11 +185,7 @@ impl Generation {
         Ok(program)
     }
 
-    pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
-        self.writer_like(table, table)
-    }
-
-    /// For rows whose columns are in the order of the `model`, which is a relative of the table.
+    /// Only for [`crate::Context::writer_like`], which asks for the table's lock (C6).
     pub fn writer_like(&self, table: Oid, model: Oid) -> Result<Arc<TableWriter>> {
         if let Some(writer) = self.writers.read().get(&(table, model)) {
             return Ok(writer.clone());

@@ -10,6 +10,10 @@
 //! C4. Every lookup of a name is recorded, and locked as in C1 before a client hears what came of
 //!     it, be that an error: the entry if it found one, and otherwise the name. Whoever has locked
 //!     the head needs neither.
+//! C5. What a change locks, it writes, if only to raise its revision. So whoever has done without an entry's lock
+//!     for a while, and finds its row as it was, knows that nothing has happened which that lock would have kept out.
+//! C6. A table's writer is given out only under a lock on its entry or an ancestor's. [`Context::lock_entry`]
+//!     alone takes those locks, so the transaction knows which it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,7 +30,7 @@ use crate::error::KvResult;
 use crate::execute::{Era, Searches, Snapshots};
 use crate::routine::Nesting;
 use crate::system::Names;
-use crate::write::DeferredChecks;
+use crate::write::{DeferredChecks, TableWriter};
 use crate::{AdvisoryLock, Cache, Session};
 
 /// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
@@ -49,8 +53,10 @@ pub struct Context<'a> {
 pub struct TransactionState {
     committed: Option<Arc<Generation>>,
     private: Option<Private>,
-    /// The entries that are locked, in order. Locks for reading outlive a rollback to a savepoint.
+    /// The entries that it relies on, in order. Locks for reading outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
+    /// Those that it has locked in any other way. A rollback leaves it a lock for reading on these too.
+    held: BTreeSet<Oid>,
     locked_names: BTreeSet<Name>,
     /// Those that have yet to be locked.
     pub(crate) lookups: Lookups,
@@ -78,6 +84,8 @@ pub struct TransactionState {
     pub asked_for_lock: bool,
     /// The schema has changed under a statement, which then made no sense. For the caller to take.
     pub has_failed_to_plan: bool,
+    /// The same, and its parameters were read as types that it no longer gives them. For the caller to take, and then bind it again.
+    pub must_bind_again: bool,
     /// The latest catalog in which this role was found to have lost nothing.
     pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
     /// It may have waited for an advisory lock of its session's.
@@ -109,16 +117,16 @@ impl Private {
     }
 }
 
-/// The catalog as it was when a cursor was opened.
-pub(crate) struct FormerCatalog(Private);
+/// The catalog as it was when a cursor was opened, or as a change is going to leave it.
+pub(crate) struct OtherCatalog(Private);
 
-/// A context that shows a [`FormerCatalog`] until this is dropped.
-pub(crate) struct LookingBack<'a, 'c> {
+/// A context that shows an [`OtherCatalog`] until this is dropped.
+pub(crate) struct Showing<'a, 'c> {
     pub context: &'a mut Context<'c>,
     present: Option<(Option<Private>, Lookups)>,
 }
 
-impl Drop for LookingBack<'_, '_> {
+impl Drop for Showing<'_, '_> {
     fn drop(&mut self) {
         if let Some(present) = self.present.take() {
             (self.context.state.private, self.context.state.lookups) = present;
@@ -127,16 +135,24 @@ impl Drop for LookingBack<'_, '_> {
 }
 
 impl<'c> Context<'c> {
-    pub(crate) fn keep_catalog(&self) -> FormerCatalog {
+    pub(crate) fn keep_catalog(&self) -> OtherCatalog {
         let unedited = || Private::unedited(self.generation().clone());
-        FormerCatalog(self.state.private.clone().unwrap_or_else(unedited))
+        OtherCatalog(self.state.private.clone().unwrap_or_else(unedited))
     }
 
-    /// For making a system table's rows. What those show is locked already, so their lookups are dropped.
-    pub(crate) fn look_back(&mut self, former: Option<&FormerCatalog>) -> LookingBack<'_, 'c> {
+    /// What [`Context::adopt`] would make of the catalog.
+    pub(crate) fn foresee(&self, catalog: Catalog, changed: &BTreeSet<Oid>) -> OtherCatalog {
+        let OtherCatalog(mut private) = self.keep_catalog();
+        Arc::make_mut(&mut private.edits).extend(changed);
+        private.generation = Generation::new(private.generation.version, catalog);
+        OtherCatalog(private)
+    }
+
+    /// For making a system table's rows, or a pass over a table. What those use is locked by other means, so their lookups are dropped.
+    pub(crate) fn show(&mut self, other: Option<&OtherCatalog>) -> Showing<'_, 'c> {
         let TransactionState { private, lookups, .. } = &mut *self.state;
-        let present = former.map(|it| (private.replace(it.0.clone()), std::mem::take(lookups)));
-        LookingBack { context: self, present }
+        let present = other.map(|it| (private.replace(it.0.clone()), std::mem::take(lookups)));
+        Showing { context: self, present }
     }
 }
 
@@ -349,14 +365,14 @@ impl Context<'_> {
             return self.refresh().await;
         }
         for &oid in entries {
-            self.lock_entry(oid).await?;
+            self.lock_definition(oid).await?;
         }
         if self.state.locked_names.len() > MISSED_NAMES_MAX {
-            self.lock_entry(Oid::HEAD).await?;
+            self.lock_definition(Oid::HEAD).await?;
         }
         if !self.holds_head() {
             for &oid in &reads.entries {
-                self.lock_entry(oid).await?;
+                self.lock_definition(oid).await?;
             }
             for name in &reads.missed {
                 if !self.state.locked_names.contains(name) {
@@ -369,33 +385,69 @@ impl Context<'_> {
         self.refresh().await
     }
 
-    async fn lock_entry(&mut self, oid: Oid) -> Result<()> {
-        if let Err(place) = self.state.locked.binary_search(&oid) {
-            self.kv.lock(IndexId::CATALOG, &oid.key(), DEFINITION, Wait::Yes).await.sql()?;
-            self.state.locked.insert(place, oid);
+    async fn lock_definition(&mut self, oid: Oid) -> Result<()> {
+        if self.state.locked.binary_search(&oid).is_err() {
+            self.lock_entry(oid, DEFINITION, Wait::Yes).await?;
         }
         Ok(())
     }
 
-    /// False does not prove that it has no lock there.
+    /// C6. False only under [`Wait::No`].
+    pub(crate) async fn lock_entry(
+        &mut self,
+        oid: Oid,
+        access: Access,
+        wait: Wait,
+    ) -> Result<bool> {
+        if !self.kv.lock(IndexId::CATALOG, &oid.key(), access, wait).await.sql()? {
+            return Ok(false);
+        }
+        if access != DEFINITION {
+            self.state.held.insert(oid);
+        } else if let Err(place) = self.state.locked.binary_search(&oid) {
+            self.state.locked.insert(place, oid);
+        }
+        Ok(true)
+    }
+
+    fn locked_entries(&self) -> impl Iterator<Item = Oid> {
+        self.state.locked.iter().chain(&self.state.held).copied()
+    }
+
+    /// Whether it has any lock on this entry, or on that of an ancestor (SUB-2).
     pub(crate) fn has_locked(&self, oid: Oid) -> bool {
-        self.state.locked.contains(&oid)
-            || self.catalog().ancestors(oid).next().is_some_and(|it| self.has_locked(it.oid))
-            || self.state.private.as_ref().is_some_and(|it| it.edits.contains(&oid))
+        let has =
+            |oid| self.state.locked.binary_search(&oid).is_ok() || self.state.held.contains(&oid);
+        has(oid) || self.catalog().ancestors(oid).any(|it| has(it.oid))
+    }
+
+    /// Whether it has written this entry.
+    pub(crate) fn has_edited(&self, oid: Oid) -> bool {
+        self.state.private.as_ref().is_some_and(|it| it.edits.contains(&oid))
+    }
+
+    pub(crate) fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
+        self.writer_like(table, table)
+    }
+
+    /// For rows whose columns are in the order of the `model`, which is a relative of the table.
+    pub(crate) fn writer_like(&self, table: Oid, model: Oid) -> Result<Arc<TableWriter>> {
+        assert!(self.has_locked(table) || self.kv.needs_no_locks(), "C6: a writer without a lock");
+        self.generation().writer_like(table, model)
     }
 
     /// Whether it has locked this table, or any with the same root.
     pub(crate) fn has_locked_any_of_tree(&self, table: Oid) -> bool {
         let (catalog, root) = (self.catalog(), self.catalog().root_of(table));
-        self.has_locked(table) || self.state.locked.iter().any(|&it| catalog.root_of(it) == root)
+        self.locked_entries().any(|it| catalog.root_of(it) == root)
     }
 
     /// Whether it has neither written nor used a table.
     pub(crate) fn has_done_nothing(&self) -> bool {
-        let is_table = |&oid: &Oid| matches!(self.catalog().entry(oid), Some(Entry::Table(_)));
+        let is_table = |oid| matches!(self.catalog().entry(oid), Some(Entry::Table(_)));
         self.state.private.is_none()
             && !self.state.has_written
-            && !self.state.locked.iter().any(is_table)
+            && !self.locked_entries().any(is_table)
     }
 
     fn holds_head(&self) -> bool {

@@ -449,7 +449,7 @@ impl Context<'_> {
         }
         self.begin(prepared).await?;
         let replanned = self.secure(prepared).await?;
-        let prepared = replanned.as_ref().unwrap_or(prepared);
+        let prepared = replanned.as_ref().map_or(Ok(prepared), |it| self.replace(prepared, it))?;
         prepared.bound.require_access(self)?;
         if let Some(first) = prepared.unverified.as_deref() {
             self.cache.note_chore(first.clone());
@@ -657,7 +657,8 @@ impl Context<'_> {
         ddl::rebuild_stale(self, &tables).await
     }
 
-    /// Locks what a plan relies on, and gives another plan if that one has gone stale.
+    /// Locks what a plan relies on, and gives another plan if that one has gone stale. The parameters that have no declared
+    /// type may get other types there.
     pub async fn secure(&mut self, original: &Arc<Prepared>) -> Result<Option<Arc<Prepared>>> {
         if let Action::Utility = original.action {
             return self.refresh().await.map(|()| None);
@@ -680,10 +681,9 @@ impl Context<'_> {
             {
                 return Ok(replanned);
             }
-            // The values are already of these types.
             let kept = |(at, &ty): (usize, &Type)| {
-                let declared = original.declared.get(at).copied().flatten();
-                declared.filter(|&it| original.catalog.domain_of(it).is_some()).or(Some(ty))
+                let declared = original.declared.get(at).copied().flatten()?;
+                Some(if original.catalog.domain_of(declared).is_some() { declared } else { ty })
             };
             let types: Vec<_> = original.parameters().iter().enumerate().map(kept).collect();
             let again = match original.variables.clone() {
@@ -693,8 +693,25 @@ impl Context<'_> {
                 None => Box::pin(self.prepare_again(original, &types)).await,
             };
             self.state.has_failed_to_plan = again.is_err() && original.variables.is_none();
+            // Its literals may yet make sense where they stood, if they were lifted.
+            self.state.must_bind_again = self.state.has_failed_to_plan
+                && types.contains(&None)
+                && again.as_ref().is_err_and(crate::may_show_catalog);
             replanned = Some(again?);
         }
+    }
+
+    /// The values were read as the types of the `original`. A cast of them is not what the statement means now.
+    fn replace<'p>(
+        &mut self,
+        original: &Prepared,
+        replanned: &'p Arc<Prepared>,
+    ) -> Result<&'p Arc<Prepared>> {
+        if original.variables.is_none() && replanned.parameters() != original.parameters() {
+            self.state.must_bind_again = true;
+            return Err(crate::context::overtaken());
+        }
+        Ok(replanned)
     }
 
     async fn prepare_again(

@@ -8,9 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use rookery_kv as kv;
 use rookery_layout::Account;
+use rookery_runtime::format::{self, Format};
+use rookery_runtime::{Caller, ServiceId};
 use rookery_sql::kv_error;
 use rookery_transaction::{GlobalTxnId, Leader};
 use rookery_value::Result;
@@ -18,11 +21,12 @@ use tokio::sync::oneshot;
 
 use crate::Backend;
 use crate::leftovers::is_passing;
-use crate::protocol::{DdlContinuation, Reply, Work};
+use crate::protocol::{Action, DdlContinuation, Reply, Request, Step, TxnOutcome, Work};
 use crate::step::Attachment;
 
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const SEARCH_MAX: Duration = Duration::from_secs(2);
 const FAILURES_MAX: u32 = 20;
 
 impl Backend {
@@ -69,13 +73,49 @@ impl Backend {
         if let Some(backend) = self.me.upgrade() {
             self.env.spawn(async move {
                 let step = backend.own_step(None, Work::DdlContinuation(Box::new(part), failures));
-                let reply = backend
-                    .take_own_step(&leader, &backend.own_gateway, account, &step, awaited_by)
-                    .await;
+                let own = &backend.own_gateway;
+                let reply = match leader.has_moved() {
+                    true => backend.send_to_successor(&leader, account, &step, awaited_by).await,
+                    false => backend.take_own_step(&leader, own, account, &step, awaited_by).await,
+                };
                 drop(sender.send(reply.result.map(drop)));
             });
         }
         Box::pin(async { outcome.await.unwrap_or_else(|_| Err(kv_error(kv::Error::LeaderLost))) })
+    }
+
+    /// A transaction that was carried stays with its former leader, where no other can begin.
+    async fn send_to_successor(
+        &self,
+        former: &Leader,
+        account: Account,
+        step: &Step<'_>,
+        awaited_by: Option<GlobalTxnId>,
+    ) -> Reply {
+        let action = match awaited_by.filter(|_| self.cluster.format() >= Format::FIFTEEN) {
+            Some(waiter) => Action::StepApart(waiter, step),
+            None => Action::Step(step),
+        };
+        let (request, hints) = (format::encode(&Request { account, action }), former.voters());
+        let (partition, service) = (former.partition(), ServiceId::Backend);
+        let answer =
+            self.cluster.call(partition, &hints, service, request.into(), SEARCH_MAX).await;
+        match answer.ok().and_then(|it| Reply::decode(it.1).ok()) {
+            Some(reply) if reply.result.is_err() || reply.fate == TxnOutcome::Committed => reply,
+            _ => kv_error(kv::Error::LeaderLost).into(),
+        }
+    }
+
+    /// [`Action::StepApart`].
+    pub(crate) async fn answer_apart(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        step: &Step<'_>,
+        waiter: GlobalTxnId,
+    ) -> Bytes {
+        self.take_own_step(leader, caller, account, step, Some(waiter)).await.encode()
     }
 
     /// Says whether it has failed for good.

@@ -187,6 +187,12 @@ impl Backend {
         }
     }
 
+    async fn end(&self, transaction: protocol::StepId) {
+        if let Some(open) = self.withdraw(transaction) {
+            _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
+        }
+    }
+
     fn stop(&self, account: Account, step: protocol::StepId, how: fn(&Budget)) {
         self.open_txns.running(step, &self.shares.memory().tenant(account.tenant.0)).inspect(how);
     }
@@ -215,6 +221,9 @@ impl LeaderService for Backend {
                         leader.hear_clock(clock);
                         return take(step, account).await.encode_at(leader.clock());
                     }
+                    Action::StepApart(waiter, step) => {
+                        return self.answer_apart(&leader, &caller, account, &step, waiter).await;
+                    }
                     Action::Cancel(step) => self.stop(account, step, Budget::cancel),
                     Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
                     Action::Unlock { session } => Box::pin(self.unlock(session)).await,
@@ -226,11 +235,7 @@ impl LeaderService for Backend {
                             self.adopt_locks(&leader, &caller, account, (session, pid), locks);
                         reply = format::encode(&Box::pin(adopt).await.is_some());
                     }
-                    Action::Rollback(transaction) => {
-                        if let Some(open) = self.withdraw(transaction) {
-                            _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
-                        }
-                    }
+                    Action::Rollback(transaction) => self.end(transaction).await,
                     Action::Undo { transaction, last_step, depth } => {
                         let mut undo = Box::pin(self.undo(transaction, last_step, depth));
                         _ = self.env.contain(undo.as_mut()).await;

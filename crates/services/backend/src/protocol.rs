@@ -12,7 +12,7 @@ use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::{DdlContinuation, Drawn};
-use rookery_transaction::{CommitToken, PasswordId, Revocation, Timestamp};
+use rookery_transaction::{CommitToken, GlobalTxnId, PasswordId, Revocation, Timestamp};
 use rookery_value::{Error, ErrorKind, Notice, Result, SqlState, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -84,6 +84,8 @@ pub enum Action<S> {
     StepAfter(Timestamp, S),
     /// From format 13, to a tenant's home.
     Stream(crate::stream::StreamAsk),
+    /// From format 15: a step of the backend's own, which this transaction waits for. It is answered as any step.
+    StepApart(GlobalTxnId, S),
 }
 
 /// A transaction goes by the id of its first step.

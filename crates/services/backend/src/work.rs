@@ -319,7 +319,7 @@ impl Worker<'_, '_, '_> {
     ) -> Result<Progress> {
         let is_computed = matches!(query.arguments.bare(), Arguments::Selected(_));
         let earlier = is_computed.then(|| self.sql().0.keep_rows());
-        let (prepared, arguments) = self.bind(query).await?;
+        let (mut prepared, mut arguments) = self.bind(query).await?;
         if self.is_read_before_its_fetch(output)
             && prepared.minds_reading_ahead()
             && !prepared.is_pure_read()
@@ -338,14 +338,13 @@ impl Worker<'_, '_, '_> {
         self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
-        self.session.prepared = match &query.arguments {
-            Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
-            _ => query.shape.map(|_| None),
-        };
-        self.keep_labels(query, &prepared);
-        let outcome = self.sql().0.execute_on(earlier, &prepared, arguments).await;
-        (self.session.prepared, self.session.labels) = (None, None);
-        self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
+        let mut outcome = self.run_bound(query, earlier, &prepared, arguments).await;
+        // It has done nothing but wait for a change of its tables, which it has locked now.
+        while self.open.state.must_bind_again && !is_computed {
+            self.session.effects.rejected = false;
+            (prepared, arguments) = Box::pin(self.bind(query)).await?;
+            outcome = Box::pin(self.run_bound(query, None, &prepared, arguments)).await;
+        }
         let outcome = match outcome? {
             Outcome::Aside(rows)
                 if output.preface == Preface::Description && query.shape.is_none() =>
@@ -384,6 +383,25 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    async fn run_bound(
+        &mut self,
+        query: &Query<'_>,
+        earlier: Option<sql::EarlierRows>,
+        prepared: &Arc<Prepared>,
+        arguments: Vec<Value>,
+    ) -> Result<Outcome> {
+        self.session.prepared = match &query.arguments {
+            Arguments::Prepared(reading, _) => Some(Some(reading.clone())),
+            _ => query.shape.map(|_| None),
+        };
+        self.keep_labels(query, prepared);
+        self.open.state.must_bind_again = false;
+        let outcome = self.sql().0.execute_on(earlier, prepared, arguments).await;
+        (self.session.prepared, self.session.labels) = (None, None);
+        self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
+        outcome
     }
 
     fn count_statement(&mut self) -> Result<()> {

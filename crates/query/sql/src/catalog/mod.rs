@@ -20,6 +20,7 @@ mod partitioning;
 mod record;
 mod relation;
 mod replication;
+mod revision;
 mod role;
 mod routine;
 pub mod row;
@@ -51,6 +52,8 @@ pub use object::Object;
 pub use partitioning::{Attachment, Partitioning, RangeDatum, Strategy, Subtable, SubtableBound};
 pub use relation::{Composite, Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use replication::{Actions, Publication, Replication};
+pub(crate) use revision::Revision;
+use revision::Revisions;
 pub use role::{DatabaseRole, RolePassword, Roles, is_owners_name};
 pub use routine::{
     Aggregation, BoundBody, DeclaredType, InstalledExtension, Language, ParameterMode, Routine,
@@ -117,6 +120,7 @@ pub struct Catalog {
     /// How many transactions have changed the schema.
     changes: u64,
     narrowings: Narrowings,
+    revisions: Revisions,
     /// The size of its rows.
     pub(crate) stored_bytes: usize,
     /// Spares all other tenants the search for one.
@@ -142,7 +146,9 @@ impl Catalog {
                 }
                 (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
-                catalog.put(record::decode(cells::first(row), &mut presumed).map_err(damaged)?);
+                let entry = record::decode(cells::first(row), &mut presumed).map_err(damaged)?;
+                catalog.revisions.read(entry.oid(), cells::first(row));
+                catalog.put(entry);
             }
         }
         if has_public && catalog.entry(Oid::PUBLIC).is_none() {
@@ -166,12 +172,20 @@ impl Catalog {
 
     /// The row to keep under `oid`, if any. The head's counts one more change.
     pub fn encode(&self, oid: Oid) -> Option<Vec<u8>> {
+        self.encode_with(oid, Revision::Kept)
+    }
+
+    pub(crate) fn encode_with(&self, oid: Oid, revision: Revision) -> Option<Vec<u8>> {
         let head =
             Head { changes: self.changes + 1, has_public: self.entry(Oid::PUBLIC).is_some() };
         let bytes = match oid {
             Oid::HEAD if self.narrowings.0.is_empty() => format::encode(&head),
             Oid::HEAD => format::encode_in(Format::ELEVEN, &(head, &self.narrowings)),
-            _ => record::encode(self.entries.get(&oid)?),
+            _ => {
+                let mut bytes = record::encode(self.entries.get(&oid)?);
+                self.revisions.append(oid, revision, &mut bytes);
+                bytes
+            }
         };
         Some(cells::single(&bytes))
     }
@@ -188,6 +202,7 @@ impl Catalog {
             id_blocks: VecDeque::new(),
             changes: 0,
             narrowings: Narrowings::default(),
+            revisions: Revisions::default(),
             stored_bytes: 0,
             may_have_stale_index: false,
             may_have_triggers: false,

@@ -193,7 +193,7 @@ pub(super) async fn fill_batch(
     rest: KeyRange,
     failures: u32,
 ) -> Result<KeyRange> {
-    let writer = context.generation().writer(table_of(context, index)?)?;
+    let writer = context.writer(table_of(context, index)?)?;
     let (table, mut indexes) = (&*writer.table, writer.secondary.iter());
     let own = indexes.find(|it| it.index.oid == index).ok_or_else(dropped)?;
     let (access, sees) = (Access::read(own.inputs), Sees::Everything);

@@ -54,6 +54,9 @@ impl Object {
                 let triggers = catalog.table(oid).triggers.iter();
                 let triggers = triggers.filter(|it| it.columns_named().any(|named| named == id));
                 users.extend(triggers.map(|it| Object::Trigger(oid, it.oid)));
+                // SUB-1. As parts of each other, the two would go without a word.
+                let (table, mut above) = (catalog.table(oid), catalog.ancestors(oid));
+                users.extend(above.next().map(|it| Object::Column(it.oid, it.namesake(table, id))));
             }
             Object::Attribute(oid, position) => {
                 users = users_of_field(catalog, oid, &attribute_name(catalog, oid, position));
@@ -92,7 +95,7 @@ impl Object {
 }
 
 impl Object {
-    /// What goes with it among a partitioned table and its subtables.
+    /// What goes with it in the subtables of a partitioned table.
     fn counterparts(self, catalog: &Catalog) -> Vec<Object> {
         let heirs = |table, part, like: fn(Oid, Oid) -> Object| {
             catalog.heirs(table, part).map(|it| like(it.0, it.1)).collect()
@@ -104,9 +107,8 @@ impl Object {
                 let table = catalog.table(oid);
                 let is_in_key =
                     table.partitioning.iter().flat_map(|it| it.inputs()).any(|it| it == id);
-                let relatives = table.subtables().chain(table.parent());
-                let columns =
-                    relatives.map(|it| Object::Column(it, catalog.table(it).namesake(table, id)));
+                let columns = (table.subtables())
+                    .map(|it| Object::Column(it, catalog.table(it).namesake(table, id)));
                 columns.chain(is_in_key.then_some(Object::Table(oid))).collect()
             }
             Object::Index(table, part) => heirs(table, part, Object::Index),

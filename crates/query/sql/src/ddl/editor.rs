@@ -1,4 +1,4 @@
-//! One statement's changes to the catalog: see C2 and C3 in `crate::context`.
+//! One statement's changes to the catalog: see C2, C3 and C5 in `crate::context`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::dependency::computing_with;
 use super::job::{Job, Pass};
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Table};
+use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Revision, Table};
 use crate::context::{may_show_catalog, overtaken};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
@@ -122,6 +122,10 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Err(error);
         }
         self.context.refresh().await?;
+        // The same catalog would lead to the same error, without end.
+        if error.is(ErrorKind::SchemaOvertaken) && Arc::ptr_eq(self.context.catalog(), &self.base) {
+            return Err(error);
+        }
         self.context.state.lookups.take();
         self.rebase();
         (self.sources, self.jobs, self.permitted, self.conformed) = Default::default();
@@ -132,7 +136,7 @@ impl<'a, 'c> Editor<'a, 'c> {
 
     /// Locks entries that it is going to change. From here on it does what it could not start over.
     pub(super) async fn commit_to(&mut self, entries: &BTreeSet<Oid>) -> Result<()> {
-        self.secure(entries).await.map(|()| self.has_written = true)
+        self.secure(entries).await.map(|_| self.has_written = true)
     }
 
     pub(super) fn rebase(&mut self) {
@@ -161,6 +165,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             changed.iter().flat_map(|&oid| super::subtable::rebounded(base, edited, oid));
         let mut held: BTreeSet<_> =
             neighbours.chain(changed.iter().copied()).chain(computing).chain(rebounded).collect();
+        held.extend(super::publication::recaptured(base, edited, changed));
         // SUB-2.
         held.extend(Vec::from_iter(
             held.iter().flat_map(|&oid| base.ancestors(oid)).map(|it| it.oid),
@@ -168,9 +173,21 @@ impl<'a, 'c> Editor<'a, 'c> {
         held
     }
 
-    /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them.
-    async fn secure(&mut self, changed: &BTreeSet<Oid>) -> Result<()> {
-        let mut held = self.held_for(changed);
+    /// Whether another change has altered one of the entries that it has `locked`, or has held one of the tables that it has `used`.
+    /// One that it only locks may have been held, or changes of two subtables would overtake each other.
+    pub(super) fn is_overtaken<'o>(
+        &self,
+        mut locked: impl Iterator<Item = &'o Oid>,
+        mut used: impl Iterator<Item = &'o Oid>,
+    ) -> bool {
+        let (base, now) = (&*self.base, self.context.catalog());
+        locked.any(|&oid| base.entry(oid) != now.entry(oid))
+            || used.any(|&oid| base.is_revised_in(now, oid))
+    }
+
+    /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them. Gives the entries that it holds.
+    async fn secure(&mut self, changed: &BTreeSet<Oid>) -> Result<BTreeSet<Oid>> {
+        let held = self.held_for(changed);
         if !held.is_empty() {
             let wanted = &held | &std::mem::take(&mut self.foreseen);
             if Box::pin(self.claim_large(&wanted)).await? && self.may_go_online && !self.has_written
@@ -192,10 +209,11 @@ impl<'a, 'c> Editor<'a, 'c> {
         for &oid in &held {
             lock(self.context, oid).await?;
         }
+        let sources = std::mem::take(&mut self.sources);
         let supports: Vec<_> =
-            entries().flat_map(Entry::supports).chain(self.sources.drain(..)).collect();
+            entries().flat_map(Entry::supports).chain(sources.iter().copied()).collect();
         self.context.rely_on_both(&supports, &reads).await?;
-        held.extend(supports);
+        let used = changed.iter().chain(&sources).chain(&reads.entries);
 
         let now = self.context.catalog();
         let interferes = |entry: &Entry| {
@@ -210,7 +228,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         };
         let mut newer = now.entries().filter(|entry| base.entry(entry.oid()) != Some(entry));
         if !Arc::ptr_eq(now, &self.base)
-            && (held.iter().any(|&oid| base.entry(oid) != now.entry(oid))
+            && (self.is_overtaken(held.iter().chain(&supports), used)
                 || !reads.agree(base, now)
                 || newer.any(interferes)
                 || !computing_with(now, edited, changed).is_subset(&held))
@@ -218,7 +236,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Err(overtaken());
         }
         self.catalog = now.overlaid(edited, changed);
-        Ok(())
+        Ok(held)
     }
 
     /// Saves, and gets ready for more of the same statement.
@@ -240,7 +258,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             everything.filter(|&oid| before.entry(oid) != self.catalog.entry(oid)).collect();
         if changed.is_empty() && self.jobs.is_empty() {
             // That there was nothing to do is something that it has read.
-            return self.secure(&changed).await.map(|()| self.rebase());
+            return self.secure(&changed).await.map(|_| self.rebase());
         }
         self.note_new_generations(&before, &changed);
         self.authorize(&before, &changed)?;
@@ -248,17 +266,30 @@ impl<'a, 'c> Editor<'a, 'c> {
         self.sources.extend(self.jobs.iter().map(|job| job.table));
         let discarded = Box::pin(self.pass_online(&mut changed)).await?;
         Box::pin(self.heed_capture(&changed)).await?;
-        self.secure(&changed).await?;
+        let held = self.secure(&changed).await?;
         self.has_written = true;
         self.end_logs(&changed);
+        let earlier_bytes = self.catalog.stored_bytes;
         for &oid in &changed {
-            write(self.context, &mut self.catalog, oid).await?;
+            write(self.context, &mut self.catalog, oid, Revision::Raised).await?;
+        }
+        if self.catalog.stored_bytes > earlier_bytes.max(CATALOG_BYTES_MAX) {
+            let message =
+                format!("a database's schema can take at most {} MiB", CATALOG_BYTES_MAX >> 20);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        // C5. What it has edited before has its new revision, and may be shown as it was (`super::former_table`).
+        assert!(changed.is_subset(&held), "C2: an entry is changed without its lock");
+        for &oid in held.difference(&changed) {
+            if !self.context.has_edited(oid) {
+                write(self.context, &mut self.catalog, oid, Revision::Raised).await?;
+            }
         }
         self.context.adopt(self.catalog.clone(), &changed);
         for &oid in &changed {
             if let Some(Entry::Table(_)) = self.catalog.entry(oid) {
                 // Its formulas may have stopped making sense.
-                self.context.generation().writer(oid)?;
+                self.context.writer(oid)?;
             }
         }
         // Old rows can be read until the commit, and no longer count against the tenant's size.
@@ -267,7 +298,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             discard_unused(self.context, old, new, &discarded).await?;
         }
         for job in std::mem::take(&mut self.jobs) {
-            let writer = self.context.generation().writer(job.table)?;
+            let writer = self.context.writer(job.table)?;
             job.run(self.context, &writer, &mut Pass::default()).await?;
         }
         for &oid in &changed {
@@ -480,24 +511,20 @@ pub async fn write_head(context: &mut Context<'_>, has_narrowed: bool) -> Result
     if has_narrowed {
         catalog.record_narrowing(context.session.format());
     }
-    write(context, &mut catalog, Oid::HEAD).await
+    write(context, &mut catalog, Oid::HEAD, Revision::Kept).await
 }
 
 pub(super) async fn write(
     context: &mut Context<'_>,
     catalog: &mut Catalog,
     oid: Oid,
+    revision: Revision,
 ) -> Result<()> {
     let (kv, key) = (&mut *context.kv, oid.key());
     let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
-    let new = catalog.encode(oid);
+    let new = catalog.encode_with(oid, revision);
     let [old_bytes, new_bytes] = [&old, &new].map(|row| row.as_ref().map_or(0, Vec::len));
     catalog.stored_bytes = catalog.stored_bytes + new_bytes - old_bytes;
-    if new_bytes > old_bytes && catalog.stored_bytes > CATALOG_BYTES_MAX {
-        let message =
-            format!("a database's schema can take at most {} MiB", CATALOG_BYTES_MAX >> 20);
-        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-    }
     match (old, new) {
         (None, Some(new)) => kv.insert(IndexId::CATALOG, &key, new).await.sql(),
         (Some(old), Some(new)) if old != new => {
@@ -513,7 +540,7 @@ pub async fn lock(context: &mut Context<'_>, entry: Oid) -> Result<()> {
     if let Some(parent) = table_in(context.catalog(), entry).and_then(Table::parent) {
         Box::pin(lock(context, parent)).await?;
     }
-    context.kv.lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::Yes).await.sql()?;
+    context.lock_entry(entry, Access::EXCLUSIVE, Wait::Yes).await?;
     Box::pin(context.conclude_searches_of(entry)).await
 }
 
@@ -541,9 +568,6 @@ fn only_loses_parents(before: &Catalog, after: &Catalog, oid: Oid) -> bool {
 /// C3: the tables whose foreign keys are affected by what became of `oid`. Or the object whose grants it has,
 /// or the tables whose values it describes.
 fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
-    if oid == crate::catalog::Replication::ENTRY {
-        return before.captured_differently(after);
-    }
     if after.domain(oid).is_some() {
         return before.columns_of_domain(oid).map(|it| it.0.oid).collect();
     }

@@ -48,7 +48,7 @@ impl ColumnComparison {
         if !self.is_due(context) {
             return Ok(());
         }
-        let writer = context.generation().writer(self.table)?;
+        let writer = context.writer(self.table)?;
         let columns = writer.generated_and_inputs();
         let mut scan = Scan {
             index: self.rows,

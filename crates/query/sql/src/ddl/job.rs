@@ -10,7 +10,7 @@ use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, PackedRows, Rea
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::former_table::FormerTable;
-use super::online::{ROWS_MIN, await_writers};
+use super::online::{await_writers, has_many_rows};
 use super::reading::{ParentSearch, Rows, UnorderedRows};
 use super::subtable::BoundTest;
 use crate::Context;
@@ -154,6 +154,7 @@ impl Job {
         writer: &TableWriter,
         pass: &mut Pass,
     ) -> Result<()> {
+        assert_is_shown(context, writer);
         let table = &writer.table;
         match &self.task {
             Task::Rewrite { from, fill } => {
@@ -183,7 +184,7 @@ impl Job {
                 let Some(link) = writer.parents.iter().find(|it| it.key.oid == *oid) else {
                     return Ok(());
                 };
-                let is_large = context.kv.size(table.rows).rows >= ROWS_MIN;
+                let is_large = has_many_rows(context, table);
                 match pass.beside {
                     Some(_) => {}
                     None if is_large && link.has_plain_parent() => {
@@ -202,6 +203,11 @@ impl Job {
         }
         Ok(())
     }
+}
+
+pub fn assert_is_shown(context: &Context<'_>, writer: &TableWriter) {
+    let shown = context.catalog().table(writer.table.oid);
+    assert!(*shown == writer.table, "ONLINE-9: a job sees another catalog than its writer's");
 }
 
 /// What each row must pass by itself.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, Wait};
+use rookery_kv::{Access, ColumnId, ColumnSet, KeyRange, Wait};
 use rookery_syntax::ast;
 use rookery_value::{Error, Notice, Result, SqlState};
 
@@ -123,14 +123,13 @@ async fn lock_entry(
     mode: Option<i32>,
     wait: Wait,
 ) -> Result<bool> {
-    let (index, key) = (IndexId::CATALOG, oid.key());
     let writers = row_exclusive_columns();
     let access = match mode {
         Some(ROW_SHARE) => Access::read(ROW_SHARE_COLUMN),
         Some(ROW_EXCLUSIVE) => {
             let writing = |column| Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(column)));
             for column in ROW_EXCLUSIVE_COLUMNS {
-                if context.kv.lock(index, &key, writing(column), Wait::No).await.sql()? {
+                if context.lock_entry(oid, writing(column), Wait::No).await? {
                     return Ok(true);
                 }
             }
@@ -145,7 +144,7 @@ async fn lock_entry(
         Some(ACCESS_EXCLUSIVE) => Access::EXCLUSIVE,
         _ => Access::EXISTS,
     };
-    context.kv.lock(index, &key, access, wait).await.sql()
+    context.lock_entry(oid, access, wait).await
 }
 
 /// What `pg_locks` calls a lock on a table's entry.

@@ -69,7 +69,7 @@ impl OrphanSearch {
         if !self.is_due(context) {
             return Ok(None);
         }
-        let writer = context.generation().writer(self.table)?;
+        let writer = context.writer(self.table)?;
         let links = Vec::from_iter(
             writer.parents.iter().filter(|it| it.key.validated && !it.depends_on_time_zone()),
         );

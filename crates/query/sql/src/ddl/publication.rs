@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::editor::{Editor, lock, table_in};
 use crate::Context;
-use crate::catalog::{Actions, Entry, Oid, Publication, Relation, Replication, privilege};
+use crate::catalog::{Actions, Catalog, Entry, Oid, Publication, Relation, Replication, privilege};
 use crate::role::denied;
 use crate::stream::no_such_publication;
 use crate::tree::{self, each};
@@ -48,6 +48,18 @@ impl CaptureStep {
             }
         }
         Ok(())
+    }
+}
+
+/// CAPTURE-1. What a table's writers record follows from the publications, from the table, and from its ancestors.
+pub(super) fn recaptured(before: &Catalog, after: &Catalog, changed: &BTreeSet<Oid>) -> Vec<Oid> {
+    let is_captured = [before, after].iter().any(|it| it.replication().capture.is_some());
+    let bears_on_others = |&oid: &Oid| {
+        oid == Replication::ENTRY || table_in(before, oid).is_some_and(|it| it.is_partitioned())
+    };
+    match is_captured && changed.iter().any(bears_on_others) {
+        true => before.captured_differently(after),
+        false => Vec::new(),
     }
 }
 

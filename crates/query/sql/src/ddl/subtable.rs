@@ -173,6 +173,17 @@ impl Editor<'_, '_> {
             return Err(Error::new(SqlState::DUPLICATE_TABLE, "circular inheritance not allowed"));
         }
         admit_columns(parent, table)?;
+        for theirs in &parent.columns {
+            let own = table.column(table.namesake(parent, theirs.id));
+            if let Some((formula, other)) = own.generation().zip(theirs.generation())
+                && !self.mean_the_same(table, formula, other)
+            {
+                return mismatch(format!(
+                    "column \"{}\" in child table has a conflicting generation expression",
+                    own.name
+                ));
+            }
+        }
         for theirs in &parent.checks {
             let check = &theirs.name;
             match table.checks.iter().find(|it| it.name == *check) {

@@ -290,7 +290,7 @@ impl Editor<'_, '_> {
         self.sources.extend(&bound.relations);
         self.save().await?;
         let context = &mut *self.context;
-        let writer = context.generation().writer(oid)?;
+        let writer = context.writer(oid)?;
         let former = former.map(|table| FormerTable::show(context, table));
         let (mut cursor, mut frame) =
             (query.plan.open(), Frame::new(&bound.shape, parameters).counted_in(context));

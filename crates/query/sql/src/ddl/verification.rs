@@ -66,7 +66,7 @@ impl Verification {
         if !self.is_due(context) {
             return Ok(());
         }
-        let writer = context.generation().writer(table_of(context, self.index)?)?;
+        let writer = context.writer(table_of(context, self.index)?)?;
         let own = crate::tree::given(writer.indexes().find(|it| it.index.oid == self.index))?;
         let (table, reads_rows) = (&*writer.table, matches!(self.step, Rows(_)));
         let (index, access) = match reads_rows {

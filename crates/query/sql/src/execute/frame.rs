@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::source::Kept;
 use super::{Footprint, Snapshot};
 use crate::catalog::Oid;
-use crate::context::{Context, FormerCatalog};
+use crate::context::{Context, OtherCatalog};
 use crate::error::memory_error;
 use crate::expr::{Slot, is_identical};
 use crate::plan::{CacheId, TableRow};
@@ -69,7 +69,7 @@ pub struct Frame {
     /// Only a statement that goes on reading after a later one has written has one.
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     /// The same, for the system tables.
-    pub(crate) catalog: Option<Box<FormerCatalog>>,
+    pub(crate) catalog: Option<Box<OtherCatalog>>,
     /// Only a cursor that locks rows has it.
     pub(crate) rows_to_fetch: Option<usize>,
     /// It locks and gives no row that its transaction has changed since it began.

@@ -73,7 +73,7 @@ impl Operator for Computing {
                 }
                 let batch = match &self.plan.key {
                     None => {
-                        let then = context.look_back(frame.catalog.as_deref());
+                        let then = context.show(frame.catalog.as_deref());
                         self.plan.rows.batch(then.context, &mut self.position).await?
                     }
                     Some((key, values)) => {
@@ -85,7 +85,7 @@ impl Operator for Computing {
                         }
                         let Some(value) = self.values.pop_first() else { return Ok(false) };
                         frame.take_turns(context).await;
-                        let then = context.look_back(frame.catalog.as_deref());
+                        let then = context.show(frame.catalog.as_deref());
                         Some(self.plan.rows.with(then.context, key, &value).await?)
                     }
                 };

@@ -12,7 +12,7 @@ use super::queue::Queue;
 use super::trigger::Operation;
 use super::{WRITE_STEPS, batch};
 use crate::Context;
-use crate::catalog::{Oid, Timing, TriggerEvent};
+use crate::catalog::{Catalog, Oid, Timing, TriggerEvent};
 use crate::routine::Firing;
 
 /// `table` is the one that has the constraint. Keys are in the types of the parent's columns.
@@ -143,11 +143,11 @@ impl Context<'_> {
         }
         for ((table, constraint), mut gone) in by_constraint.into_iter().filter(|it| it.1.len() > 1)
         {
-            self.rely_on(&[table]).await?;
+            self.rely_on_children(table, constraint).await?;
             if self.catalog().entry(table).is_none() {
                 continue;
             }
-            let writer = self.generation().writer(table)?;
+            let writer = self.writer(table)?;
             for link in writer.parents.iter().filter(|link| link.key.oid == constraint) {
                 gone.retain(|it| !self.state.duties.defers(constraint, link.timing_for(it.1)));
                 let gone = Vec::from_iter(gone.iter().map(|it| (&it.0[..], it.1.is_some())));
@@ -186,15 +186,35 @@ impl Context<'_> {
             return Ok(());
         };
         let table = deferred_check.table();
-        self.rely_on(&[table]).await?;
+        match deferred_check {
+            DeferredCheck::ParentGone { constraint, .. } => {
+                self.rely_on_children(table, constraint).await?
+            }
+            _ => self.rely_on(&[table]).await?,
+        }
         if self.catalog().entry(table).is_none() {
             return Ok(());
         }
         self.discharge(table, deferred_check).await
     }
 
+    /// A foreign key's action is a statement on the table that the key was declared on, and may move a child anywhere beneath that (SUB-2).
+    async fn rely_on_children(&mut self, table: Oid, key: Oid) -> Result<()> {
+        let top = |catalog: &Catalog| {
+            let own = catalog.constraint(key).filter(|_| catalog.ancestors(table).next().is_some());
+            own.and_then(|it| catalog.lineage(it.0, key).last()).map_or(table, |it| it.0.oid)
+        };
+        loop {
+            let guess = top(self.catalog());
+            self.rely_on(&[guess, table]).await?;
+            if top(self.catalog()) == guess {
+                return Ok(());
+            }
+        }
+    }
+
     async fn discharge(&mut self, table: Oid, deferred_check: DeferredCheck) -> Result<()> {
-        let writer = self.generation().writer(table)?;
+        let writer = self.writer(table)?;
         let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
         match &deferred_check {
             DeferredCheck::Orphan { constraint, row_key, key, .. } => match link(*constraint) {

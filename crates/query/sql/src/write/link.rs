@@ -116,6 +116,11 @@ impl Link {
         self.targets.contains(&table)
     }
 
+    /// Whether it points at a partitioned table beneath that one. To such a key a move is no update, and yet may be no deletion.
+    pub(super) fn refers_between(&self, table: Oid) -> bool {
+        !self.targets.is_empty() && !self.refers_above(table)
+    }
+
     fn between(
         catalog: &Catalog,
         child: &Arc<Table>,

@@ -131,7 +131,7 @@ impl TableWriter {
     }
 
     fn relative(&self, context: &Context<'_>, table: Oid) -> Result<Arc<TableWriter>> {
-        context.generation().writer_like(table, self.model)
+        context.writer_like(table, self.model)
     }
 
     /// If the table is partitioned, that of the leaf which the row in the frame was read from.
@@ -221,6 +221,9 @@ impl TableWriter {
         top.require_membership(context, new)?;
         if self.has_triggers() && !self.before_row(context, DELETE, Some(old.values), None).await? {
             return Ok(Course::Cancelled);
+        }
+        if self.children.iter().any(|link| link.refers_between(within)) {
+            return Err(violation::move_beneath_a_key());
         }
         // An update's locks leave the row's existence alone.
         self.refuse_if_changed(context, old, Access::EXCLUSIVE, "updated").await?;

@@ -100,6 +100,12 @@ pub fn already_modified(verb: &str) -> Error {
     Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint)
 }
 
+pub fn move_beneath_a_key() -> Error {
+    let message = "cannot move tuple across partitions when a non-root ancestor of the source partition is directly referenced in a foreign key";
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_hint("Update the table that the foreign key points at, or define the key on the table that you update.")
+}
+
 pub fn upsert_moves() -> Error {
     Error::new(SqlState::FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
         "The result tuple would appear in a different partition than the original tuple.",

@@ -296,6 +296,12 @@ pub fn eventually<T>(what: &str, mut answer: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// The sessions of this address change every table beside its writers, however small it is.
+pub fn with_large_tables(url: &str) -> String {
+    let joint = if url.contains('?') { '&' } else { '?' };
+    format!("{url}{joint}options=-c%20rookery_test.large_table_rows%3D0")
+}
+
 pub fn connect(url: &str) -> Result<postgres::Client, postgres::Error> {
     postgres::Client::connect(url, NoTls)
 }

@@ -69,7 +69,9 @@ impl Client {
         protocol: Protocol,
         blocks: Arc<AtomicUsize>,
     ) -> Result<Client, Failure> {
-        let wire = Wire::connect(&url.parse().unwrap())?;
+        let config: postgres::Config = url.parse().unwrap();
+        let options = Vec::from_iter(config.get_options().map(|it| ("options", it)));
+        let wire = Wire::connect_with(&url.parse().unwrap(), &options)?;
         wire.set_patience(Some(crate::harness::LONG_JOB_PATIENCE))?;
         Ok(Client { wire, protocol, blocks })
     }

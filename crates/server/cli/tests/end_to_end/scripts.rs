@@ -20,7 +20,7 @@ use sqllogictest::{
     update_record_with_output,
 };
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, with_large_tables};
 use crate::reference::Postgres;
 use crate::script_client::{Client, Failure, Letter};
 
@@ -48,6 +48,21 @@ fn on_rookery() {
     }
     let cluster = Cluster::start();
     each(&files, |file| check_both_protocols(file, |name| cluster.create(name)));
+}
+
+/// Each change of the schema goes the way that it takes for a large table.
+#[test]
+fn on_tables_that_count_as_large() {
+    let cluster = Cluster::start();
+    let mut files = files("");
+    files.retain(|file| {
+        let text = fs::read_to_string(file).unwrap().to_lowercase();
+        ["alter ", " index ", "reindex", "cascade"].iter().any(|word| text.contains(word))
+    });
+    each(&files, |file| {
+        let url = with_large_tables(&cluster.create(&database(file, "large")));
+        check(file, &url, Protocol::Simple, || {})
+    });
 }
 
 /// `SLT_SEED` gives other layouts.

@@ -114,12 +114,7 @@ impl Editor<'_, '_> {
 /// Its holders may be waiting for a table that this transaction has. To queue would be a deadlock, which could abort one of them.
 async fn poll(context: &mut Context<'_>, entry: Oid) -> Result<()> {
     for _ in 0..POLLS_MAX {
-        if context
-            .kv
-            .lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::No)
-            .await
-            .sql()?
-        {
+        if context.lock_entry(entry, Access::EXCLUSIVE, Wait::No).await? {
             return Ok(());
         }
         context.session.sleep(POLL_PAUSE).await;

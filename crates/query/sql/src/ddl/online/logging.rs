@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::await_writers;
 use super::locking::{Attempts, claim};
 use crate::Context;
-use crate::catalog::{Catalog, ChangeLog, Entry, Logging, Oid, Table};
+use crate::catalog::{Catalog, ChangeLog, Entry, Logging, Oid, Revision, Table};
 use crate::context::overtaken;
 use crate::ddl::editor::{lock, table_in, write};
 use crate::error::KvResult;
@@ -28,6 +28,7 @@ impl LogStep {
     }
 
     /// No system table shows a log, so this leaves the catalog's head alone, which the pass itself may hold.
+    /// Nor does it raise a revision: a log matters only to writers, and those have their locks before they plan.
     pub(crate) async fn run(self, context: &mut Context<'_>, failures: u32) -> Result<()> {
         context.kv.intend_to_write().await.sql()?;
         context.kv.change_lock_timeout(Some(Attempts::patience(failures)));
@@ -63,6 +64,6 @@ impl LogStep {
             context.kv.discard(store);
         }
         catalog.put(Entry::Table(Arc::new(Table { logging: Logging(new), ..table })));
-        write(context, &mut catalog, oid).await
+        write(context, &mut catalog, oid, Revision::Kept).await
     }
 }

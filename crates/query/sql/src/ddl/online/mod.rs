@@ -19,6 +19,7 @@
 //! ONLINE-7. The search for deadlocks knows that the statement waits for its transaction apart. If that one keeps losing
 //!           deadlocks, the statement fails with its error, and so lets go of its claims.
 //! ONLINE-8. An update can take a floating row from a partition that the pass has yet to read to one that it has. So each is logged.
+//! ONLINE-9. A job sees only the edited catalog, as it does under the lock, where that has been saved before it runs.
 
 mod locking;
 mod logging;
@@ -26,7 +27,7 @@ mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
+use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange};
 use rookery_runtime::format::Format;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 
@@ -35,15 +36,17 @@ use super::editor::{Editor, table_in};
 use super::job::{Job, Pass, Task};
 use crate::Context;
 use crate::catalog::{Catalog, ChangeLog, ForeignKey, Index, Oid, Table, Timing};
-use crate::context::overtaken;
-use crate::error::KvResult;
+use crate::context::{OtherCatalog, overtaken};
+use crate::error::{KvResult, kv_error};
 use crate::write::TableWriter;
 use locking::{Attempts, PAUSE, take_claim};
 pub use logging::LogStep;
 use replay::Replay;
 
 /// A smaller table is passed over in about the time that opening a log takes.
-pub(super) const ROWS_MIN: i64 = 2000;
+const ROWS_MIN: i64 = 2000;
+/// With this setting, tests have small tables changed as large ones are.
+const ROWS_MIN_SETTING: &str = "rookery_test.large_table_rows";
 /// A round of no more changes than this is the last before the lock.
 const SHORT_ROUND_CHANGES: usize = 200;
 /// So is one that has gained this little on the writers.
@@ -58,6 +61,11 @@ const DEADLOCKS_MAX: u32 = ATTEMPTS_AFTER_OTHER_WORK;
 /// Whether a pass could keep this index up from a log, for which it must get the same entries whenever it computes them.
 fn can_follow(index: &Index) -> bool {
     !index.calls_routine() && index.exclusion.is_none() && index.timing() == Timing::NotDeferrable
+}
+
+pub(super) fn has_many_rows(context: &Context<'_>, table: &Table) -> bool {
+    let set = context.session.setting(ROWS_MIN_SETTING).and_then(|it| it.parse().ok());
+    context.kv.size(table.rows).rows >= set.unwrap_or(ROWS_MIN)
 }
 
 /// How a change goes about its table depends on that one's size, of which a partition has only heard.
@@ -86,8 +94,7 @@ type Logs<'b> = Vec<(&'b Table, ChangeLog)>;
 impl Editor<'_, '_> {
     /// Whether its rows are too many to hold its writers up for.
     pub(super) fn is_large(&self, table: &Table) -> bool {
-        self.context.session.format() >= Format::TWELVE
-            && self.context.kv.size(table.rows).rows >= ROWS_MIN
+        self.context.session.format() >= Format::TWELVE && has_many_rows(self.context, table)
     }
 
     pub(super) fn can_build_online(&self, table: &Table, index: &Index) -> bool {
@@ -165,9 +172,18 @@ impl Editor<'_, '_> {
     ) -> Result<Vec<IndexId>> {
         let before = self.base.clone();
         let Some(old) = self.online_table(&before) else { return Ok(Vec::new()) };
-        let writer = TableWriter::new(&self.catalog, self.catalog.table(old.oid))?;
         let held = self.held_for(changed);
         self.claim_large(&held).await?;
+        // Whoever had those claims has done by now. After the pass it would be too late to start over.
+        self.context.refresh().await?;
+        if self.is_overtaken(held.iter(), changed.iter().chain(&self.sources)) {
+            return Err(overtaken());
+        }
+        let edited = self.context.foresee(self.catalog.clone(), changed);
+        let writer = {
+            let catalog = self.context.show(Some(&edited)).context.catalog().clone();
+            TableWriter::new(&catalog, catalog.table(old.oid))?
+        };
         let Some(logs) = self.open_logs(&before, &writer).await? else { return Ok(Vec::new()) };
         self.has_written = true;
         // They can be read until the commit, and no longer count against the tenant's size.
@@ -177,7 +193,9 @@ impl Editor<'_, '_> {
 
         let parents = Vec::from_iter(logs[1..].iter().map(|it| it.0.oid));
         changed.extend(&parents);
-        let Err(error) = self.follow(logs, &writer, held).await else { return Ok(unused) };
+        let Err(error) = self.follow(logs, (&edited, &writer), held).await else {
+            return Ok(unused);
+        };
         // A small parent can be changed without its claim, and may have been given other stores.
         let is_doubtful = crate::may_show_catalog(&error) && !parents.is_empty();
         if is_doubtful && !self.are_unchanged(&parents).await? {
@@ -189,16 +207,18 @@ impl Editor<'_, '_> {
     async fn follow(
         &mut self,
         mut logs: Logs<'_>,
-        writer: &TableWriter,
+        (edited, writer): (&OtherCatalog, &TableWriter),
         held: BTreeSet<Oid>,
     ) -> Result<()> {
         let ((old, first), jobs) = (logs[0], std::mem::take(&mut self.jobs));
         self.reserve_ids(1).await?;
         let mut pass = Pass::beside(old, writer, &jobs, first.open, self.catalog.new_index_id()?);
+        // ONLINE-9.
+        let edited = Some(edited);
         for job in &jobs {
-            job.run(self.context, writer, &mut pass).await?;
+            job.run(self.context.show(edited).context, writer, &mut pass).await?;
         }
-        let mut replay = Replay::new(self.context, writer, &jobs, pass)?;
+        let mut replay = Replay::new(self.context.show(edited).context, writer, &jobs, pass)?;
         let (mut earlier_changes, mut is_lockable) = (usize::MAX, false);
         'rounds: while !is_lockable {
             let mut changes = 0;
@@ -210,9 +230,9 @@ impl Editor<'_, '_> {
                     break 'rounds;
                 }
                 let closed = (table.oid, std::mem::replace(log, next).open);
-                changes += replay.log(self.context, closed, false).await?;
+                changes += replay.log(self.context.show(edited).context, closed, false).await?;
             }
-            replay.retry(self.context, false).await?;
+            replay.retry(self.context.show(edited).context, false).await?;
             is_lockable = changes <= SHORT_ROUND_CHANGES
                 || changes as f64 > earlier_changes as f64 * (1.0 - ROUND_GAIN_MIN);
             earlier_changes = changes;
@@ -228,10 +248,10 @@ impl Editor<'_, '_> {
             // A round that seemed to fail may have begun.
             let last = last.filter(|it| it.stores().any(|it| it == log.open));
             for store in last.ok_or_else(overtaken)?.stores().skip_while(|&it| it != log.open) {
-                replay.log(self.context, (table.oid, store), true).await?;
+                replay.log(self.context.show(edited).context, (table.oid, store), true).await?;
             }
         }
-        replay.finish(self.context).await
+        replay.finish(self.context.show(edited).context).await
     }
 
     /// `None` if a table's lock was not to be had.
@@ -280,7 +300,7 @@ impl Editor<'_, '_> {
 
     async fn are_unchanged(&mut self, entries: &[Oid]) -> Result<bool> {
         self.context.refresh().await?;
-        Ok(entries.iter().all(|&it| self.base.entry(it) == self.context.catalog().entry(it)))
+        Ok(!self.is_overtaken(entries.iter(), [].iter()))
     }
 
     /// Says whether that is known to have been done.
@@ -306,8 +326,11 @@ impl Editor<'_, '_> {
                     setbacks += 1;
                     self.context.session.sleep(PAUSE).await;
                 }
-                // Its leader has gone. To pass under the lock instead would stop the writers.
-                Err(_) if log.closed.is_none() => return Err(overtaken()),
+                // To pass under the lock instead would stop the writers. Whatever became of the step, the change was not made.
+                Err(error) if log.closed.is_none() => {
+                    let is_retryable = error.state == SqlState::SERIALIZATION_FAILURE;
+                    return Err(if is_retryable { error } else { kv_error(kv::Error::LeaderLost) });
+                }
                 Err(_) => break,
             }
         }

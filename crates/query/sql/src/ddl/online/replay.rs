@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use rookery_kv::{Access, ColumnSet, IndexId, Pair, Read, Sees, cells};
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, Pair, Read, Sees, cells};
 use rookery_value::{Result, Value};
 
 use crate::Context;
 use crate::catalog::{Oid, row};
-use crate::ddl::job::{Conversion, Job, Pass, RowTest, Task, duplicated};
+use crate::ddl::job::{Conversion, Job, Pass, RowTest, Task, assert_is_shown, duplicated};
 use crate::ddl::reading::{ParentSearch, Rows, fetch};
 use crate::error::KvResult;
 use crate::write::{IndexWriter, Link, LoggedChange, TableWriter, WRITE_STEPS};
@@ -80,7 +80,7 @@ struct Entry<'a> {
 
 impl<'a> Replay<'a> {
     /// The columns that the jobs read. By their former values it finds the entries to remove.
-    /// A rewrite has none, since it minds every change, and has its own copy of each row.
+    /// Only a rewrite has none, since it minds every change, and has its own copy of each row.
     pub fn recorded(writer: &TableWriter, jobs: &[Job]) -> ColumnSet {
         if jobs.iter().any(|it| matches!(it.task, Task::Rewrite { .. })) {
             return ColumnSet::NONE;
@@ -102,7 +102,9 @@ impl<'a> Replay<'a> {
             }
         };
         let built = built_by(writer, jobs).into_iter().map(|index| index.inputs);
-        jobs.iter().map(inputs).chain(built).fold(ColumnSet::NONE, |all, it| all | it)
+        let read = jobs.iter().map(inputs).chain(built).fold(ColumnSet::NONE, |all, it| all | it);
+        // An index on a constant must still hear of the rows that go. No column has this id.
+        if read.is_empty() { ColumnSet::of(ColumnId(0)) } else { read }
     }
 
     pub fn new(
@@ -134,6 +136,7 @@ impl<'a> Replay<'a> {
         (table, log): (Oid, IndexId),
         is_final: bool,
     ) -> Result<usize> {
+        assert_is_shown(context, self.writer);
         if table != self.writer.table.oid {
             return self.log_of_parent(context, (table, log), is_final).await;
         }

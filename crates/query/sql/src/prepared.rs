@@ -860,7 +860,8 @@ fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'
 }
 
 fn warnings(catalog: &Catalog, bound: &Bound) -> Vec<Notice> {
-    tables(catalog, bound).filter_map(|it| it.warning_of_differences(catalog)).collect()
+    let of = |it: &Table| [it.warning_of_differences(catalog), it.warning_of_flaws(catalog)];
+    tables(catalog, bound).flat_map(of).flatten().collect()
 }
 
 fn mended_table(catalog: &Catalog, bound: &Bound, statement: &Statement) -> Option<Oid> {

@@ -1,5 +1,5 @@
 //! Work on a tenant's schema that no client waits for: giving entries to GIN indexes from before format 6, and verifying
-//! older indexes, foreign keys and generated columns, and removing a change log that is left over.
+//! older tables with their indexes, foreign keys and generated columns, and removing a change log that is left over.
 //!
 //! Planning a statement comes across it, so an idle tenant costs nothing (R8), and a new leader takes it up again.
 //! But not soon after a crash, or one that had ended the last leader would end each in turn.
@@ -47,6 +47,7 @@ impl Backend {
         match first {
             // It adds nothing, and must end however full the tenant is.
             DdlContinuation::Verify(_)
+            | DdlContinuation::Audit(_)
             | DdlContinuation::Log(_)
             | DdlContinuation::FindOrphans(_)
             | DdlContinuation::CompareColumns(_) => account.quota.size_bytes = u64::MAX / 4,

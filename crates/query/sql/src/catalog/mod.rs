@@ -7,6 +7,7 @@
 //!
 //! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
 
+mod audit;
 mod change_log;
 mod collation;
 mod domain;
@@ -40,6 +41,7 @@ use rookery_runtime::format::{self, Format};
 use rookery_value::{Error, ErrorKind, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use audit::{Audit, Flaw};
 pub use change_log::{ChangeLog, Logging};
 pub use collation::{BYTE_COLLATIONS, DefinedCollation};
 pub use domain::Domain;

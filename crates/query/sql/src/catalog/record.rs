@@ -60,6 +60,8 @@ enum Extension {
     Attachment(super::Attachment),
     /// Since format 14. That of a routine.
     Aggregation(super::Aggregation),
+    /// Since format 15.
+    Audit(super::Audit),
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -125,6 +127,7 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                     table.partitioning = Some(Arc::new(partitioning));
                 }
                 Extension::Attachment(attachment) => table.attachment = Some(attachment),
+                Extension::Audit(audit) => table.audit = Some(audit),
             }
         }
     }
@@ -188,6 +191,7 @@ impl Extension {
             Settings(_) => Format::TWELVE,
             Partitioning(_) | Attachment(_) => Format::THIRTEEN,
             Aggregation(_) => Format::FOURTEEN,
+            Audit(_) => Format::FIFTEEN,
         }
     }
 }
@@ -224,6 +228,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
         .chain(table.partitioning.as_deref().cloned().map(Extension::Partitioning))
         .chain(table.attachment.clone().map(Extension::Attachment))
+        .chain(table.audit.clone().map(Extension::Audit))
         .chain(table.compared.clone().map(Extension::Compared))
         .chain(table.has_present_formulas.then_some(Extension::PresentFormulas))
         .chain(table.logging.0.map(Extension::Log))
@@ -252,6 +257,7 @@ mod tests {
                 logging: Default::default(),
                 partitioning: None,
                 attachment: None,
+                audit: None,
                 policies: Vec::new(),
                 oid: Oid::FIRST_USER,
                 schema: Oid::PUBLIC,

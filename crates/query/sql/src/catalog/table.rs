@@ -59,6 +59,9 @@ pub struct Table {
     /// From format 13.
     #[serde(skip)]
     pub attachment: Option<super::Attachment>,
+    /// From format 15. `None` until it has begun.
+    #[serde(skip)]
+    pub audit: Option<super::Audit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -378,6 +381,7 @@ impl Table {
             logging: super::Logging::default(),
             partitioning: None,
             attachment: None,
+            audit: None,
             policies,
         }
     }

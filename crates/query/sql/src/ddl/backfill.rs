@@ -24,6 +24,7 @@ use rookery_syntax::Statement;
 use rookery_value::{Error, Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
 
+use super::audit::AuditStep;
 use super::editor::Editor;
 use super::generated::ColumnComparison;
 use super::inversion::Inversion;
@@ -72,6 +73,8 @@ pub enum DdlContinuation {
     Capture(super::CaptureStep),
     /// From format 13. It is no DDL, and is sent as a statement is.
     Resume(Box<crate::routine::Suspension>),
+    /// From format 15.
+    Audit(Box<AuditStep>),
 }
 
 pub fn begin(context: &mut Context<'_>, statement: &Statement) -> Result<()> {
@@ -124,6 +127,7 @@ impl DdlContinuation {
                 DdlContinuation::FindOrphans(step) => step.run(context, failures).await,
                 DdlContinuation::CompareColumns(step) => step.run(context, failures).await,
                 DdlContinuation::Verify(step) => step.run(context, failures).await,
+                DdlContinuation::Audit(step) => step.run(context, failures).await,
                 DdlContinuation::Log(step) => step.run(context, failures).await,
                 DdlContinuation::Capture(step) => step.run(context).await,
                 DdlContinuation::Build { index } => build(context, index).await,

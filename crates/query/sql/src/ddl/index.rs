@@ -258,6 +258,7 @@ impl Editor<'_, '_> {
     pub fn renew_storage(&mut self, oid: Oid) -> Result<()> {
         let mut table = Table::clone(self.catalog.table(oid));
         table.rows = self.catalog.new_index_id()?;
+        table.forget_flaws();
         for index in &mut table.indexes {
             index.entries =
                 if index.clusters() { table.rows } else { self.catalog.new_index_id()? };
@@ -307,6 +308,9 @@ impl Editor<'_, '_> {
                 self.permitted.insert(subtable.oid);
                 self.reindex_table(&subtable, heir, is_concurrent)?;
             }
+        }
+        if only.is_none() {
+            self.change_table(table.oid, Table::forget_flaws);
         }
         let unfilled = table.indexes.iter().filter(|it| it.method == Method::Gin && !it.has_terms);
         for old in table

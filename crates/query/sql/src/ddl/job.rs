@@ -244,6 +244,11 @@ impl RowTest {
         })
     }
 
+    /// Whether a row that has passed it once always will.
+    pub fn is_immutable(&self) -> bool {
+        !matches!(&self.rule, Rule::Check(_, it) if super::formula::require_immutable(it, "").is_err())
+    }
+
     pub fn require(
         &self,
         context: &mut Context<'_>,

@@ -9,6 +9,7 @@
 pub(crate) mod aggregate;
 mod alter;
 mod archive;
+mod audit;
 mod backfill;
 mod body;
 mod collation;

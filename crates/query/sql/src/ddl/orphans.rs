@@ -102,7 +102,7 @@ impl OrphanSearch {
     }
 }
 
-async fn first_broken(
+pub(super) async fn first_broken(
     context: &mut Context<'_>,
     table: &Table,
     links: &[&Link],

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, SequenceId};
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -106,6 +107,7 @@ impl Editor<'_, '_> {
         let table = Table {
             on_commit,
             has_checked_keys: true,
+            audit: (self.context.session.format() >= Format::FIFTEEN).then(Default::default),
             ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));

@@ -89,6 +89,32 @@ async fn rows_with_new_keys<'a>(
     Ok(changing)
 }
 
+fn take_on(context: &mut Context<'_>, settings: [(&str, &str); 5]) -> Result<()> {
+    for name in context.session.custom_settings() {
+        context.change_setting(&name, None, true)?;
+    }
+    for (name, value) in settings {
+        context.change_setting(name, Some(value), true)?;
+    }
+    Ok(())
+}
+
+/// Whether something about a row of `table` is so in quite other settings too.
+pub(super) fn holds_for_strangers(
+    context: &mut Context<'_>,
+    table: &Table,
+    holds: &dyn Fn(&mut Context<'_>) -> bool,
+) -> Result<bool> {
+    for settings in STRANGERS {
+        let stranger = context.restricted_to(context.catalog().owner(table.oid));
+        take_on(stranger.context, settings)?;
+        if !holds(stranger.context) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 async fn depend_on_settings(
     context: &mut Context<'_>,
     table: &Table,
@@ -97,12 +123,7 @@ async fn depend_on_settings(
 ) -> Result<bool> {
     for settings in STRANGERS {
         let stranger = context.restricted_to(context.catalog().owner(table.oid));
-        for name in stranger.context.session.custom_settings() {
-            stranger.context.change_setting(&name, None, true)?;
-        }
-        for (name, value) in settings {
-            stranger.context.change_setting(name, Some(value), true)?;
-        }
+        take_on(stranger.context, settings)?;
         for (row, keys) in rows {
             stranger.context.take_turns(WRITE_STEPS).await;
             if keys_of(stranger.context, table, index, &row.0, &row.1)? != *keys {

@@ -165,6 +165,15 @@ impl TableWriter {
         Ok(reached)
     }
 
+    /// The columns that [`TableWriter::is_within_bounds`] needs.
+    pub fn bound_inputs(&self) -> ColumnSet {
+        self.membership.inputs
+    }
+
+    pub fn is_within_bounds(&self, context: &mut Context<'_>, values: &[Value]) -> Result<bool> {
+        self.membership.admits(context, values)
+    }
+
     #[inline]
     pub(super) fn require_membership(
         &self,

@@ -1,0 +1,296 @@
+//! Comparing a table from before format 15 with its definition, in short transactions as `backfill` does.
+//!
+//! Earlier releases could store a key twice, miss an entry, leave an orphan, get a row past a check or into the wrong
+//! subtable, or keep a value in the former shape of its type. Nothing that they left shows where, so every table is read once.
+//! That begins only in format 15, when no node can do such things any more. So each batch that is sound stays so.
+//!
+//! AUDIT-1. Few tables have a flaw, so each is trusted until one is found. That is then saved at once.
+//! AUDIT-2. A formula that fails proves nothing, and nor does one whose result depends on the session's settings.
+//! AUDIT-3. A value is given the present shape of its type, as the change of that type should have done. No other is changed.
+
+use std::collections::BTreeSet;
+
+use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees, cells};
+use rookery_runtime::format::Format;
+use rookery_value::{Result, SqlState, Value};
+use serde::{Deserialize, Serialize};
+
+use super::backfill::{DdlContinuation, batch_rows};
+use super::editor::{Editor, table_in};
+use super::job::{RowTest, Task};
+use super::orphans::first_broken;
+use super::unasked_build::holds_for_strangers;
+use super::verification::keys_of;
+use crate::Context;
+use crate::catalog::{Audit, Flaw, Oid, Table, row};
+use crate::error::KvResult;
+use crate::expr::is_identical;
+use crate::write::{IndexWriter, TableWriter, WRITE_STEPS};
+
+/// A new leader goes on from what was saved. To save is to lock the table, so that is done only every few minutes.
+const UNSAVED_BATCHES_MAX: u32 = 20_000;
+
+/// From format 15.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditStep {
+    table: Oid,
+    /// The work ends if the table has another by now.
+    saved: Option<Audit>,
+    reached: Audit,
+    unsaved_batches: u32,
+}
+
+impl AuditStep {
+    /// A log would not hear of AUDIT-3.
+    pub(super) fn due_for(table: &Table, in_force: Format) -> Option<AuditStep> {
+        let is_due = in_force >= Format::FIFTEEN
+            && table.audit.as_ref().is_none_or(|it| it.rest.is_some())
+            && !table.is_partitioned()
+            && table.logging.0.is_none();
+        let start = || Audit { rest: Some((table.rows, KeyRange::ALL)), flaws: BTreeSet::new() };
+        is_due.then(|| AuditStep {
+            table: table.oid,
+            saved: table.audit.clone(),
+            reached: table.audit.clone().unwrap_or_else(start),
+            unsaved_batches: 0,
+        })
+    }
+
+    pub(super) async fn run(mut self, context: &mut Context<'_>, failures: u32) -> Result<()> {
+        let may_go_on = self.unsaved_batches < UNSAVED_BATCHES_MAX && self.news().next().is_none();
+        let Some((store, range)) = self.reached.rest.clone().filter(|_| may_go_on) else {
+            return self.save(context).await;
+        };
+        context.kv.intend_to_write().await.sql()?;
+        context.refresh().await?;
+        if self.is_due(context) {
+            context.rely_on(&[self.table]).await?;
+        }
+        if !self.is_due(context) {
+            return Ok(());
+        }
+        let writer = context.writer(self.table)?;
+        let owner = context.restricted_to(context.catalog().owner(self.table));
+        let rest = self.read_batch(owner.context, &writer, (store, range), failures).await;
+        drop(owner);
+        (self.reached.rest, self.unsaved_batches) = (rest?, self.unsaved_batches + 1);
+        context.session.leave(DdlContinuation::Audit(Box::new(self)));
+        Ok(())
+    }
+
+    fn is_due(&self, context: &Context<'_>) -> bool {
+        let table = table_in(context.catalog(), self.table);
+        let due = table.and_then(|it| AuditStep::due_for(it, context.session.format()));
+        due.is_some_and(|it| it.saved == self.saved)
+    }
+
+    fn news(&self) -> impl Iterator<Item = Flaw> {
+        let is_known = |flaw: &Flaw| self.saved.as_ref().is_some_and(|it| it.flaws.contains(flaw));
+        self.reached.flaws.iter().copied().filter(move |it| !is_known(it))
+    }
+
+    async fn save(self, context: &mut Context<'_>) -> Result<()> {
+        let mut editor = Editor::open(context, "ALTER TABLE").await?;
+        if !self.is_due(editor.context) {
+            return Ok(());
+        }
+        let in_force = editor.context.session.format();
+        let next = editor.change_table(self.table, |table| {
+            self.news().for_each(|flaw| table.heed(flaw));
+            // A function of the tenant's own may have come to give other results.
+            let mut formulas = table.columns.iter().filter_map(|it| it.generation());
+            if self.saved.is_none() && formulas.any(|it| it.calls_routine()) {
+                table.compared = None;
+            }
+            table.audit = Some(self.reached.clone());
+            super::next_check(table, in_force)
+        });
+        editor.save().await?;
+        next.into_iter().for_each(|next| context.session.leave(next));
+        Ok(())
+    }
+
+    /// Gives what is left.
+    async fn read_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        (store, range): (IndexId, KeyRange),
+        failures: u32,
+    ) -> Result<Option<(IndexId, KeyRange)>> {
+        let table = &*writer.table;
+        if !table.stores().contains(&store) {
+            return Ok(Some((table.rows, KeyRange::ALL)));
+        }
+        let (access, limit) = (Access::read(ColumnSet::UNMARKED), Some(batch_rows(failures)));
+        let (direction, sees) = (Direction::Forward, Sees::Everything);
+        let mut scan = Scan { index: store, range, direction, access, sees, limit };
+        let mut batch = context.kv.scan(&mut scan).await.sql()?;
+        let flaws = &mut self.reached.flaws;
+        // A scan gives all that have one key in one batch.
+        if batch.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+            flaws.insert(Flaw::Index(store));
+        }
+        if store == table.rows {
+            conform(context, table, &mut batch).await?;
+            test_rows(context, writer, &batch, flaws).await?;
+        }
+        for index in trusted(writer) {
+            let is_sound = match store {
+                _ if store == table.rows => have_entries(context, table, index, &batch).await?,
+                _ if store == index.index.entries => have_rows(context, table, index, &batch).await?,
+                _ => true,
+            };
+            flaws.extend((!is_sound).then_some(Flaw::Index(index.index.entries)));
+        }
+        if !batch.is_empty() && !scan.range.is_empty() {
+            return Ok(Some((store, scan.range)));
+        }
+        // Only these can have an entry too many. An inverted index may keep some (REMOVAL-3, in `crate::write`).
+        let indexes = trusted(writer).map(|it| &it.index).filter(|it| {
+            !it.has_terms && (it.is_intricate() || it.unique && context.may_be_anywhere(it.entries))
+        });
+        let later = indexes.map(|it| it.entries).filter(|&it| store == table.rows || it > store);
+        Ok(later.min().map(|it| (it, KeyRange::ALL)))
+    }
+}
+
+fn trusted(writer: &TableWriter) -> impl Iterator<Item = &IndexWriter> {
+    writer.secondary.iter().filter(|it| it.index.is_readable())
+}
+
+/// AUDIT-3. If that gives a row other entries, its index is then found to differ.
+async fn conform(context: &mut Context<'_>, table: &Table, rows: &mut [Pair]) -> Result<()> {
+    let (mut values, mut encoder) = (vec![Value::Null; table.columns.len()], row::Encoder::default());
+    for (at, column) in table.columns.iter().enumerate().filter(|it| it.1.ty.definition().is_some()) {
+        for (key, stored) in &mut *rows {
+            context.take_turns(WRITE_STEPS).await;
+            row::decode(table, stored, ColumnSet::of(column.id), &mut values)?;
+            let Ok(present) = context.catalog().conform(&values[at], column.ty) else { continue };
+            if !has_same_shape(&values[at], &present) {
+                let patch = encoder.cells([(column, &present)].into_iter());
+                context.kv.update(table.rows, key, stored, patch.to_vec()).await.sql()?;
+                *stored = cells::merge(stored, patch);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether both have the same labels, and as many fields.
+fn has_same_shape(stored: &Value, present: &Value) -> bool {
+    match (stored, present) {
+        (Value::Array(one), Value::Array(other)) => {
+            one.items.iter().zip(&other.items).all(|(one, other)| has_same_shape(one, other))
+        }
+        (Value::Record(one, _), Value::Record(other, _)) => {
+            let mut pairs = one.iter().zip(other.iter());
+            one.len() == other.len() && pairs.all(|(one, other)| has_same_shape(&one.1, &other.1))
+        }
+        (Value::Enum(..), _) => is_identical(stored, present),
+        _ => true,
+    }
+}
+
+/// Adds the constraints that some of `rows` break.
+async fn test_rows(
+    context: &mut Context<'_>,
+    writer: &TableWriter,
+    rows: &[Pair],
+    flaws: &mut BTreeSet<Flaw>,
+) -> Result<()> {
+    let (table, mut checks) = (&writer.table, Vec::new());
+    for check in table.checks.iter().filter(|it| it.validated) {
+        let test = RowTest::of(context, table, &Task::Check(check.oid))?;
+        checks.extend(test.filter(RowTest::is_immutable).map(|it| (Flaw::Constraint(check.oid), it)));
+    }
+    let required = table.columns.iter().filter(|it| it.not_null).map(|it| it.id).collect();
+    let wanted = checks.iter().fold(writer.bound_inputs() | required, |all, it| all | it.1.inputs);
+    let mut values = vec![Value::Null; table.columns.len()];
+    for (_, stored) in rows {
+        context.take_turns(WRITE_STEPS).await;
+        row::decode(table, stored, wanted, &mut values)?;
+        let nulls = table.columns.iter().zip(&values).filter(|it| it.0.not_null && it.1.is_null());
+        flaws.extend(nulls.map(|it| Flaw::Null(it.0.id)));
+        let mut note = |flaw, fails: &dyn Fn(&mut Context<'_>) -> bool| -> Result<()> {
+            if !flaws.contains(&flaw) && fails(context) && holds_for_strangers(context, table, fails)? {
+                flaws.insert(flaw);
+            }
+            Ok(())
+        };
+        note(Flaw::Misplaced, &|it| writer.is_within_bounds(it, &values).is_ok_and(|is| !is))?;
+        for (flaw, test) in &checks {
+            let is_broken = |error: rookery_value::Error| error.state == SqlState::CHECK_VIOLATION;
+            note(*flaw, &|it| test.require(it, table, &values).is_err_and(is_broken))?;
+        }
+    }
+    for link in writer.parents.iter().filter(|it| it.key.validated && !it.depends_on_time_zone()) {
+        flaws.extend(first_broken(context, table, &[link], rows).await?.map(Flaw::Constraint));
+    }
+    Ok(())
+}
+
+/// AUDIT-2. Whether the row has these keys in any session.
+fn are_certain(
+    context: &mut Context<'_>,
+    (table, index): (&Table, &IndexWriter),
+    (row_key, stored): (&[u8], &[u8]),
+    keys: &[Vec<u8>],
+) -> Result<bool> {
+    holds_for_strangers(context, table, &|context| {
+        keys_of(context, table, index, row_key, stored).is_ok_and(|it| it.as_deref() == Some(keys))
+    })
+}
+
+async fn have_entries(
+    context: &mut Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    rows: &[Pair],
+) -> Result<bool> {
+    let mut all = Vec::new();
+    for (row_key, stored) in rows {
+        context.take_turns(WRITE_STEPS).await;
+        all.push(keys_of(context, table, index, row_key, stored)?.unwrap_or_default());
+    }
+    index.announce(context, Vec::from_iter(all.iter().flatten()).into_iter()).await?;
+    for ((row_key, stored), keys) in rows.iter().zip(&all) {
+        for key in keys {
+            context.take_turns(WRITE_STEPS).await;
+            if !index.has_entry(context, key, row_key).await?
+                && are_certain(context, (table, index), (row_key, stored), keys)?
+            {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+async fn have_rows(
+    context: &mut Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    entries: &[Pair],
+) -> Result<bool> {
+    let (access, sees) = (Access::read(index.inputs), Sees::Everything);
+    let read = |(_, entry): &Pair| {
+        let key = row::pointer(entry).to_vec();
+        Read { index: table.rows, key, access, sees, expects_row: true }
+    };
+    context.prefetch_reads(entries.iter().map(read).collect()).await?;
+    for (key, entry) in entries {
+        context.take_turns(WRITE_STEPS).await;
+        let row_key = row::pointer(entry);
+        let Some(stored) = context.kv.get(table.rows, row_key, access, sees).await.sql()? else {
+            return Ok(false);
+        };
+        if let Some(keys) = keys_of(context, table, index, row_key, &stored)?
+            && !keys.contains(key)
+            && are_certain(context, (table, index), (row_key, &stored), &keys)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -299,7 +299,9 @@ impl Worker<'_, '_, '_> {
         let mut prepared = self.prepare(text, declared).await?;
         crate::waking::reserve_sequences(&self.open.leader, &prepared, schema);
         // A description is a read of the catalog, which must stay true if the transaction goes on.
-        if matches!(then, Then::Stay) {
+        // And the types that it infers are kept, so it waits for a change of its tables that is under way.
+        let infers = prepared.parameters().len() > declared.iter().flatten().count();
+        if matches!(then, Then::Stay) || infers {
             prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
         }
         self.session.labels = self.labels_of(&prepared);

@@ -35,7 +35,8 @@ impl Table {
             Flaw::Index(entries) => {
                 // If two rows have one key, no entry says which of them it means.
                 let spoils_all = entries == self.rows;
-                let built = self.indexes.iter_mut().filter(|it| it.is_complete() && it.has_entries());
+                let built =
+                    self.indexes.iter_mut().filter(|it| it.is_complete() && it.has_entries());
                 built.for_each(|it| it.is_stale |= spoils_all || it.entries == entries);
             }
             Flaw::Constraint(oid) => {
@@ -78,8 +79,10 @@ impl Table {
             return None;
         }
         let table = format!("{}.{}", quote(&catalog.schema(self.schema).name), quote(&self.name));
-        let message =
-            format!("an earlier release has left rows in table {table} that {}", found.join(", and that "));
+        let message = format!(
+            "an earlier release has left rows in table {table} that {}",
+            found.join(", and that ")
+        );
         let hint = format!(
             "Mend those rows, and validate any such constraint. REINDEX TABLE {table} then has the table checked again."
         );

@@ -138,7 +138,9 @@ impl AuditStep {
         for index in trusted(writer) {
             let is_sound = match store {
                 _ if store == table.rows => have_entries(context, table, index, &batch).await?,
-                _ if store == index.index.entries => have_rows(context, table, index, &batch).await?,
+                _ if store == index.index.entries => {
+                    have_rows(context, table, index, &batch).await?
+                }
                 _ => true,
             };
             flaws.extend((!is_sound).then_some(Flaw::Index(index.index.entries)));
@@ -161,8 +163,10 @@ fn trusted(writer: &TableWriter) -> impl Iterator<Item = &IndexWriter> {
 
 /// AUDIT-3. If that gives a row other entries, its index is then found to differ.
 async fn conform(context: &mut Context<'_>, table: &Table, rows: &mut [Pair]) -> Result<()> {
-    let (mut values, mut encoder) = (vec![Value::Null; table.columns.len()], row::Encoder::default());
-    for (at, column) in table.columns.iter().enumerate().filter(|it| it.1.ty.definition().is_some()) {
+    let (mut values, mut encoder) =
+        (vec![Value::Null; table.columns.len()], row::Encoder::default());
+    for (at, column) in table.columns.iter().enumerate().filter(|it| it.1.ty.definition().is_some())
+    {
         for (key, stored) in &mut *rows {
             context.take_turns(WRITE_STEPS).await;
             row::decode(table, stored, ColumnSet::of(column.id), &mut values)?;
@@ -202,7 +206,8 @@ async fn test_rows(
     let (table, mut checks) = (&writer.table, Vec::new());
     for check in table.checks.iter().filter(|it| it.validated) {
         let test = RowTest::of(context, table, &Task::Check(check.oid))?;
-        checks.extend(test.filter(RowTest::is_immutable).map(|it| (Flaw::Constraint(check.oid), it)));
+        checks
+            .extend(test.filter(RowTest::is_immutable).map(|it| (Flaw::Constraint(check.oid), it)));
     }
     let required = table.columns.iter().filter(|it| it.not_null).map(|it| it.id).collect();
     let wanted = checks.iter().fold(writer.bound_inputs() | required, |all, it| all | it.1.inputs);
@@ -213,7 +218,10 @@ async fn test_rows(
         let nulls = table.columns.iter().zip(&values).filter(|it| it.0.not_null && it.1.is_null());
         flaws.extend(nulls.map(|it| Flaw::Null(it.0.id)));
         let mut note = |flaw, fails: &dyn Fn(&mut Context<'_>) -> bool| -> Result<()> {
-            if !flaws.contains(&flaw) && fails(context) && holds_for_strangers(context, table, fails)? {
+            if !flaws.contains(&flaw)
+                && fails(context)
+                && holds_for_strangers(context, table, fails)?
+            {
                 flaws.insert(flaw);
             }
             Ok(())

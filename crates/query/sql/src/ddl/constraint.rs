@@ -14,7 +14,7 @@ use super::table::admit_tablespace;
 use crate::bind::Clause;
 use crate::catalog::{
     Action, Check, Exclusion, ForeignKey, Formula, Index, IndexPart, KeyConstraint, Method, Oid,
-    PartSource, Table, Timing,
+    PartSource, ReplicaIdentity, Table, Timing,
 };
 use crate::tree;
 use crate::write::Link;
@@ -104,7 +104,7 @@ impl Editor<'_, '_> {
             let index = Index { constraint: key, ..index };
             return match !primary && timing == Timing::NotDeferrable && index.is_readable() {
                 true => self.keep_index(oid, index),
-                false => self.add_index(oid, index),
+                false => self.renew_index(oid, index),
             };
         }
         let columns = columns_named(&table, &constraint.keys, "named in key")?;
@@ -210,6 +210,20 @@ impl Editor<'_, '_> {
         self.change_table(table.oid, |table| table.indexes.retain(|other| other.oid != index.oid));
         let name = if constraint.conname.is_empty() { name } else { &constraint.conname };
         Ok(Index { name: name.clone(), ..index.clone() })
+    }
+
+    /// It gets other entries and another oid, and keeps what its table says of it.
+    fn renew_index(&mut self, oid: Oid, index: Index) -> Result<()> {
+        let former = index.oid;
+        self.add_index(oid, index)?;
+        let new = self.table(oid).indexes.last().expect("it was just added").oid;
+        self.change_clauses(oid, |it| {
+            if it.replica_identity == ReplicaIdentity::Index(former) {
+                it.replica_identity = ReplicaIdentity::Index(new);
+            }
+            it.clustered_on = it.clustered_on.map(|it| if it == former { new } else { it });
+        });
+        Ok(())
     }
 
     /// Its entries are those that its new constraint needs.

@@ -431,7 +431,8 @@ impl Editor<'_, '_> {
         };
         match table.triggers.iter().find(is_replaced) {
             Some(old) => {
-                (own.oid, own.enabled, own.comment) = (old.oid, old.enabled, old.comment.clone())
+                (own.oid, own.comment) = (old.oid, old.comment.clone());
+                own.enabled = if may_replace { theirs.enabled } else { old.enabled };
             }
             None => own.oid = self.catalog.new_oid()?,
         }

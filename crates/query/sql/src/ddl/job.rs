@@ -3,7 +3,7 @@
 //! The table is locked through the catalog, or else its changes are logged (`online`). A new index is
 //! locked whole. So no row needs a lock of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, PackedRows, Read, Sees, cells};
@@ -13,14 +13,14 @@ use super::former_table::FormerTable;
 use super::online::{await_writers, has_many_rows};
 use super::reading::{ParentSearch, Rows, UnorderedRows};
 use super::subtable::BoundTest;
-use crate::Context;
 use crate::bind::Clause;
 use crate::catalog::{Check, Oid, Table, row};
 use crate::error::KvResult;
 use crate::execute::{ByteSorter, Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{IndexWriter, TableWriter, Uniqueness, describe_key, on_table};
+use crate::write::{IndexWriter, Link, TableWriter, Uniqueness, describe_key, on_table};
+use crate::{Context, may_show_catalog};
 
 /// A duplicate that a later change resolves has an entry in the log. So many more than it has are real.
 const DOUBTFUL_DUPLICATES_MAX: usize = 10_000;
@@ -45,6 +45,8 @@ pub enum Task {
     Check(Oid),
     ForeignKey(Oid),
     Bound(BoundTest),
+    /// No row may have a parent by this link.
+    Unreferenced(Box<Link>),
 }
 
 /// New values for some columns, computed from the row as it was.
@@ -68,6 +70,8 @@ pub struct Pass {
     pub unplaced: BTreeSet<Vec<u8>>,
     /// The keys of the rows that lack an entry, since another row had it.
     pub unentered: BTreeSet<Vec<u8>>,
+    /// ONLINE-10. The keys of the rows that have failed a check, which they may have passed when they were written since.
+    pub unproven: BTreeMap<Vec<u8>, Error>,
 }
 
 impl Pass {
@@ -107,10 +111,10 @@ impl Pass {
         Rows::of(table, index, wanted, access)
     }
 
-    /// Whether one more duplicate may yet prove to be none.
-    async fn doubts_duplicate(&self, context: &mut Context<'_>) -> bool {
+    /// Whether one more duplicate or flaw may yet prove to be none.
+    async fn has_doubts(&self, context: &mut Context<'_>) -> bool {
         let Some((_, log)) = self.beside else { return false };
-        let count = self.unplaced.len() + self.unentered.len();
+        let count = self.unplaced.len() + self.unentered.len() + self.unproven.len();
         if count == 0 || !count.is_multiple_of(DOUBTFUL_DUPLICATES_MAX) {
             return true;
         }
@@ -176,8 +180,21 @@ impl Job {
             task @ (Task::NotNull(_) | Task::Check(_) | Task::Bound(_)) => {
                 let Some(test) = RowTest::of(context, table, task)? else { return Ok(()) };
                 let mut rows = UnorderedRows::from(pass.rows(table, table.rows, test.inputs));
+                let may_be_later = pass.beside.is_some() && !test.is_immutable();
+                while let Some((key, values)) = rows.next(context).await? {
+                    let Err(error) = test.require(context, table, values) else { continue };
+                    if !(may_be_later && may_show_catalog(&error) && pass.has_doubts(context).await)
+                    {
+                        return Err(error);
+                    }
+                    pass.unproven.insert(key.to_vec(), error);
+                }
+            }
+            Task::Unreferenced(link) => {
+                let mut rows =
+                    UnorderedRows::from(pass.rows(table, table.rows, link.child_columns));
                 while let Some((_, values)) = rows.next(context).await? {
-                    test.require(context, table, values)?;
+                    link.refuse_if_found(context, values).await?;
                 }
             }
             Task::ForeignKey(oid) => {
@@ -422,7 +439,7 @@ async fn rewrite(
         if let Some(clustered) = &writer.clustered
             && fresh.repeats(context, &key).await?
         {
-            if !pass.doubts_duplicate(context).await {
+            if !pass.has_doubts(context).await {
                 return Err(duplicated(context, table, clustered, values)?);
             }
             pass.unplaced.insert(old_key);
@@ -487,7 +504,7 @@ async fn fill_index(
             pointer.clear();
             cells::push(&mut pointer, (ColumnId(0), Some(row_key)));
             fresh.add(context, key, &pointer).await?;
-        } else if pass.doubts_duplicate(context).await {
+        } else if pass.has_doubts(context).await {
             pass.unentered.insert(row_key.to_vec());
         } else {
             let stored =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_syntax::ast::{self, AlterTableType as Kind, ConstrType, NodeEnum};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{DateStyle, Error, IntervalStyle, Result, Settings, SqlState};
 
 use super::column::{Rest, collation_name};
 use super::editor::{Editor, table_in};
@@ -19,7 +19,7 @@ use crate::catalog::{
 };
 use crate::system::{Names, subtable_condition};
 use crate::tree::{self, each};
-use crate::write::Membership;
+use crate::write::{Link, Membership};
 
 /// Each level is a step of every plan.
 const DEPTH_MAX: usize = 32;
@@ -273,7 +273,14 @@ impl Editor<'_, '_> {
         let is_hashed = |it: &Arc<Table>| {
             it.partitioning.as_ref().is_some_and(|it| it.strategy == Strategy::Hash)
         };
-        let text = subtable_condition(self.context, table)
+        // It is read back, so it is written in the ways that are exact.
+        let exact = Settings {
+            date_style: DateStyle::Iso,
+            interval_style: IntervalStyle::Iso8601,
+            extra_float_digits: 1,
+            ..self.context.session.settings().clone()
+        };
+        let text = subtable_condition(self.context, table, &exact)
             .filter(|_| !self.catalog.ancestors(table.oid).any(is_hashed));
         let Some(text) = text else { return Ok(()) };
         let condition = self.check_condition(table, &parse_expression(&text)?)?;
@@ -303,7 +310,7 @@ impl Editor<'_, '_> {
 
     /// It keeps the indexes and constraints that it has inherited, and loses the triggers.
     fn detach(&mut self, parent: &Table, oid: Oid) {
-        let table = self.table(oid);
+        let (table, before) = (self.table(oid), self.catalog.clone());
         for trigger in table.triggers.iter().filter(|it| table.inherited_from(it.oid).is_some()) {
             for (table, trigger) in
                 self.catalog.all_heirs(oid, trigger.oid).into_iter().chain([(oid, trigger.oid)])
@@ -321,10 +328,14 @@ impl Editor<'_, '_> {
         });
         // Its rows are no longer parents.
         let referring =
-            self.catalog.references_to_rows_of(parent.oid).filter(|it| !it.0.is_partitioned());
-        for (child, key) in Vec::from_iter(referring.map(|it| (it.0.oid, it.1.oid))) {
-            self.permitted.insert(child);
-            self.jobs.push(Job { table: child, task: Task::ForeignKey(key) });
+            before.references_to_rows_of(parent.oid).filter(|it| !it.0.is_partitioned());
+        for (child, key) in referring {
+            let task = match key.validated {
+                true => Task::ForeignKey(key.oid),
+                false => Task::Unreferenced(Link::from_parent(&before, child, key, &table).into()),
+            };
+            self.permitted.insert(child.oid);
+            self.jobs.push(Job { table: child.oid, task });
         }
     }
 

@@ -46,7 +46,8 @@ pub(crate) fn next_check(table: &Table, in_force: Format) -> Option<DdlContinuat
     let Some(index) = table.next_to_verify() else {
         let columns = ColumnComparison::due_for(table).filter(|_| in_force >= Format::TWELVE);
         let keys = OrphanSearch::due_for(table).map(DdlContinuation::FindOrphans);
-        let audit = || AuditStep::due_for(table, in_force).map(|it| DdlContinuation::Audit(it.into()));
+        let audit =
+            || AuditStep::due_for(table, in_force).map(|it| DdlContinuation::Audit(it.into()));
         return keys.or(columns.map(DdlContinuation::CompareColumns)).or_else(audit);
     };
     let step = VerificationStep::Entries(KeyRange::ALL);

@@ -8,6 +8,7 @@ use rookery_value::{Error, Result, Type};
 
 use super::class::{Class, Names, number};
 use super::relation::default_oid;
+use super::replication::{PG_PUBLICATION, PG_PUBLICATION_NAMESPACE, PG_PUBLICATION_REL};
 use super::row_type::RowType;
 
 use super::{Sheet, SystemTable, each, values};
@@ -144,7 +145,7 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             .schemas()
             .for_each(|(oid, _, comment)| describe((PG_NAMESPACE, oid, 0), comment));
     }
-    if class.oid() == super::replication::PG_PUBLICATION {
+    if class.oid() == PG_PUBLICATION {
         for it in context.catalog().replication().publications.values() {
             describe((class.oid(), it.oid, 0), it.comment.as_deref());
         }
@@ -179,6 +180,9 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     };
     if class.oid() == PG_TYPE {
         others_depend(context.catalog(), &mut depend);
+    }
+    if class.oid() == PG_PUBLICATION {
+        members_depend(context.catalog(), &mut depend);
     }
     let Class::Own(relation) = class else { return };
     let (own, catalog) = ((PG_CLASS, relation.oid(), 0), context.catalog());
@@ -226,6 +230,20 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         depend(array, row, "i");
     }
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
+}
+
+/// By these a restore with several jobs waits for a publication before it adds to that.
+fn members_depend(catalog: &Catalog, depend: &mut impl FnMut(Address, Address, &str)) {
+    for publication in catalog.replication().publications.values() {
+        for (&member, &oid) in &publication.members {
+            let (own, theirs) = match catalog.entry(member) {
+                Some(Entry::Schema(_)) => (PG_PUBLICATION_NAMESPACE, PG_NAMESPACE),
+                _ => (PG_PUBLICATION_REL, PG_CLASS),
+            };
+            depend((own, oid, 0), (PG_PUBLICATION, publication.oid, 0), "a");
+            depend((own, oid, 0), (theirs, member, 0), "a");
+        }
+    }
 }
 
 /// What is no relation, nor part of one.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_function::{TreeMember, quote_identifier};
-use rookery_value::{Type, Value, text};
+use rookery_value::{Settings, Type, Value, text};
 
 use super::class::{Attribute, Class, number};
 use super::operator_class::class_oid;
@@ -47,7 +47,10 @@ pub fn functions() -> Vec<Effect> {
         }),
         Effect::of_catalog("pg_get_partition_constraintdef(oid) -> text", |a, c| {
             let spelled = |table: &Arc<Table>| {
-                let stored = spelling::stored(&subtable_condition(c, table)?, Type::Bool);
+                let stored = spelling::stored(
+                    &subtable_condition(c, table, c.session.settings())?,
+                    Type::Bool,
+                );
                 Some(spelling::spell(c, table.oid, &stored, false))
             };
             Ok(table(a, c).and_then(spelled).into())
@@ -183,24 +186,35 @@ fn key_definition(context: &Context<'_>, table: &Table) -> Option<String> {
 /// Writes the bounds of one partitioned table.
 struct Bounds<'a, 'c> {
     context: &'a Context<'c>,
+    settings: &'a Settings,
     parent: &'a Table,
     partitioning: &'a Partitioning,
     types: Vec<Type>,
 }
 
 impl<'a, 'c> Bounds<'a, 'c> {
-    fn of(context: &'a Context<'c>, parent: &'a Arc<Table>) -> Option<Self> {
+    fn of(
+        context: &'a Context<'c>,
+        parent: &'a Arc<Table>,
+        settings: &'a Settings,
+    ) -> Option<Self> {
         let mut binder = Binder::new(context.names(), &[]);
         let row = binder.add_table(parent, None);
         let types = binder.partition_key(parent, &row).ok()?.iter().map(|it| it.ty).collect();
-        Some(Bounds { context, parent, partitioning: parent.partitioning.as_deref()?, types })
+        Some(Bounds {
+            context,
+            settings,
+            parent,
+            partitioning: parent.partitioning.as_deref()?,
+            types,
+        })
     }
 
     fn text(&self, part: usize, value: &Value) -> String {
         // A label may have been renamed.
         let ty = self.types[part];
         let value = self.context.catalog().conform(value, ty).unwrap_or_else(|_| value.clone());
-        text::to_string(&value, ty, self.context.session.settings())
+        text::to_string(&value, ty, self.settings)
     }
 
     fn literal(&self, part: usize, value: &Value) -> String {
@@ -345,15 +359,20 @@ fn any_of(terms: impl IntoIterator<Item = String>) -> String {
 /// `pg_get_expr`, if `stored` is from [`Class::stored_bound`].
 pub(super) fn spell_bound(context: &Context<'_>, stored: &str) -> Option<String> {
     let oid = Oid(stored.strip_prefix(BOUND_PREFIX)?.parse().ok()?);
-    let bounds = Bounds::of(context, context.catalog().ancestors(oid).next()?)?;
+    let bounds =
+        Bounds::of(context, context.catalog().ancestors(oid).next()?, context.session.settings())?;
     Some(bounds.clause(bounds.partitioning.bound_of(oid)?))
 }
 
 /// What holds of all the rows of a subtable, and of no others, as SQL.
-pub fn subtable_condition(context: &Context<'_>, table: &Table) -> Option<String> {
+pub fn subtable_condition(
+    context: &Context<'_>,
+    table: &Table,
+    settings: &Settings,
+) -> Option<String> {
     let (mut all, mut own) = (Vec::new(), table.oid);
     for parent in context.catalog().ancestors(table.oid) {
-        let bounds = Bounds::of(context, parent)?;
+        let bounds = Bounds::of(context, parent, settings)?;
         all.splice(0..0, bounds.conditions(bounds.partitioning.bound_of(own)?));
         own = parent.oid;
     }

@@ -11,6 +11,8 @@ use crate::expr::Effect;
 use crate::stream::{PLUGIN, admit_slot, no_such_publication};
 
 pub const PG_PUBLICATION: Oid = Oid(6104);
+pub const PG_PUBLICATION_REL: Oid = Oid(6106);
+pub const PG_PUBLICATION_NAMESPACE: Oid = Oid(6237);
 
 pub fn tables() -> Vec<SystemTable> {
     vec![
@@ -28,12 +30,12 @@ pub fn tables() -> Vec<SystemTable> {
             },
         ),
         whole(
-            6106,
+            PG_PUBLICATION_REL.0,
             "pg_publication_rel",
             "oid oid, prpubid oid, prrelid oid, prqual text = null, prattrs int2vector = null",
             |context, sheet| members(context, sheet, |it| matches!(it, Entry::Table(_))),
         ),
-        whole(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid", |context, sheet| {
+        whole(PG_PUBLICATION_NAMESPACE.0, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid", |context, sheet| {
             members(context, sheet, |it| matches!(it, Entry::Schema(_)))
         }),
         whole(

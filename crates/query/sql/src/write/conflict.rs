@@ -73,6 +73,9 @@ impl OnConflict {
             Some(infer) if infer.conname.is_empty() => inferred(binder, target, infer)?,
             Some(infer) => {
                 let index = named(target, &infer.conname)?;
+                if !index.is_valid && binder.is_for_a_run() {
+                    return Err(no_arbiter());
+                }
                 binder.note_usage(infer.location, || crate::bind::Usage::Arbiter(index.oid));
                 vec![index]
             }
@@ -350,9 +353,13 @@ fn inferred<'a>(
     }
     // A dump creates a function before the index that its body needs.
     if arbiters.is_empty() && binder.is_for_a_run() {
-        let message =
-            "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        return Err(no_arbiter());
     }
     Ok(arbiters)
+}
+
+fn no_arbiter() -> Error {
+    let message =
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+    Error::new(SqlState::INVALID_COLUMN_REFERENCE, message)
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::queue::Queue;
 use super::trigger::Operation;
-use super::{WRITE_STEPS, batch};
+use super::{TableWriter, WRITE_STEPS, batch};
 use crate::Context;
 use crate::catalog::{Catalog, Oid, Timing, TriggerEvent};
 use crate::routine::Firing;
@@ -186,20 +186,22 @@ impl Context<'_> {
             return Ok(());
         };
         let table = deferred_check.table();
-        match deferred_check {
+        let model = match deferred_check {
             DeferredCheck::ParentGone { constraint, .. } => {
                 self.rely_on_children(table, constraint).await?
             }
-            _ => self.rely_on(&[table]).await?,
-        }
+            _ => self.rely_on(&[table]).await.map(|()| table)?,
+        };
         if self.catalog().entry(table).is_none() {
             return Ok(());
         }
-        self.discharge(table, deferred_check).await
+        let writer = self.writer_like(table, model)?;
+        self.discharge(&writer, deferred_check).await
     }
 
     /// A foreign key's action is a statement on the table that the key was declared on, and may move a child anywhere beneath that (SUB-2).
-    async fn rely_on_children(&mut self, table: Oid, key: Oid) -> Result<()> {
+    /// Gives that table.
+    async fn rely_on_children(&mut self, table: Oid, key: Oid) -> Result<Oid> {
         let top = |catalog: &Catalog| {
             let own = catalog.constraint(key).filter(|_| catalog.ancestors(table).next().is_some());
             own.and_then(|it| catalog.lineage(it.0, key).last()).map_or(table, |it| it.0.oid)
@@ -208,13 +210,17 @@ impl Context<'_> {
             let guess = top(self.catalog());
             self.rely_on(&[guess, table]).await?;
             if top(self.catalog()) == guess {
-                return Ok(());
+                return Ok(guess);
             }
         }
     }
 
-    async fn discharge(&mut self, table: Oid, deferred_check: DeferredCheck) -> Result<()> {
-        let writer = self.writer(table)?;
+    async fn discharge(
+        &mut self,
+        writer: &TableWriter,
+        deferred_check: DeferredCheck,
+    ) -> Result<()> {
+        let table = writer.table.oid;
         let link = |constraint| writer.parents.iter().find(|link| link.key.oid == constraint);
         match &deferred_check {
             DeferredCheck::Orphan { constraint, row_key, key, .. } => match link(*constraint) {
@@ -234,7 +240,7 @@ impl Context<'_> {
                 Some(link) if self.state.duties.defers(*constraint, link.timing_for(new)) => {
                     self.defer(link.key.parent, &deferred_check).await
                 }
-                Some(link) => link.settle_bereaved(self, &writer, old, new.as_deref()).await,
+                Some(link) => link.settle_bereaved(self, writer, old, new.as_deref()).await,
                 None => Ok(()),
             },
             DeferredCheck::EndOfOperation { event, .. } => {

@@ -354,6 +354,19 @@ impl Link {
         }
     }
 
+    /// For a subtable that is being detached from the parent. A key that is not valid may have other orphans.
+    pub async fn refuse_if_found(&self, context: &mut Context<'_>, values: &[Value]) -> Result<()> {
+        if self.pairs.iter().any(|&(at, _)| values[at].is_null())
+            || self.is_orphan(context, values).await?
+        {
+            return Ok(());
+        }
+        let (subtable, key) = (&self.parent.name, &self.key.name);
+        let message =
+            format!("removing partition \"{subtable}\" violates foreign key constraint \"{key}\"");
+        Err(self.error(context, message))
+    }
+
     /// Only NO ACTION can be deferred.
     pub(super) fn timing_for(&self, new: &Option<Vec<Value>>) -> Timing {
         match self.action(new.is_some()) {
@@ -502,15 +515,11 @@ impl Link {
         let snapshot = self.keep_children(context, &scan);
         let snapshot = snapshot.as_deref();
         let modified = || violation::already_modified(if deletes { "deleted" } else { "updated" });
-        let mut has_missed = false;
         writer.begin(context, event).await?;
         while let Some(keys) = self.next_children(context, &mut scan, old, snapshot).await? {
             for key in &keys {
                 let stored = context.kv.get(self.child.rows, key, access, Sees::Everything).await;
-                let Some(stored) = &stored.sql()? else {
-                    has_missed = true;
-                    continue;
-                };
+                let stored = &stored.sql()?.ok_or_else(modified)?;
                 // Without images, a function in a default or in a WHEN may have given it to another parent.
                 if !context.is_unchanged(snapshot, (self.child.rows, key)).await?
                     || !self.refers(context, stored, old)?
@@ -530,12 +539,8 @@ impl Link {
                 writer.update(context, &change, found, &mut changed, &mut buffers).await?;
             }
         }
-        // A child that has gone needs nothing more, unless it has only got another key.
-        if has_missed && self.has_children(context, old).await? {
-            return Err(modified());
-        }
         context.state.nesting.running = outer;
-        context.queue_ends(self.child.oid, Some(event.0)).await
+        context.queue_ends(self.top.0, Some(event.0)).await
     }
 
     /// NEST-1 and NEST-3, in `crate::routine`, for a cascade whose BEFORE triggers may write.

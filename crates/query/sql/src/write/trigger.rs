@@ -8,6 +8,8 @@
 //!            them. One that fires BEFORE an update may also set any, so those locks are for writing.
 //!            Only the cells that it did change are logged.
 //! TRIGGER-2. Nobody vouches for a row that a trigger or a function may have seen (`super::rival`).
+//! TRIGGER-3. Triggers for a statement fire, and transition tables are filled, only for the table that the write names. That is
+//!            its writers' model. A foreign key's action names the table that the key was declared on.
 
 use std::sync::Arc;
 
@@ -60,8 +62,8 @@ fn triggers<'a>(table: &'a Table, (event, set): Event<'a>) -> impl Iterator<Item
 /// The triggers that may be shown a writer's rows.
 pub(super) struct Audience {
     own: Layout,
-    /// Those that have transition tables.
-    ancestors: Vec<Layout>,
+    /// TRIGGER-3. The model, if that is an ancestor which has transition tables.
+    ancestor: Option<Layout>,
 }
 
 /// How a writer's values make a row of some table's type.
@@ -73,7 +75,7 @@ struct Layout {
 }
 
 impl Audience {
-    pub fn of(catalog: &Catalog, table: &Table) -> Option<Audience> {
+    pub fn of(catalog: &Catalog, table: &Table, model: Oid) -> Option<Audience> {
         let layout = |shown: &Arc<Table>| Layout {
             positions: shown.columns.iter().filter_map(|it| table.position_of(&it.name)).collect(),
             names: Arc::new(shown.columns.iter().map(|it| (&*it.name).into()).collect()),
@@ -81,9 +83,10 @@ impl Audience {
         };
         let watches =
             |it: &&Arc<Table>| it.triggers.iter().any(|it| it.transition_tables != [None, None]);
-        let ancestors = Vec::from_iter(catalog.ancestors(table.oid).filter(watches).map(layout));
-        (!table.triggers.is_empty() || !ancestors.is_empty())
-            .then(|| Audience { own: layout(catalog.table(table.oid)), ancestors })
+        let named = catalog.ancestors(table.oid).find(|it| it.oid == model);
+        let ancestor = named.filter(watches).map(layout);
+        (!table.triggers.is_empty() || ancestor.is_some())
+            .then(|| Audience { own: layout(catalog.table(table.oid)), ancestor })
     }
 }
 
@@ -108,7 +111,7 @@ impl TableWriter {
 
     /// Whether a trigger of an ancestor may have its rows in a transition table.
     pub(super) fn is_watched(&self) -> bool {
-        self.audience.as_ref().is_some_and(|it| !it.ancestors.is_empty())
+        self.audience.as_ref().is_some_and(|it| it.ancestor.is_some())
     }
 
     fn layout(&self) -> &Layout {
@@ -122,7 +125,7 @@ impl TableWriter {
         event: TriggerEvent,
         rows: [Option<&[Value]>; 2],
     ) -> Result<()> {
-        for layout in self.audience.iter().flat_map(|it| &it.ancestors) {
+        for layout in self.audience.iter().flat_map(|it| &it.ancestor) {
             for (which, row) in rows.into_iter().enumerate().filter(|it| it.1.is_some()) {
                 if let Some(Value::Array(all)) =
                     context.operation(layout.table.oid, event).map(|it| &mut it.rows[which])
@@ -151,7 +154,21 @@ impl TableWriter {
             TriggerEvent::Delete => self.require_identity(crate::catalog::Actions::DELETE)?,
             _ => {}
         }
-        if self.has_triggers() { context.begin_operation(&self.table, event).await } else { Ok(()) }
+        match self.model == self.table.oid {
+            true if self.has_triggers() => context.begin_operation(&self.table, event).await,
+            true => Ok(()),
+            false => Box::pin(self.begin_for_model(context, event)).await,
+        }
+    }
+
+    /// TRIGGER-3.
+    async fn begin_for_model(&self, context: &mut Context<'_>, event: Event<'_>) -> Result<()> {
+        let model = context.catalog().table(self.model).clone();
+        if model.triggers.is_empty() {
+            return Ok(());
+        }
+        let set = Vec::from_iter(event.1.iter().map(|&id| model.namesake(&self.table, id)));
+        context.begin_operation(&model, (event.0, &set)).await
     }
 
     fn as_row(&self, values: Option<&[Value]>) -> Result<Value> {
@@ -247,7 +264,9 @@ impl TableWriter {
                 return Ok(());
             }
             let (table, rows) = (self.table.oid, [self.as_row(old)?, self.as_row(new)?]);
-            for (which, row) in rows.iter().enumerate().filter(|_| before_keys) {
+            for (which, row) in
+                rows.iter().enumerate().filter(|_| before_keys && table == self.model)
+            {
                 if after.iter().any(|it| it.transition_tables[which].is_some())
                     && let Some(Value::Array(all)) =
                         context.operation(table, event.0).map(|it| &mut it.rows[which])

@@ -167,7 +167,7 @@ impl TableWriter {
             model,
             router,
             membership,
-            audience: Audience::of(catalog, table),
+            audience: Audience::of(catalog, table, model),
             publishing: Publishing::of(catalog, table),
         })
     }

@@ -15,15 +15,20 @@ pub fn state<T>(outcome: Result<T, postgres::Error>) -> Option<String> {
     outcome.err().map(|error| error.code().expect("a server's error").code().to_owned())
 }
 
+/// Until some session waits for a lock, or the one that should `has_ended`.
+pub fn await_waiter(url: &str, has_ended: impl Fn() -> bool) {
+    let waiting = "select count(*) > 0 from pg_stat_activity where wait_event_type = 'Lock'";
+    let mut observer = connect(url).unwrap();
+    let mut is_waiting = || observer.query_one(waiting, &[]).is_ok_and(|it| it.get(0));
+    eventually("a wait", || (has_ended() || is_waiting()).then_some(()));
+}
+
 /// Has `waiter` wait for the open transaction of `first`. It then does `last` and commits that.
 pub fn behind<T: Send>(url: &str, first: &str, last: &str, waiter: impl FnOnce() -> T + Send) -> T {
     let mut holder = open_write(url, first);
     thread::scope(|scope| {
         let waiter = scope.spawn(waiter);
-        let waiting = "select count(*) > 0 from pg_stat_activity where wait_event_type = 'Lock'";
-        let mut observer = connect(url).unwrap();
-        let mut is_waiting = || observer.query_one(waiting, &[]).is_ok_and(|it| it.get(0));
-        eventually("a wait", || (waiter.is_finished() || is_waiting()).then_some(()));
+        await_waiter(url, || waiter.is_finished());
         if !last.is_empty() {
             sql(url, last);
         }
@@ -126,5 +131,9 @@ fn a_write_that_waited_for_a_change_of_type_is_read_by_the_new_type() {
             behind(url, &change, "", || sql(url, &write));
             assert_eq!(sql(url, "table t"), written, "{change}");
         }
+        sql(url, "drop table t; create table t (v int)");
+        let write = "prepare p as insert into t values ($1); execute p('01234')";
+        behind(url, "alter table t alter v type text", "", || sql(url, write));
+        assert_eq!(sql(url, "table t"), "01234");
     });
 }

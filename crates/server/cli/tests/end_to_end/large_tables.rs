@@ -1,8 +1,8 @@
 //! Changes that pass over a table beside its writers, where they meet other locks or a move.
 
 use crate::altering::on_both;
-use crate::harness::{Cluster, connect, open_write, sql};
-use crate::held_entries::{behind, state};
+use crate::harness::{Cluster, connect, open_write, sql, try_sql};
+use crate::held_entries::{await_waiter, behind, state};
 
 const TABLE: &str = "create table t (id int primary key, a int);
     insert into t select n, n from generate_series(1, 2100) n";
@@ -11,12 +11,14 @@ const TABLE: &str = "create table t (id int primary key, a int);
 #[test]
 fn an_index_on_a_constant_loses_the_rows_that_are_deleted_while_it_is_built() {
     on_both(|url| {
-        sql(url, TABLE);
+        // So many, and so wide, that a count reads the index.
+        sql(url, "create table t (id int primary key, note text default repeat('x', 200))");
+        sql(url, "insert into t select generate_series(1, 5100)");
         sql(url, "create index ones on t ((1)); create table child (id int references t)");
         let (holder, delete) =
-            ("lock table child in row share mode", "delete from t where id > 2000");
+            ("lock table child in row share mode", "delete from t where id > 5050");
         behind(url, holder, delete, || sql(url, "reindex index ones"));
-        assert_eq!(sql(url, "select count(*) from t"), "2000");
+        assert_eq!(sql(url, "select count(*) from t"), "5050");
     });
 }
 
@@ -39,6 +41,45 @@ fn a_change_does_not_wait_for_the_locks_of_its_own_transaction() {
             let block = format!("begin; {earlier_and_change}; commit");
             assert_eq!(state(connect(url).unwrap().batch_execute(&block)), None, "{block}");
         }
+    });
+}
+
+#[test]
+fn a_change_that_has_searched_its_table_is_not_aborted_for_an_insert_that_waits() {
+    let cluster = Cluster::start();
+    let url = &cluster.create("shop");
+    sql(url, TABLE);
+    let mut migration = open_write(url, "update t set a = 0 where a is null");
+    std::thread::scope(|scope| {
+        let insert = scope.spawn(|| try_sql(url, "insert into t values (0, 0)"));
+        await_waiter(url, || insert.is_finished());
+        migration.batch_execute("alter table t alter a set not null; commit").unwrap();
+        assert_eq!(state(insert.join().unwrap()), None);
+    });
+}
+
+/// Each row is written after the change's `now()`, and before the change has read it.
+#[test]
+fn a_check_against_the_time_is_validated_beside_writers() {
+    on_both(|url| {
+        sql(url, "create table events as select now() at from generate_series(1, 2100)");
+        sql(url, "alter table events add constraint is_past check (at <= now()) not valid");
+        sql(url, "create table gate (id int primary key); alter table events add id int");
+        sql(
+            url,
+            "alter table events add constraint gated foreign key (id) references gate not valid",
+        );
+        let validate = "alter table events validate constraint is_past, validate constraint gated";
+        let (holder, write) =
+            ("lock table gate in row share mode", "insert into events values (now())");
+        assert_eq!(behind(url, holder, write, || state(try_sql(url, validate))), None);
+
+        sql(
+            url,
+            "alter table events add constraint is_old check (at < now() - interval '1 day') not valid",
+        );
+        let validate = "alter table events validate constraint is_old";
+        assert_eq!(state(try_sql(url, validate)).as_deref(), Some("23514"));
     });
 }
 

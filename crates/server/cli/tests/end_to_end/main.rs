@@ -4,6 +4,7 @@
 
 mod altering;
 mod anchors;
+mod audits;
 mod backups;
 mod budgets;
 mod built_in;

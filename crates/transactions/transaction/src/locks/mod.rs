@@ -991,7 +991,8 @@ impl LockTable {
         let among_writers =
             cycle.iter().all(|&it| self.reason(&self.waiters[it]) == Reason::BothWrite);
         let overtaker = cycle.iter().find(|&&it| self.waits_for_overtaken(&self.waiters[it]));
-        self.end_wait(*overtaker.unwrap_or(&start), among_writers)
+        let loser = overtaker.or_else(|| self.in_the_way_of_a_change(&cycle));
+        self.end_wait(*loser.unwrap_or(&start), among_writers)
     }
 
     fn end_wait(&mut self, position: Position, among_writers: bool) -> Vec<GlobalTxnId> {

@@ -8,7 +8,9 @@
 
 use rookery_kv::{IndexId, Sees};
 
-use super::{CLAIMS_SEARCHED_MAX, GlobalTxnId, LockRequest, LockTable, Reason, Span, Waiter};
+use super::{
+    CLAIMS_SEARCHED_MAX, GlobalTxnId, LockRequest, LockTable, Position, Reason, Span, Waiter,
+};
 
 /// A key is written soon after it was locked, so only so many of the latest locks are looked at.
 pub(super) const LATEST_MAX: usize = 4;
@@ -43,6 +45,21 @@ impl LockTable {
         let claims = self.holdings.get_mut(&owner).into_iter().flat_map(|it| &mut it.claims);
         let latest = claims.rev().take(LATEST_MAX).filter(|it| it.standing != Standing::Undone);
         latest.filter(|it| it.is_key(index, key)).for_each(|it| it.standing = standing);
+    }
+
+    /// A change of the schema that has read its table holds up writers whom PostgreSQL would let through, and then waits for them.
+    /// Were it to lose, its next attempt would meet the next of them. So this gives such a writer, if `cycle` has both.
+    pub(super) fn in_the_way_of_a_change<'a>(&self, cycle: &'a [Position]) -> Option<&'a Position> {
+        let waiters = || cycle.iter().map(|it| (it, &self.waiters[*it]));
+        let is_change = |it: &Waiter| it.claim.class() == (IndexId::CATALOG, true);
+        let change = waiters().find(|it| is_change(it.1))?.1.owner;
+        let is_held_up = |it: &Waiter| {
+            it.blocker.owner == change
+                && it.claim.index >= IndexId::FIRST_USER
+                && it.claim.index != IndexId::ADVISORY_LOCKS
+                && self.reason(it) != Reason::BothWrite
+        };
+        waiters().find(|it| is_held_up(it.1)).map(|it| it.0)
     }
 
     /// Why it waits. That is [`Reason::BothWrite`] only if it would in PostgreSQL.

@@ -20,6 +20,8 @@
 //!           deadlocks, the statement fails with its error, and so lets go of its claims.
 //! ONLINE-8. An update can take a floating row from a partition that the pass has yet to read to one that it has. So each is logged.
 //! ONLINE-9. A job sees only the edited catalog, as it does under the lock, where that has been saved before it runs.
+//! ONLINE-10. A check that is not immutable, as one against `now()`, says nothing of a row that was written after the statement began.
+//!            So it goes beside writers only if they enforce it already, and a row that fails it is excused if a log has that row.
 
 mod locking;
 mod logging;
@@ -33,9 +35,11 @@ use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use super::DdlContinuation;
 use super::editor::{Editor, table_in};
+use super::formula::require_immutable;
 use super::job::{Job, Pass, Task};
 use crate::Context;
-use crate::catalog::{Catalog, ChangeLog, ForeignKey, Index, Oid, Table, Timing};
+use crate::bind::Clause;
+use crate::catalog::{Catalog, ChangeLog, Check, ForeignKey, Index, Oid, Table, Timing};
 use crate::context::{OtherCatalog, overtaken};
 use crate::error::{KvResult, kv_error};
 use crate::write::TableWriter;
@@ -128,8 +132,9 @@ impl Editor<'_, '_> {
             Task::NotNull(_) => true,
             Task::Bound(_) => old.parent() != new.parent(),
             Task::Check(oid) => {
-                new.checks.iter().any(|it| it.oid == *oid && !it.condition.calls_routine())
+                new.checks.iter().any(|it| it.oid == *oid && self.can_test_beside(old, it))
             }
+            Task::Unreferenced(_) => false,
             Task::ForeignKey(oid) => {
                 let key = new.foreign_keys.iter().find(|it| it.oid == *oid);
                 new.rows == old.rows
@@ -148,6 +153,17 @@ impl Editor<'_, '_> {
             && is_rewritten == (new.rows != old.rows)
             && self.jobs.iter().enumerate().all(can_do))
         .then_some(old)
+    }
+
+    /// ONLINE-10.
+    fn can_test_beside(&self, old: &Table, check: &Check) -> bool {
+        let (new, mut binder) = (self.catalog.table(old.oid), self.binder());
+        let row = binder.add_table(new, None);
+        let bound = binder.formula(&check.condition.sql, &row, Clause::Check);
+        let is_enforced = (old.rows, &old.columns) == (new.rows, &new.columns)
+            && old.checks.iter().any(|it| it.oid == check.oid && it.condition == check.condition);
+        !check.condition.calls_routine()
+            && (is_enforced || bound.and_then(|it| require_immutable(&it, "")).is_ok())
     }
 
     /// ONLINE-6. The indexes by which it looks for parents and children must be complete.

@@ -98,7 +98,7 @@ impl<'a> Replay<'a> {
                     let key = table.foreign_keys.iter().filter(|it| it.oid == oid);
                     key.flat_map(|it| it.columns.iter().copied()).collect()
                 }
-                Task::Rewrite { .. } | Task::Build(_) => ColumnSet::NONE,
+                Task::Rewrite { .. } | Task::Build(_) | Task::Unreferenced(_) => ColumnSet::NONE,
             }
         };
         let built = built_by(writer, jobs).into_iter().map(|index| index.inputs);
@@ -122,7 +122,10 @@ impl<'a> Replay<'a> {
                 Task::ForeignKey(oid) => {
                     links.extend(writer.parents.iter().find(|it| it.key.oid == *oid))
                 }
-                _ => tests.extend(RowTest::of(context, &writer.table, task)?),
+                // ONLINE-10.
+                _ => tests.extend(
+                    RowTest::of(context, &writer.table, task)?.filter(RowTest::is_immutable),
+                ),
             }
         }
         let indexes = built_by(writer, jobs);
@@ -149,6 +152,7 @@ impl<'a> Replay<'a> {
                 && let Some((_, entry)) = entries.next(context).await?
             {
                 let LoggedChange { row_key, former } = LoggedChange::of(&entry);
+                self.pass.unproven.remove(row_key);
                 keys.insert(row_key.to_vec());
                 formers.extend(former.map(|it| (row_key.to_vec(), it.to_vec())));
                 count += 1;
@@ -195,8 +199,11 @@ impl<'a> Replay<'a> {
         Ok(count)
     }
 
-    /// ONLINE-2.
+    /// ONLINE-2 and ONLINE-10, once a log has been replayed.
     pub async fn retry(&mut self, context: &mut Context<'_>, is_final: bool) -> Result<()> {
+        if let Some((_, error)) = self.pass.unproven.pop_first() {
+            return Err(error);
+        }
         self.is_final = is_final;
         let unplaced = Vec::from_iter(std::mem::take(&mut self.pass.unplaced));
         for keys in unplaced.chunks(BATCH_CHANGES) {

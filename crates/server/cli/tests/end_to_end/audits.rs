@@ -1,0 +1,58 @@
+//! What 0.3.0 may have left wrong in a table is found, and mended or reported. `tests/backups/README.md` says what the backup holds.
+
+use std::sync::{Arc, Mutex};
+
+use postgres::{Config, NoTls};
+
+use crate::harness::{Cluster, eventually, pinned_backup, sql, try_sql};
+use crate::held_entries::state;
+
+/// Those that a statement on `table` gets.
+fn warnings(url: &str, table: &str) -> String {
+    let (all, mut config) = (Arc::new(Mutex::new(String::new())), url.parse::<Config>().unwrap());
+    let heard = all.clone();
+    config.notice_callback(move |notice| heard.lock().unwrap().push_str(notice.message()));
+    _ = config.connect(NoTls).unwrap().batch_execute(&format!("select from {table} limit 1"));
+    all.lock().unwrap().clone()
+}
+
+#[test]
+fn the_flaws_of_an_earlier_releases_tables_are_mended_or_reported() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "raced");
+    let url = &cluster.run(&format!("db restore raced --from {}", backup.display()));
+    for (query, answer) in [
+        ("select shop from indexed where note = 'moved'", "11"),
+        ("select count(*) from tally", "5009"),
+        ("select distinct status::text, (address).city from people", "paid|Leeds"),
+    ] {
+        eventually(query, || (sql(url, query) == answer).then_some(()));
+    }
+    for (table, flaw) in [
+        ("keyed", "may repeat a key of once"),
+        ("checked", "break constraint settled, and that have nulls in column due"),
+        ("rest", "belong in another partition"),
+        ("lines", "break constraint billed"),
+    ] {
+        eventually(flaw, || warnings(url, table).ends_with(flaw).then_some(()));
+    }
+    let invalid = "select conname from pg_constraint where not convalidated order by 1";
+    assert_eq!(sql(url, invalid), "billed\nsettled");
+    let write = "insert into orders values (11, 'new')";
+    assert_eq!(state(try_sql(url, write)).as_deref(), Some("23505"));
+
+    for mending in [
+        "delete from keyed where shop = 12",
+        "delete from lines where bill = 0; alter table lines validate constraint billed",
+        "update orders set note = shop, due = 'today', shop = shop",
+        "alter table checked validate constraint settled",
+        "reindex table orders",
+        write,
+    ] {
+        sql(url, mending);
+    }
+    assert_eq!(sql(url, "select count(*) from orders where shop = 14 or note = 'new'"), "2");
+    for table in ["orders", "lines", "people", "tally", "shops"] {
+        assert_eq!(warnings(url, table), "", "{table}");
+    }
+}

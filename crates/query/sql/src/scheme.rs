@@ -132,7 +132,13 @@ impl<'a> Resolver<'a> {
             }
             DeclaredPlacement::WithParent(name) => {
                 let parent = self.table(name).ok().map(|parent| parent.oid);
-                let is_meant = |key: &&ForeignKey| key.name == *name || Some(key.parent) == parent;
+                // A table that was attached may have another name for its parent's key.
+                let is_named = |(table, key): (&Table, Oid)| {
+                    table.foreign_keys.iter().any(|it| it.oid == key && it.name == *name)
+                };
+                let is_meant = |key: &&ForeignKey| {
+                    self.catalog.lineage(table, key.oid).any(is_named) || Some(key.parent) == parent
+                };
                 match table.foreign_keys.iter().filter(is_meant).collect::<Vec<_>>()[..] {
                     [key] => Home::WithParent(key),
                     [] => {

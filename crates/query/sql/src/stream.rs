@@ -3,13 +3,14 @@
 
 use futures::future::BoxFuture;
 use rookery_kv::{ColumnId, Transaction, cells};
+use rookery_runtime::format::{self, Format, FormatError};
 use rookery_value::{Error, Lsn, Result, SqlState, Type, Typmod, Value, cell};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use crate::Cache;
 pub use crate::catalog::Actions;
-use crate::catalog::Oid;
+use crate::catalog::{Catalog, Oid};
 pub use crate::ddl::CaptureStep;
 
 pub const PLUGIN: &str = "pgoutput";
@@ -82,6 +83,14 @@ pub(crate) fn cell_id(position: usize, is_text: bool) -> ColumnId {
 }
 
 impl Relation {
+    /// From format 15 on, it is followed by the id of each of its publications, which no rename changes.
+    pub fn decode(bytes: &[u8]) -> std::result::Result<(Relation, Vec<Oid>), FormatError> {
+        match Format::of(bytes)? >= Format::FIFTEEN {
+            true => format::decode(bytes),
+            false => Ok((format::decode(bytes)?, Vec::new())),
+        }
+    }
+
     /// One for each column, with its type. That is `None` for one that was recorded as text, since it has names in it.
     pub fn values<'a>(
         &'a self,
@@ -161,9 +170,18 @@ impl Cache {
                 "must be the database's owner or a replication role to use replication slots",
             ));
         }
-        let known = &catalog.replication().publications;
-        let missing = publications.iter().find(|it| !known.contains_key(*it));
-        missing.map_or(Ok(()), |name| Err(no_such_publication(name)))
+        require_publications(catalog, publications)
+    }
+
+    /// All that there are. It fails unless the `wanted` ones are among them.
+    pub async fn publications(
+        &self,
+        kv: &mut dyn Transaction,
+        wanted: &[String],
+    ) -> Result<Vec<(String, Oid)>> {
+        let catalog = &self.current(kv).await?.catalog;
+        require_publications(catalog, wanted)?;
+        Ok(catalog.replication().publications.iter().map(|it| (it.0.clone(), it.1.oid)).collect())
     }
 
     /// See [`crate::catalog::Replication::capture`].
@@ -172,6 +190,11 @@ impl Cache {
     }
 }
 
-pub(crate) fn no_such_publication(name: &str) -> Error {
+fn require_publications(catalog: &Catalog, wanted: &[String]) -> Result<()> {
+    let missing = wanted.iter().find(|it| !catalog.replication().publications.contains_key(*it));
+    missing.map_or(Ok(()), |name| Err(no_such_publication(name)))
+}
+
+pub fn no_such_publication(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_OBJECT, format!("publication \"{name}\" does not exist"))
 }

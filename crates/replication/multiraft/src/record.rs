@@ -27,6 +27,11 @@ impl Position {
     pub fn salvages(self) -> u64 {
         self.index / Self::SALVAGE_LEAP.index
     }
+
+    /// An index that no entry since the last of those precedes, and every earlier one does.
+    pub fn last_leap(self) -> u64 {
+        self.salvages() * Self::SALVAGE_LEAP.index
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

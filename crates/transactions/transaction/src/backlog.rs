@@ -22,6 +22,8 @@ const STREAM: IndexId = IndexId::STREAM;
 const EXTENTS: &[u8] = b"e";
 /// At a home. What its row has is the backend's business.
 const SLOTS: &[u8] = b"s";
+/// Likewise, from format 15.
+const SENDINGS: &[u8] = b"t";
 const FRAGMENT_BYTES: usize = 128 << 10;
 /// For one read, and one commit that trims or copies. Each ends with a whole entry.
 const EXCERPT_BYTES: usize = 512 << 10;
@@ -111,6 +113,15 @@ impl LocalTransaction {
 
     pub fn put_slots(&mut self, slots: &impl Serialize) {
         self.put_record(STREAM, SLOTS, slots);
+    }
+
+    /// The same for the record of what they have sent. The slots are locked first.
+    pub async fn lock_sendings<T: DeserializeOwned>(&mut self) -> kv::Result<Option<T>> {
+        self.lock_record(STREAM, SENDINGS).await
+    }
+
+    pub fn put_sendings(&mut self, sendings: &impl Serialize) {
+        self.put_record(STREAM, SENDINGS, sendings);
     }
 }
 

@@ -258,6 +258,10 @@ impl Editor<'_, '_> {
     pub(super) fn rename_publication(&mut self, old: &str, new: &str) -> Result<()> {
         let publication = self.find_publication(old)?;
         self.admit_publication(new)?;
+        if self.catalog.replication().capture.is_some() {
+            let what = "renaming a publication while there is a replication slot";
+            self.context.names().require_format(Format::FIFTEEN, what)?;
+        }
         self.change_replication(|it| drop(it.publications.remove(old)))?;
         self.put_publication(new, publication)
     }

@@ -31,8 +31,8 @@ pub struct Publishing {
 
 struct Capture {
     table: Oid,
-    /// An encoded [`Relation`].
-    relation: Arc<[u8]>,
+    /// An encoded [`Relation`], before format 15 and from then on.
+    relations: [Arc<[u8]>; 2],
     /// The position and the type of each of its columns, and whether that is in the identity.
     columns: Vec<(usize, Type, bool)>,
     has_full_identity: bool,
@@ -110,8 +110,10 @@ impl Capture {
             let (schema, name) = (catalog.schema(it.schema).name.clone(), it.name.clone());
             StandIn { height: height as u32, oid: it.oid, schema, name }
         };
-        let publications = catalog.publications_of(table).into_iter();
-        let publications = publications.filter(|it| it.lists(table) || !table.is_partitioned());
+        let publications = catalog.publications_of(table);
+        let publications =
+            publications.iter().filter(|it| it.lists(table) || !table.is_partitioned());
+        let ids = Vec::from_iter(publications.clone().map(|it| it.publication.oid));
         let relation = Relation {
             schema: catalog.schema(table.schema).name.clone(),
             name: table.name.clone(),
@@ -126,8 +128,11 @@ impl Capture {
                 .map(|it| (it.name.to_owned(), it.publication.actions, it.stand_in.map(stand_in)))
                 .collect(),
         };
-        let relation = format::encode_in(Format::THIRTEEN, &relation).into();
-        Capture { table: table.oid, relation, columns, has_full_identity }
+        let relations = [
+            format::encode_in(Format::THIRTEEN, &relation).into(),
+            format::encode_in(Format::FIFTEEN, &(relation, ids)).into(),
+        ];
+        Capture { table: table.oid, relations, columns, has_full_identity }
     }
 
     fn row(&self, context: &Context<'_>, values: &[Value], only_identity: bool) -> Vec<u8> {
@@ -148,13 +153,14 @@ impl Capture {
     }
 
     async fn describe(&self, context: &mut Context<'_>) -> Result<()> {
+        let relation = &self.relations[usize::from(context.session.format() >= Format::FIFTEEN)];
         let known = &mut context.state.described.relations;
         match known.binary_search_by_key(&self.table, |it| it.0) {
-            Ok(at) if known[at].1 == self.relation => return Ok(()),
-            Ok(at) => known[at].1 = self.relation.clone(),
-            Err(at) => known.insert(at, (self.table, self.relation.clone())),
+            Ok(at) if known[at].1 == *relation => return Ok(()),
+            Ok(at) => known[at].1 = relation.clone(),
+            Err(at) => known.insert(at, (self.table, relation.clone())),
         }
-        record(context, &Message::Relation(self.table, Bytes::new(&self.relation))).await
+        record(context, &Message::Relation(self.table, Bytes::new(relation))).await
     }
 }
 

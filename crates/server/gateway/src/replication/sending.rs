@@ -33,8 +33,8 @@ struct Consumer<'a> {
     lease: &'a Lease,
     /// It has been sent all the transactions up to here.
     sent: Lsn,
-    /// The stream was this long when it began. It may confirm what it was sent on an earlier connection.
-    present: Lsn,
+    /// It may also confirm what it can have been sent on an earlier connection, which ends here.
+    earlier: Lsn,
 }
 
 impl Consumer<'_> {
@@ -43,7 +43,7 @@ impl Consumer<'_> {
         match (body.try_get_u8(), body.len()) {
             (Ok(b'r'), 33) => {
                 let (_written, flushed) = (body.get_u64(), Lsn(body.get_u64()));
-                self.lease.confirm(flushed.min(self.sent.max(self.present)));
+                self.lease.confirm(flushed.min(self.sent.max(self.earlier)));
                 Ok(body[16] != 0)
             }
             // Hot standby feedback, which is about a physical copy.
@@ -87,6 +87,7 @@ impl Session {
         (publications, is_binary): (Vec<String>, bool),
     ) -> Result<()> {
         let progress = self.unless_stopped(lease.resume(publications.clone())).await?;
+        let sent = self.unless_stopped(lease.check_start(requested)).await?;
         let present = self.unless_stopped(route.present_position()).await?;
         if requested > present {
             let message = format!(
@@ -99,9 +100,11 @@ impl Session {
         let encoder =
             Encoder::new(publications, is_binary, self.settings.current().for_values(now)?);
         let (start, (sender, mut batches)) = (requested.max(progress.confirmed), mpsc::channel(1));
-        let mut consumer = Consumer { lease, sent: progress.confirmed, present };
+        let earlier = sent.map_or(present, |it| it.position.max(requested));
+        let mut consumer = Consumer { lease, sent: progress.confirmed, earlier };
         frame(&mut self.client.output, b'W', |out| out.extend_from_slice(&[0; 3]));
-        let follower = pin!(follow(route, progress.restart, start, encoder, sender));
+        let follower =
+            pin!(follow((route, lease), (progress.restart, sent), start, encoder, sender));
         let outcome = tokio::select! {
             biased;
             outcome = self.converse_with(&mut consumer, &mut batches) => outcome,

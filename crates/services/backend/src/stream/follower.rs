@@ -19,7 +19,8 @@ use rookery_transaction::{
 use rookery_value::{Error, Lsn, Result, SqlState};
 use tokio::sync::mpsc;
 
-use super::{Checkpoint, Encoder, Route, StreamAsk, position_of};
+use super::sendings::diverged;
+use super::{Checkpoint, Encoder, Lease, Reach, Route, StreamAsk, position_of};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const BATCH_BYTES: usize = 64 << 10;
@@ -45,18 +46,25 @@ pub struct Batch {
 
 /// Sends the transactions that end after `start`, for as long as anybody receives them.
 pub async fn follow(
-    route: &Route,
-    from: Checkpoint,
+    (route, lease): (&Route, &Lease),
+    (from, sent): (Checkpoint, Option<Reach>),
     start: Lsn,
     encoder: Encoder,
     batches: mpsc::Sender<Batch>,
 ) -> Error {
-    let mut output = Output { encoder, batches, batch: Batch::default(), start, reached: Lsn(0) };
-    let (mut follower, mut idle_rounds) = (Follower::new(route, from), IDLE_ROUNDS_MAX);
+    let (batch, reached) = Default::default();
+    let mut output = Output { lease, encoder, batches, batch, start, reached };
+    let mut follower = Follower { sent, ..Follower::new(route, from) };
+    let mut idle_rounds = IDLE_ROUNDS_MAX;
     loop {
         let known = Some(follower.at.position).filter(|_| idle_rounds < IDLE_ROUNDS_MAX);
         let pause = match follower.go_on(known, Some(&mut output)).await {
-            Err(error) => return error,
+            Err(error) => {
+                if follower.has_diverged {
+                    lease.doubt().await;
+                }
+                return error;
+            }
             Ok(false) if known.is_some() => {
                 idle_rounds += 1;
                 PAUSE_MAX.min(PAUSE_MIN * (1 << idle_rounds.min(8)))
@@ -81,7 +89,8 @@ pub(super) async fn pass_over(route: &Route, from: Checkpoint) -> Result<Checkpo
     follower.go_on(None, None).await.map(|_| follower.checkpoint())
 }
 
-struct Output {
+struct Output<'a> {
+    lease: &'a Lease,
     encoder: Encoder,
     batches: mpsc::Sender<Batch>,
     batch: Batch,
@@ -90,7 +99,7 @@ struct Output {
     reached: Lsn,
 }
 
-impl Output {
+impl Output<'_> {
     async fn send(&mut self) {
         let next = Batch { position: self.batch.position, ..Batch::default() };
         if self.batches.send(std::mem::replace(&mut self.batch, next)).await.is_err() {
@@ -105,6 +114,9 @@ struct Follower<'a> {
     at: Checkpoint,
     /// The entry before the first of each run that a later commit may publish.
     open: BTreeMap<(PartitionId, RunId), u64>,
+    /// What the slot has sent before, until a round has added up to that (SENT-3).
+    sent: Option<Reach>,
+    has_diverged: bool,
 }
 
 enum Failure {
@@ -141,7 +153,7 @@ pub(super) fn incomplete() -> Error {
 
 impl<'a> Follower<'a> {
     fn new(route: &'a Route, at: Checkpoint) -> Follower<'a> {
-        Follower { route, at, open: BTreeMap::new() }
+        Follower { route, at, open: BTreeMap::new(), sent: None, has_diverged: false }
     }
 
     fn checkpoint(&self) -> Checkpoint {
@@ -153,7 +165,11 @@ impl<'a> Follower<'a> {
     }
 
     /// Takes one round, unless the stream seems to end at the `known` position. Says whether it has read anything.
-    async fn go_on(&mut self, known: Option<Lsn>, mut output: Option<&mut Output>) -> Result<bool> {
+    async fn go_on(
+        &mut self,
+        known: Option<Lsn>,
+        mut output: Option<&mut Output<'_>>,
+    ) -> Result<bool> {
         for _ in 0..ATTEMPTS_MAX {
             let Some(cut) = self.route.ask(StreamAsk::Cut(known)).await? else { return Ok(false) };
             match self.round(&cut, output.as_deref_mut()).await {
@@ -168,8 +184,13 @@ impl<'a> Follower<'a> {
     async fn round(
         &mut self,
         cut: &StreamCut,
-        mut output: Option<&mut Output>,
+        mut output: Option<&mut Output<'_>>,
     ) -> Result<bool, Failure> {
+        if self.at.precedes_a_salvage(cut) {
+            return Err(
+                diverged("the database has gone on without some of its disks".into()).into()
+            );
+        }
         let span = Span { after: self.at.timestamp, up_to: cut.timestamp.max(self.at.timestamp) };
         let to_read = |(&origin, kept): (&PartitionId, &Range<u64>)| {
             let ended =
@@ -184,19 +205,25 @@ impl<'a> Follower<'a> {
             layout: Layout::whole(self.route.home),
             entries: cut.entries.iter().map(to_read).collect(),
         }];
-        let survey = Mutex::new(Survey::default());
+        let survey = Mutex::new(Survey {
+            sent_through: self.sent.map(|it| it.timestamp),
+            ..Survey::default()
+        });
         let logs = Backlogs { route: self.route, span, survey: &survey, last: BTreeMap::new() };
         let mut reader =
             Reader::new(logs, DeletionsInMemory::default(), &epochs, span, MEMORY_BYTES);
         let mut place = Place { position: self.at.position, ..Place::default() };
+        let mut is_announced = false;
         loop {
             let commit = reader.next().await?;
-            // STREAM-3. All entries have been surveyed by now.
-            let (due_bytes, later_bytes) = survey.lock().bytes;
-            if self.at.position.0 + due_bytes + later_bytes != position_of(cut.streamed_bytes).0 {
-                return Err(incomplete().into());
+            // All entries have been surveyed by now.
+            let position = self.add_up(&survey.lock(), cut)?;
+            let Some(output) = output.as_deref_mut() else { break };
+            if !std::mem::replace(&mut is_announced, true) {
+                let reach = Reach { timestamp: span.up_to, position };
+                output.encoder.heed(output.lease.announce(reach).await?);
             }
-            let Some((mut commit, output)) = commit.zip(output.as_deref_mut()) else { break };
+            let Some(mut commit) = commit else { break };
             let timestamp = commit.timestamp();
             while let Some(piece) = commit.next().await? {
                 piece.writes.iter().try_for_each(|write| place.take(write, timestamp, output))?;
@@ -224,6 +251,20 @@ impl<'a> Follower<'a> {
         self.open.retain(|run, _| cut.staged.contains(run) || survey.later_runs.contains(run));
         Ok(survey.has_rows)
     }
+
+    /// STREAM-3 and SENT-3. It gives the position at which the round ends.
+    fn add_up(&mut self, survey: &Survey, cut: &StreamCut) -> Result<Lsn> {
+        let ((due_bytes, later_bytes), Lsn(start)) = (survey.bytes, self.at.position);
+        let sent = self.sent.filter(|it| it.timestamp > self.at.timestamp);
+        self.has_diverged = true;
+        if start + due_bytes + later_bytes != position_of(cut.streamed_bytes).0 {
+            return Err(incomplete());
+        } else if sent.is_some_and(|it| start + survey.sent_bytes != it.position.0) {
+            return Err(diverged("the change stream no longer has what this slot has sent".into()));
+        }
+        (self.sent, self.has_diverged) = (None, false);
+        Ok(Lsn(start + due_bytes))
+    }
 }
 
 /// How far a round has come among the messages.
@@ -236,7 +277,12 @@ struct Place {
 }
 
 impl Place {
-    fn take(&mut self, write: &Write<'_>, timestamp: Timestamp, output: &mut Output) -> Result<()> {
+    fn take(
+        &mut self,
+        write: &Write<'_>,
+        timestamp: Timestamp,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
         let Change::Put(bytes) = write.change else { unreachable!("a backlog only puts") };
         let is_head = !write.key.is_empty();
         if is_head != (self.position >= self.commit_end) {
@@ -282,6 +328,9 @@ struct Survey {
     has_rows: bool,
     /// Those of the commits in the round's span, and of those beyond it.
     bytes: (u64, u64),
+    /// Those of them up to this timestamp.
+    sent_bytes: u64,
+    sent_through: Option<Timestamp>,
     /// The entry before each run's first.
     runs: BTreeMap<(PartitionId, RunId), u64>,
     /// The entry before each origin's first commit beyond the span, and the runs of all such commits.
@@ -296,6 +345,12 @@ impl Survey {
         }
         self.through.insert(origin, entry);
         self.has_rows = true;
+        if let KeptEffect::Commit { timestamp, bytes, .. } = *effect
+            && span.after < timestamp
+            && Some(timestamp) <= self.sent_through
+        {
+            self.sent_bytes += bytes;
+        }
         match effect {
             KeptEffect::Stage(run) => _ = self.runs.entry((origin, *run)).or_insert(entry - 1),
             KeptEffect::Commit { timestamp, runs, bytes } if *timestamp > span.up_to => {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_coordinator::StreamSnapshot;
+use rookery_runtime::format::Format;
 use rookery_value::{Error, Lsn, Result};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::slots::{Holder, Progress};
-use super::{Checkpoint, Route, StreamAsk, position_of};
+use super::{Checkpoint, Oid, Reach, Route, StreamAsk, position_of};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Between two commits of confirmations.
@@ -88,6 +89,40 @@ impl Lease {
         (state.is_held, state.publications, state.unconfirmed) =
             (true, publications, VecDeque::new());
         Ok(state.progress.get_or_insert_with(|| stored.clone()).clone())
+    }
+
+    /// SENT-2, once it has been resumed. It gives what the slot has sent, if that is known.
+    pub async fn check_start(&self, from: Lsn) -> Result<Option<Reach>> {
+        let ask = self.ask_of_sendings(|slot, holder| StreamAsk::Resume { slot, holder, from });
+        Ok(ask.await?.flatten())
+    }
+
+    pub(super) async fn announce(&self, reach: Reach) -> Result<Option<Vec<(String, Oid)>>> {
+        let publications = self.shared.state.lock().publications.clone();
+        self.ask_of_sendings(|slot, holder| StreamAsk::Announce {
+            slot,
+            holder,
+            publications,
+            reach,
+        })
+        .await
+    }
+
+    pub(super) async fn doubt(&self) {
+        // Its consumer hears of it in any case.
+        _ = self.ask_of_sendings::<()>(|slot, holder| StreamAsk::Doubt { slot, holder }).await;
+    }
+
+    /// `None` before format 15.
+    async fn ask_of_sendings<T: serde::de::DeserializeOwned>(
+        &self,
+        ask: impl FnOnce(String, Holder) -> StreamAsk,
+    ) -> Result<Option<T>> {
+        let Shared { route, slot, holder, .. } = &*self.shared;
+        if route.cluster.format() < Format::FIFTEEN {
+            return Ok(None);
+        }
+        route.ask(ask(slot.clone(), *holder)).await.map(Some)
     }
 
     pub fn slot(&self) -> &str {

@@ -3,7 +3,7 @@
 //! While a tenant has a *slot*, its writers *record* a message for each change of a published table, with whole rows
 //! (`sql/src/write/capture.rs`). Those are part of their commit, at their anchor, which keeps them as its *backlog*
 //! (`multiraft/src/rows/backlog.rs`). A `follower` has the reader of commits merge the backlogs, and `pgoutput`
-//! puts the messages in PostgreSQL's words. The tenant's home has the `slots`, and sees to their `upkeep`.
+//! puts the messages in PostgreSQL's words. The tenant's home has the `slots`, and sees to their `upkeep` and their `sendings`.
 //!
 //! STREAM-1. A transaction's messages commit with it or not at all, and last as rows do. A partition that leaves
 //!           the tenant hands its backlog to the home before the handover commits.
@@ -17,10 +17,12 @@
 //!           its one *holder* moves it.
 //! STREAM-6. The backlog is trimmed only up to every slot's *checkpoint*, from which all that follows its confirmed
 //!           position can be read. A slot that would keep too much is *lost* first, and says so.
+//! STREAM-7. A change goes to a consumer that names one of its publications, as that was called then or is called now.
 
 mod follower;
 mod lease;
 mod pgoutput;
+mod sendings;
 mod slots;
 mod upkeep;
 
@@ -53,6 +55,7 @@ use crate::session::Session;
 pub use follower::{Batch, follow};
 pub use lease::Lease;
 pub use pgoutput::{Encoder, keepalive};
+pub use sendings::Reach;
 pub use slots::{Holder, Progress};
 pub(crate) use upkeep::Upkeep;
 
@@ -102,6 +105,12 @@ pub enum StreamAsk {
     Read(PartitionId, Range<u64>),
     /// `()`, from a writer, whose account has the tenant's present size.
     Tend,
+    /// `Option<Reach>`, if the consumer may go on from this position. From format 15 on, like the next two.
+    Resume { slot: String, holder: Holder, from: Lsn },
+    /// `Vec<(String, Oid)>`: all publications. The slot may then send up to `reach`.
+    Announce { slot: String, holder: Holder, publications: Vec<String>, reach: Reach },
+    /// `()`
+    Doubt { slot: String, holder: Holder },
 }
 
 /// The way to a tenant's home.
@@ -212,7 +221,18 @@ impl Backend {
             StreamAsk::Release { slot, holder } => slots.release(&slot, holder).await.map(done),
             StreamAsk::Drop { slot, holder } => slots.drop_slot(&slot, holder).await.map(done),
             StreamAsk::List => slots.list().await.map(done),
-            StreamAsk::Present => self.present(home, account).await.map(done).map_err(kv_error),
+            StreamAsk::Present => {
+                let present = self.present(home, account).await.map_err(kv_error)?;
+                slots.attachment.stream.note_told(position_of(present.streamed_bytes));
+                Ok(done(present))
+            }
+            StreamAsk::Resume { slot, holder, from } => {
+                slots.resume(&slot, holder, from).await.map(done)
+            }
+            StreamAsk::Announce { slot, holder, publications, reach } => {
+                slots.announce(&slot, holder, &publications, reach).await.map(done)
+            }
+            StreamAsk::Doubt { slot, holder } => slots.doubt(&slot, holder).await.map(done),
             StreamAsk::Cut(known) => self.cut_stream(home, known).await.map(done).map_err(kv_error),
             StreamAsk::Read(origin, entries) => self
                 .coordinator

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use rookery_runtime::{UnixMicros, format};
 use rookery_sql::catalog::Oid;
-use rookery_sql::stream::{Actions, Message, Relation, StandIn};
+use rookery_sql::stream::{Actions, Message, Relation, StandIn, no_such_publication};
 use rookery_transaction::Timestamp;
 use rookery_value::{self as value, Encoding, Lsn, Result, Settings, Type, Value};
 
@@ -23,6 +23,8 @@ const TABLES_MAX: usize = 1024;
 
 pub struct Encoder {
     publications: Vec<String>,
+    /// All that the database had when it was last asked. Before format 15 it is not.
+    present: Option<Vec<(String, Oid)>>,
     is_binary: bool,
     settings: Settings,
     tables: BTreeMap<Oid, Table>,
@@ -79,12 +81,44 @@ impl Encoder {
     pub fn new(publications: Vec<String>, is_binary: bool, settings: Settings) -> Encoder {
         Encoder {
             publications,
+            present: None,
             is_binary,
             settings,
             tables: BTreeMap::new(),
             described: BTreeMap::new(),
             has_begun: false,
         }
+    }
+
+    pub(super) fn heed(&mut self, present: Option<Vec<(String, Oid)>>) {
+        if self.present != present {
+            self.present = present;
+            self.tables.values_mut().for_each(|it| it.encoded.clear());
+        }
+    }
+
+    /// STREAM-7, of a publication as it was recorded. Before format 15 that was without its id.
+    fn wants(&self, name: &String, id: Option<Oid>) -> bool {
+        let mut present = self.present.iter().flatten();
+        self.publications.contains(name)
+            || present.any(|it| Some(it.1) == id && self.publications.contains(&it.0))
+    }
+
+    /// For a relation without ids. A publication that has gone may have become the consumer's, and have had more for it.
+    fn check_none_is_renamed(&self, relation: &Relation, actions: Actions) -> Result<()> {
+        let Some(present) = &self.present else { return Ok(()) };
+        for (name, own, _) in &relation.publications {
+            if Actions::from_iter([actions, *own]) != actions
+                && present.iter().all(|it| it.0 != *name)
+            {
+                let hint = format!(
+                    "An earlier release has recorded changes for it. If it was renamed, give it that name \
+                     again and subscribe to it. If it was dropped, run CREATE PUBLICATION {name}."
+                );
+                return Err(no_such_publication(name).with_hint(hint));
+            }
+        }
+        Ok(())
     }
 
     /// Takes a message that ends at `end`, of a commit that ends at `commit_end`.
@@ -145,10 +179,14 @@ impl Encoder {
 
     fn note_relation(&mut self, oid: Oid, encoded: &[u8]) -> Result<Actions> {
         if self.tables.get(&oid).is_none_or(|it| it.encoded != encoded) {
-            let relation: Relation = format::decode(encoded).map_err(|_| incomplete())?;
-            let wanted =
-                relation.publications.iter().filter(|it| self.publications.contains(&it.0));
+            let (relation, ids) = Relation::decode(encoded).map_err(|_| incomplete())?;
+            let all = relation.publications.iter().enumerate();
+            let wanted = all.filter(|(at, it)| self.wants(&it.0, ids.get(*at).copied()));
+            let wanted = wanted.map(|it| it.1);
             let actions = wanted.clone().map(|it| it.1).collect();
+            if ids.is_empty() {
+                self.check_none_is_renamed(&relation, actions)?;
+            }
             let stand_in = wanted.filter_map(|it| it.2.clone()).max();
             let description = self.description(oid, &relation, stand_in.as_ref())?.into();
             let table =

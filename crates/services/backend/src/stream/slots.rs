@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_coordinator::StreamSnapshot;
+use rookery_coordinator::{StreamCut, StreamSnapshot};
 use rookery_layout::Account;
+use rookery_runtime::format::Format;
 use rookery_sql::catalog::Oid;
 use rookery_sql::kv_error;
 use rookery_sql::stream::{CaptureStep, SlotStatus};
@@ -13,6 +14,7 @@ use rookery_transaction::Leader;
 use rookery_value::{Error, Lsn, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use super::sendings::{Reach, Sending, Sendings, eras_of};
 use super::{Checkpoint, position_of};
 use crate::Backend;
 use crate::step::Attachment;
@@ -67,7 +69,7 @@ impl Slot {
         }
         let message = format!("can no longer get changes from replication slot \"{name}\"");
         Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            .with_detail("The slot was invalidated because its backlog took more than half of the database's size.")
+            .with_detail("The slot was invalidated because its backlog took more than half of the database's size, or the database went on without some of its disks.")
             .with_hint("Drop the slot, and copy the tables again with a new one."))
     }
 }
@@ -82,13 +84,21 @@ impl Slots {
         })
     }
 
-    fn held_by(&mut self, name: &str, holder: Holder) -> Result<&mut Slot> {
+    pub fn held_by(&mut self, name: &str, holder: Holder) -> Result<&mut Slot> {
         let slot = self.get(name)?;
         if slot.holder != Some(holder) {
             let message = format!("replication slot \"{name}\" has been taken by another session");
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         slot.refuse_if_lost(name).map(|()| slot)
+    }
+
+    /// SENT-1.
+    pub fn lose_salvaged(&mut self, glance: &StreamCut) {
+        for slot in self.by_name.values_mut() {
+            slot.is_lost |=
+                slot.progress.as_ref().is_some_and(|it| it.restart.precedes_a_salvage(glance));
+        }
     }
 
     /// Frees a slot, if `holder` has it.
@@ -112,17 +122,35 @@ pub(super) struct Home<'a> {
 impl Home<'_> {
     /// It confirms the leader, even if nothing changes or `change` fails.
     pub async fn change<T>(&self, change: impl FnOnce(&mut Slots) -> Result<T>) -> Result<T> {
+        self.change_with_sendings(|slots, _| change(slots)).await
+    }
+
+    /// The same. Before format 15 there are none.
+    pub async fn change_with_sendings<T>(
+        &self,
+        change: impl FnOnce(&mut Slots, &mut Sendings) -> Result<T>,
+    ) -> Result<T> {
         let mut transaction = self.leader.begin(None).map_err(kv_error)?;
         let old: Slots = transaction.lock_slots().await.map_err(kv_error)?.unwrap_or_default();
-        let mut new = old.clone();
-        let outcome = change(&mut new);
+        let sent: Sendings =
+            transaction.lock_sendings().await.map_err(kv_error)?.unwrap_or_default();
+        let (mut new, mut sendings) = (old.clone(), sent.clone());
+        let outcome = change(&mut new, &mut sendings);
+        sendings.retain(|name, _| new.by_name.contains_key(name));
         if outcome.is_ok() && new != old {
             transaction.put_slots(&new);
+        }
+        if outcome.is_ok() && sendings != sent {
+            transaction.put_sendings(&sendings);
         }
         transaction.commit(None).await.map_err(kv_error).and(outcome)
     }
 
-    async fn admit(&self, holder: Holder, publications: &[String]) -> Result<()> {
+    async fn glance(&self) -> Result<StreamCut> {
+        self.backend.coordinator.glance_at_stream(self.leader).await.map_err(kv_error)
+    }
+
+    pub async fn admit(&self, holder: Holder, publications: &[String]) -> Result<()> {
         self.attachment.stream.hear(holder, self.backend.env.now());
         self.leader.await_schema().await.map_err(kv_error)?;
         let mut transaction = self.leader.begin(None).map_err(kv_error)?;
@@ -182,12 +210,18 @@ impl Home<'_> {
 
     pub async fn start(&self, name: &str, holder: Holder, snapshot: StreamSnapshot) -> Result<()> {
         let (timestamp, position) = (snapshot.timestamp, position_of(snapshot.streamed_bytes));
-        let restart = Checkpoint { timestamp, position, after: BTreeMap::new() };
-        self.change(|slots| {
-            slots
-                .held_by(name, holder)?
-                .progress
-                .get_or_insert(Progress { confirmed: position, restart });
+        let restart = Checkpoint { timestamp, position, after: eras_of(&self.glance().await?) };
+        let (reach, term) = (Reach { timestamp, position }, self.leader.term());
+        self.change_with_sendings(|slots, sendings| {
+            let slot = slots.held_by(name, holder)?;
+            slot.progress.get_or_insert(Progress { confirmed: position, restart });
+            if self.backend.cluster.format() >= Format::FIFTEEN {
+                sendings.entry(name.to_owned()).or_insert(Sending {
+                    reach,
+                    term,
+                    is_in_doubt: false,
+                });
+            }
             Ok(())
         })
         .await
@@ -200,9 +234,11 @@ impl Home<'_> {
         publications: &[String],
     ) -> Result<Progress> {
         self.admit(holder, publications).await?;
+        let glance = self.glance().await?;
         self.await_slot(name, holder).await?;
         self.attachment.stream.hear(holder, self.backend.env.now());
         self.change(|slots| {
+            slots.lose_salvaged(&glance);
             let slot = slots.get(name)?;
             refuse_if_active(name, slot, holder)?;
             slot.refuse_if_lost(name)?;
@@ -270,15 +306,18 @@ impl Home<'_> {
     }
 
     pub async fn list(&self) -> Result<Vec<SlotStatus>> {
-        let slots = self.change(|slots| Ok(slots.by_name.clone())).await?;
-        if slots.is_empty() {
+        let (mut slots, sendings) = self
+            .change_with_sendings(|slots, sendings| Ok((slots.clone(), sendings.clone())))
+            .await?;
+        if slots.by_name.is_empty() {
             return Ok(Vec::new());
         }
-        let glance =
-            self.backend.coordinator.glance_at_stream(self.leader).await.map_err(kv_error)?;
+        let glance = self.glance().await?;
+        slots.lose_salvaged(&glance);
         let (now, end) = (self.backend.env.now(), position_of(glance.streamed_bytes));
         let is_there = |it: &Holder| now - self.attachment.stream.heard_at(*it, now) < SILENCE_MAX;
         let status = |(name, Slot { progress, holder, is_temporary, is_lost })| {
+            let is_lost = is_lost || sendings.get(&name).is_some_and(|it| it.is_in_doubt); // SENT-4
             let restart = progress.as_ref().map(|it| it.restart.position).filter(|_| !is_lost);
             let behind = restart.map_or(0, |it| end.0.saturating_sub(it.0));
             SlotStatus {
@@ -292,7 +331,7 @@ impl Home<'_> {
             }
         };
         self.tend_soon(false);
-        Ok(slots.into_iter().map(status).collect())
+        Ok(slots.by_name.into_iter().map(status).collect())
     }
 }
 

@@ -3,7 +3,7 @@
 //! Consumers and writers set it off, so an idle tenant costs nothing (R8), and a new leader takes it up again.
 //! So does a restored database, whose writers record changes for slots that it does not have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use rookery_layout::{Account, PartitionId};
 use rookery_runtime::Moment;
 use rookery_sql::stream::CaptureStep;
 use rookery_sql::{DdlContinuation, kv_error};
-use rookery_value::Result;
+use rookery_value::{Lsn, Result};
 
 use super::StreamAsk;
 use super::slots::{Holder, Home, Slot, Slots};
@@ -24,8 +24,9 @@ const SIZE_BYTES_PER_BACKLOG_BYTE: u64 = 2;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A holder that has been silent for so long is taken to have gone.
 const ABSENCE_MAX: Duration = Duration::from_secs(30);
+const TOLD_MAX: usize = 4096;
 
-/// What a leader remembers of its tenant's stream. All of it only saves time.
+/// What a leader remembers of its tenant's stream. None of it is needed for a right answer.
 #[derive(Default)]
 pub(crate) struct Upkeep(Mutex<State>);
 
@@ -34,6 +35,8 @@ struct State {
     heard_at: BTreeMap<u64, Moment>,
     /// When a writer here last told the home.
     told_at: Option<Moment>,
+    /// The last positions that it has given as the present one (SENT-2).
+    told: VecDeque<Lsn>,
     is_running: bool,
     is_due: bool,
     /// As a writer has said since the last time. A consumer's account may be days old.
@@ -47,6 +50,18 @@ impl Upkeep {
         if heard_at.insert(holder.id, now).is_none() {
             heard_at.retain(|_, then| now - *then < 2 * ABSENCE_MAX);
         }
+    }
+
+    pub(super) fn note_told(&self, present: Lsn) {
+        let told = &mut self.0.lock().told;
+        if told.front() != Some(&present) {
+            told.truncate(TOLD_MAX - 1);
+            told.push_front(present);
+        }
+    }
+
+    pub(super) fn has_told(&self, position: Lsn) -> bool {
+        self.0.lock().told.contains(&position)
     }
 
     /// One that it knows nothing of counts as heard now.
@@ -132,8 +147,11 @@ impl Home<'_> {
                 self.attachment.cache.capture(&mut leader.begin(None).map_err(kv_error)?).await?;
             let glance = coordinator.glance_at_stream(leader).await.map_err(kv_error)?;
             let is_over = glance.backlog_bytes > bytes_max;
-            let (live, has_lost) =
-                self.change(|slots| Ok(self.weed(slots, is_over && has_trimmed))).await?;
+            let weed = |slots: &mut Slots| {
+                slots.lose_salvaged(&glance);
+                Ok(self.weed(slots, is_over && has_trimmed))
+            };
+            let (live, has_lost) = self.change(weed).await?;
             let through = trimmable(&glance, &live, capture.is_some());
             if glance.backlog_bytes > 0 || glance.entries.len() > leader.layout().partitions().len()
             {

@@ -4,6 +4,7 @@
 //! the consumer's copy lacks. Half a transfer unbalances the accounts. A *sighting* shows where its reader came in the order.
 
 mod consumer;
+mod histories;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -261,6 +262,14 @@ impl Shop {
 }
 
 fn play(seed: u64, story: impl AsyncFnOnce(&Shop, Arc<Crowd>) + Send + 'static) {
+    play_on(seed, None, story);
+}
+
+fn play_on(
+    seed: u64,
+    machines: Option<usize>,
+    story: impl AsyncFnOnce(&Shop, Arc<Crowd>) + Send + 'static,
+) {
     let world = World::new(seed);
     let outside = Process::new(&world, String::new());
     let mut scenario = Scenario::draw(Workload::Sql, &world.dice);
@@ -269,6 +278,7 @@ fn play(seed: u64, story: impl AsyncFnOnce(&Shop, Arc<Crowd>) + Send + 'static) 
     scenario.faults.retain(|it| !others.contains(it));
     scenario.faults.extend(vec![Fault::Relayout; 1 + scenario.faults.len() / 3]);
     (scenario.tenants, scenario.partitions, scenario.rounds) = (1, 4, scenario.rounds.min(2));
+    scenario.machines = machines.unwrap_or(scenario.machines);
     let stack = SqlStack::new(1, scenario.machines);
     let fleet = Fleet::new(&outside, scenario.machines, Box::new(stack.clone()));
     let (crowd, (are_writers_done, heard)) =

@@ -1,0 +1,114 @@
+//! A consumer lacks nothing in silence: not after a rename, nor when the database has lost commits that it was sent.
+
+use rookery_control::api::Consent;
+
+use super::*;
+
+const STATUS: &str = "SELECT wal_status FROM pg_replication_slots";
+
+impl Shop {
+    async fn post(&self, ids: std::ops::Range<u32>) {
+        for id in ids {
+            self.value(&format!("INSERT INTO letter VALUES ({id}, 'x') RETURNING id")).await;
+        }
+    }
+
+    async fn present(&self) -> Lsn {
+        Lsn::parse(&self.value("SELECT pg_current_wal_lsn()").await).unwrap()
+    }
+
+    /// The number of changes up to `end`, and where the last transaction ends. It confirms none.
+    async fn hear(&self, publication: &str, mut from: Lsn, end: Lsn) -> Outcome<(usize, Lsn)> {
+        let connection = self.insist(async || self.connect().await).await;
+        let (mut connection, mut decoder, mut count) = (connection, Decoder::default(), 0);
+        let options = OPTIONS.replace("everything", publication);
+        connection.query(&format!("START_REPLICATION SLOT feed LOGICAL {from} {options}")).await?;
+        loop {
+            match connection.event(&mut decoder).await? {
+                Event::Committed(it) => (count, from) = (count + it.changes.len(), it.end),
+                Event::Keepalive(position) if position >= end => break,
+                Event::Keepalive(_) => {}
+            }
+        }
+        connection.stop().await.map(|()| (count, from))
+    }
+
+    async fn rest(&self) {
+        self.fleet.outside.sleep(Duration::from_secs(10)).await;
+    }
+
+    /// It returns the consumer's position, after ten commits that the database is about to lose.
+    async fn send_ten(&self, start: Lsn) -> Lsn {
+        self.post(10..20).await;
+        let (count, position) = self.hear("everything", start, self.present().await).await.unwrap();
+        assert_eq!(count, 10);
+        position
+    }
+
+    async fn expect_refusal(&self, position: Lsn) {
+        self.post(20..50).await;
+        let heard = self.hear("everything", position, self.present().await).await;
+        assert!(heard.as_ref().is_err_and(|it| it.starts_with("55000")), "{heard:?}");
+        assert_eq!(self.value(STATUS).await, "lost");
+    }
+}
+
+#[test]
+fn a_renamed_publication_gives_what_was_recorded_under_its_former_name() {
+    play(0, async |shop, _| {
+        shop.value("CREATE PUBLICATION purses FOR TABLE purse; SELECT 1").await;
+        let start = shop.copy("feed").await.unwrap().position;
+        shop.post(0..3).await;
+        shop.value("ALTER PUBLICATION everything RENAME TO warehouse; SELECT 1").await;
+        shop.post(3..5).await;
+        let end = shop.present().await;
+        assert_eq!(shop.hear("warehouse", start, end).await.unwrap().0, 5);
+        assert_eq!(shop.hear("purses", start, end).await.unwrap().0, 0);
+        assert!(shop.hear("everything", start, end).await.unwrap_err().starts_with("42704"));
+    });
+}
+
+#[test]
+fn a_slot_is_lost_when_its_database_goes_on_from_one_replica() {
+    play_on(0, Some(3), async |shop, _| {
+        let (fleet, start) = (&shop.fleet, shop.copy("feed").await.unwrap().position);
+        fleet.crash(2);
+        shop.rest().await;
+        let position = shop.send_ten(start).await;
+        [0, 1].into_iter().for_each(|it| fleet.crash(it));
+        fleet.start(2);
+        shop.rest().await;
+        for machine in [0, 1] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), true);
+            let forget = async move |it: Arc<rookery_control::Control>| {
+                it.forget(&machine.to_string(), Consent::GIVEN).await
+            };
+            fleet.insist("forget", async || shop.stack.control(fleet, forget).await?.ok()).await;
+        }
+        shop.expect_refusal(position).await;
+        shop.value("SELECT pg_drop_replication_slot('feed')").await;
+        let start = shop.insist(async || shop.copy("feed").await).await.position;
+        shop.post(50..52).await;
+        assert_eq!(shop.hear("everything", start, shop.present().await).await.unwrap().0, 2);
+    });
+}
+
+#[test]
+fn a_consumer_that_is_ahead_of_old_disks_is_refused_and_one_that_skips_ahead_is_not() {
+    play_on(0, Some(3), async |shop, _| {
+        let (fleet, start) = (&shop.fleet, shop.copy("feed").await.unwrap().position);
+        shop.rest().await;
+        let disks = Vec::from_iter(fleet.machines().map(|it| fleet.back_up(it)));
+        let position = shop.send_ten(start).await;
+        fleet.machines().for_each(|it| fleet.restore(it, &disks[it]));
+        fleet.machines().for_each(|it| fleet.start(it));
+        shop.rest().await;
+        fleet.machines().for_each(|it| fleet.accept(fleet.id(it)));
+        shop.expect_refusal(position).await;
+
+        let present = shop.present().await;
+        shop.post(50..52).await;
+        assert_eq!(shop.hear("everything", present, shop.present().await).await.unwrap().0, 2);
+        assert_eq!(shop.value(STATUS).await, "reserved");
+    });
+}

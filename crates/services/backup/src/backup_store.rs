@@ -32,7 +32,18 @@ pub trait BackupStore: Send + Sync + 'static {
     /// Like [`BackupStore::put`], of a file in the same place. Its bytes pass through this node only to be encrypted.
     fn copy<'a>(&'a self, from: &'a Address, to: &'a Address) -> BoxFuture<'a, Result<()>>;
 
+    /// It leaves nothing out, or fails.
     fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>>;
+
+    /// It needs no key.
+    fn has<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move { Ok(self.get(file).await?.is_some()) })
+    }
+
+    /// Whether a file that is there is encrypted just as this node would write it.
+    fn is_under_own_key<'a>(&'a self, _file: &'a Address) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async { Ok(true) })
+    }
 
     /// Whether a file that is listed with this size can hold so many bytes.
     fn is_size_of(&self, listed_bytes: u64, held_bytes: u64) -> bool {

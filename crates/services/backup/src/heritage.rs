@@ -99,8 +99,8 @@ impl Backups {
     }
 
     async fn backups_in(&self, series: &Series) -> Result<Vec<Entry>> {
-        self.read_marker(&series.root).await?;
-        self.list(&series.folder(), Some(&series.writer), |it| series.has(it)).await
+        self.check_marker(&series.root).await?;
+        self.list_or_stopgaps(&series.folder(), Some(&series.writer), |it| series.has(it)).await
     }
 
     async fn last_heritage(&self, backups: &[Entry]) -> Result<Heritage> {

@@ -20,7 +20,7 @@ use tokio::sync::MutexGuard;
 use crate::chunk::{Chunk, Page};
 use crate::hold::holds;
 use crate::manifest::{self, Checksum, Manifest, damaged};
-use crate::series::MARKER;
+use crate::marker::MARKER;
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Replay, Result};
 
@@ -160,7 +160,7 @@ impl Backups {
     async fn is_under_marker(&self, backup: &Address) -> Result<bool> {
         let Some(root) = backup.parent().and_then(|it| it.parent()) else { return Ok(false) };
         // Credentials may reach the backup and nothing above it.
-        Ok(self.backup_store.get(&root.join(MARKER)).await.is_ok_and(|it| it.is_some()))
+        Ok(self.backup_store.has(&root.join(MARKER)).await == Ok(true))
     }
 
     /// At the leader of the partition that takes `part`.

@@ -18,7 +18,7 @@ use rookery_runtime::UnixMicros;
 use crate::archive::tenant_folder;
 use crate::series::{ADOPTED_SUFFIX, Name, is_covered, latest_first};
 use crate::tombstone::Tombstone;
-use crate::{Address, Backups, Entry, Manifest, Result, Series};
+use crate::{Address, Backups, Entry, Error, Manifest, Result, Series};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention {
@@ -107,7 +107,7 @@ impl Backups {
 
     /// For a tenant that is gone. Its backups stay. It returns false, and removes nothing, while one is held (K6).
     pub async fn remove_archive(&self, series: &Series) -> Result<bool> {
-        self.read_marker(&series.root).await?;
+        self.check_marker(&series.root).await?;
         let (folder, mut archives) =
             (series.folder(), BTreeSet::from([series.writer.archive(&series.root)]));
         let mut names = self.names(&folder, None).await?;
@@ -146,7 +146,7 @@ impl Backups {
         let names = latest_first(listing.folders, Some(&series.writer));
         // For each archive, the oldest backup that it continues and that stays.
         let mut bases = BTreeMap::<Address, Option<Manifest>>::new();
-        let mut has_old_successor = kept > 0;
+        let (mut has_old_successor, mut is_any_illegible) = (kept > 0, false);
         for name in names.into_iter().filter(|name| series.may_remove(name)) {
             let parsed = Name::parse(&name).expect("it is of the series");
             let base = bases.entry(parsed.archive(&series.root)).or_default();
@@ -161,6 +161,7 @@ impl Backups {
                     kept += 1;
                 }
                 has_old_successor |= is_sound && taken_at(&entry) <= young_after;
+                is_any_illegible |= entry.manifest.as_ref().is_err_and(Error::is_of_former_key);
                 removals.iter_mut().for_each(|(_, is_wide)| *is_wide = false);
                 *base = entry
                     .manifest
@@ -173,7 +174,7 @@ impl Backups {
             }
             removals.push((name, kept >= retention.count));
         }
-        let mut have_all_gone = !removals.is_empty();
+        let mut have_all_gone = !removals.is_empty() && !is_any_illegible; // KEY-2
         for (name, is_wide) in removals {
             let parsed = Name::parse(&name).expect("it is of the series");
             if !is_covered(&parsed, &tombstones) {

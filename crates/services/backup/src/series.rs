@@ -7,6 +7,7 @@
 //! ROOT/shop/20270105T020000Z-5f3a9c1e.0b17d2e4-t12-9000000c2/  on a later `branch` of that cluster
 //! ROOT/shop/5f3a9c1e.0b17d2e4-t12.adopted            empty: the earlier branches are that one's alone
 //! ROOT/shop.old-disks/20270106T090000Z-5f3a9c1e-t12-6000000b1/  of disks that lacked archived commits
+//! ROOT/shop.rewinding/20270107T100000Z-5f3a9c1e-t15-2000000a1/  a `stopgap`
 //! ```
 //!
 //! Names are used again, and clusters may share a root, so one folder can hold several series. Within
@@ -19,7 +20,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use jiff::{SignedDuration, Timestamp};
@@ -29,12 +29,10 @@ use rookery_runtime::format::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::{self, Checksum, Manifest};
-use crate::service::Question;
 use crate::tombstone::Tombstone;
 use crate::verify::DAMAGE_NOTE;
 use crate::{Address, Backups, Error, Listing, Result, Source, Writer};
 
-pub(crate) const MARKER: &str = "rookery-backups.txt";
 /// In the folder of a customer's backup, with that customer's name.
 pub(crate) const OWNER: &str = "customer";
 /// Of an empty file in a backup's folder, after the name that the folder was given.
@@ -278,41 +276,6 @@ pub(crate) fn is_covered(backup: &Name, tombstones: &[Tombstone]) -> bool {
 }
 
 impl Backups {
-    /// Marks a root as the place for backups, and sees that every node that is up finds the mark.
-    pub async fn claim(&self, root: &Address) -> Result<()> {
-        let nonce = self.cluster.env().random_u64();
-        let text = format!("Rookery keeps backups here, and only while this file is. {nonce:x}\n");
-        self.backup_store.put(&root.join(MARKER), text.clone().into()).await?;
-        let (question, nodes) = (Question::Marker(root.clone()), self.cluster.network().linked());
-        let answers = join_all(nodes.iter().map(|it| self.ask::<Result<String>>(it.id, &question)));
-        for (node, answer) in nodes.iter().zip(answers.await) {
-            match answer {
-                Some(Err(error)) => {
-                    return Err(Error::BackupStore(format!("at node {}, {error}", node.name)));
-                }
-                Some(Ok(seen)) if seen != text => {
-                    let name = &node.name;
-                    return Err(Error::BackupStore(format!(
-                        "node {name} has a {root} of its own; share one"
-                    )));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// A directory whose file system is not mounted must not be taken for an empty one.
-    pub(crate) async fn read_marker(&self, root: &Address) -> Result<String> {
-        let marker = self.backup_store.get(&root.join(MARKER)).await?.ok_or_else(|| {
-            Error::BackupStore(format!(
-                "{root} lacks its file {MARKER}; every node must see the same place, which `rookery \
-                 fleet backups --to` sets up"
-            ))
-        })?;
-        Ok(String::from_utf8_lossy(&marker).into_owned())
-    }
-
     pub(crate) async fn names(
         &self,
         folder: &Address,
@@ -333,6 +296,7 @@ impl Backups {
             )),
             Ok(Some((manifest, _))) => Ok(manifest),
             Err(refusal @ Error::Refused(_)) => Err(refusal),
+            Err(error) if error.is_of_former_key() => Err(error), // KEY-1
             Err(error) => return Err(error),
         };
         let is_renamed = is_renamed(&name, &listing, manifest.as_ref().ok());
@@ -411,7 +375,12 @@ impl Backups {
                 let entry = match Name::parse(&name).is_some_and(|it| is_covered(&it, &tombstones))
                 {
                     true => self.entry(folder, name.clone()).await?,
-                    false => self.entry_by_manifest(folder, name.clone()).await?,
+                    false => match self.entry_by_manifest(folder, name.clone()).await {
+                        Err(it) if it.is_of_former_key() => {
+                            self.entry(folder, name.clone()).await?
+                        }
+                        entry => entry?,
+                    },
                 };
                 match entry {
                     None if entries.iter().all(|it| it.is_renamed) => search.passed_over.push(name),
@@ -631,10 +600,8 @@ impl Backups {
     pub(crate) async fn was_renamed(&self, folder: &Address, name: &str) -> Result<bool> {
         match self.open(folder, name).await {
             Ok(Some(found)) => Ok(found.is_renamed),
-            Ok(None) | Err(Error::Refused(_)) => {
-                Ok(is_renamed(name, &self.backup_store.list(&folder.join(name)).await?, None))
-            }
-            Err(error) => Err(error),
+            Err(it) if !matches!(it, Error::Refused(_)) && !it.is_of_former_key() => Err(it),
+            _ => Ok(is_renamed(name, &self.backup_store.list(&folder.join(name)).await?, None)),
         }
     }
 }

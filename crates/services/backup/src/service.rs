@@ -78,6 +78,8 @@ pub(crate) struct Turns {
     busy: Mutex<BTreeSet<PartitionId>>,
     backup_slots: Semaphore,
     restore_slots: Semaphore,
+    /// For the backups that restores wait for.
+    first_backup_slots: Semaphore,
     pub planning_slots: Semaphore,
     pub writer_slots: Semaphore,
     pub plans: Plans,
@@ -98,12 +100,14 @@ impl Backups {
         policy: Box<dyn ArchivePolicy>,
     ) -> Arc<Backups> {
         let (busy, oversized, plans, stalls) = Default::default();
-        let [backup_slots, restore_slots, planning_slots] = [TASKS_MAX; 3].map(Semaphore::new);
+        let [backup_slots, restore_slots, first_backup_slots, planning_slots] =
+            [TASKS_MAX; 4].map(Semaphore::new);
         let writer_slots = Semaphore::new(crate::files::WRITERS_MAX);
         let turns = Turns {
             busy,
             backup_slots,
             restore_slots,
+            first_backup_slots,
             planning_slots,
             writer_slots,
             plans,
@@ -181,6 +185,9 @@ impl Backups {
             self.cluster.env().sleep(TURN_POLL).await;
         }
         let _slot = match task {
+            Task::Take(_) if self.archiver.policy.is_restoring(leader.partition()) => {
+                self.turns.first_backup_slots.acquire().await
+            }
             Task::Take(_) => self.turns.backup_slots.acquire().await,
             _ => self.turns.restore_slots.acquire().await,
         };

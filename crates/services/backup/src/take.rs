@@ -98,7 +98,7 @@ impl Backups {
 
     /// The id of the latest backup, and its manifest if that might make another needless.
     async fn candidate(&self, order: &Order) -> Result<(u64, Option<Manifest>)> {
-        self.read_marker(&order.series.root).await?;
+        self.check_marker(&order.series.root).await?;
         let (id, latest) = self.latest(&order.series).await?;
         // An earlier format's catalog lacks what is temporary, to which later commits may refer.
         let latest =

@@ -82,7 +82,15 @@ impl Backups {
             let Some(Entry { address, manifest: Ok(manifest), .. }) = backups.get(position) else {
                 continue;
             };
-            match verifier.flaw_of(address, manifest).await? {
+            let flaw = match verifier.flaw_of(address, manifest).await {
+                // The keys were replaced while it was being written.
+                Err(error) if error.is_of_former_key() => {
+                    damage = damage.or((position == 0).then(|| error.to_string()));
+                    continue;
+                }
+                flaw => flaw?,
+            };
+            match flaw {
                 None if position == 0 => damage = verifier.flaw_after(series, manifest).await?,
                 // A second look tells damage from a fault on the way here.
                 Some(flaw)

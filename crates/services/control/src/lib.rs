@@ -138,7 +138,9 @@ impl Control {
             Box::new(cell_time),
             Box::new(node::archiving::Archiving::new(agent.clone(), settings.is_test_bed)),
         );
-        let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
+        let keyring = settings.keyring.clone();
+        let directory =
+            Directory::service(agent.clone(), coordinator.clone(), backups.clone(), keyring);
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn_in_background(Box::pin(node::node_sync::run(agent.clone())));
         cluster.env().spawn(recovery::rebuilding::watch(agent.clone()));

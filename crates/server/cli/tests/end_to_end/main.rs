@@ -5,6 +5,7 @@
 mod altering;
 mod anchors;
 mod audits;
+mod backup_keys;
 mod backups;
 mod budgets;
 mod built_in;

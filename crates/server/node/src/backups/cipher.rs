@@ -44,9 +44,13 @@ impl Header {
         &self.0[MAGIC.len()..][..ID_BYTES]
     }
 
+    pub fn is_of(&self, key: &Key) -> bool {
+        key.id() == self.key_id()
+    }
+
     /// Fails with the id of the key that it needs.
     pub fn cipher(&self, keys: &[Key]) -> Result<Cipher, String> {
-        let key = keys.iter().find(|it| it.id() == self.key_id());
+        let key = keys.iter().find(|it| self.is_of(it));
         key.map(|key| self.derive(key)).ok_or_else(|| hex(self.key_id()))
     }
 

@@ -46,14 +46,14 @@ pub fn read_keys(path: &Path) -> anyhow::Result<Vec<Key>> {
 
 impl<S> Encrypted<S> {
     /// Runs `work` with the keys, on a thread that may block.
-    async fn with_keys(
+    async fn with_keys<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&[Key]) -> anyhow::Result<Vec<u8>> + Send + 'static,
-    ) -> Result<Bytes> {
+        work: impl FnOnce(&[Key]) -> T + Send + 'static,
+    ) -> Result<T> {
         let key_file = self.key_file.clone();
-        let run = move || work(&key_file.as_deref().map_or(Ok(Vec::new()), read_keys)?);
+        let run = move || anyhow::Ok(work(&key_file.as_deref().map_or(Ok(Vec::new()), read_keys)?));
         let outcome = tokio::task::spawn_blocking(run).await.unwrap_or_else(|it| Err(it.into()));
-        outcome.map(Bytes::from).map_err(|error| Error::BackupStore(format!("{error:#}")))
+        outcome.map_err(|error| Error::BackupStore(format!("{error:#}")))
     }
 
     async fn decrypt(
@@ -64,12 +64,10 @@ impl<S> Encrypted<S> {
     ) -> Result<Bytes> {
         let file = file.clone();
         self.with_keys(move |keys| match header.cipher(keys) {
-            Ok(cipher) => Ok(cipher.decrypt(&sealed, &wanted)),
-            Err(id) => anyhow::bail!(
-                "{file} is encrypted with the key {id}; give every node that one in --backup-key-file"
-            ),
+            Ok(cipher) => Ok(cipher.decrypt(&sealed, &wanted).into()),
+            Err(id) => Err(Error::without_key(&file, &id, !keys.is_empty())),
         })
-        .await
+        .await?
     }
 }
 
@@ -83,7 +81,8 @@ impl<S: BackupStore> BackupStore for Encrypted<S> {
                 let reason = "--backup-key-file needs `rookery fleet upgrade` first";
                 return Err(Error::BackupStore(format!("cannot write {file}: {reason}")));
             }
-            let encrypt = move |keys: &[Key]| Ok(cipher::encrypt(&keys[0], rand::random(), &bytes));
+            let encrypt =
+                move |keys: &[Key]| cipher::encrypt(&keys[0], rand::random(), &bytes).into();
             self.store.put(file, self.with_keys(encrypt).await?).await
         })
     }
@@ -133,6 +132,22 @@ impl<S: BackupStore> BackupStore for Encrypted<S> {
 
     fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>> {
         self.store.list(folder)
+    }
+
+    fn has<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<bool>> {
+        self.store.has(file)
+    }
+
+    fn is_under_own_key<'a>(&'a self, file: &'a Address) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            let start = self.store.get_range(file, 0..HEADER_BYTES as u64).await?;
+            let header = Header::of(&start.unwrap_or_default());
+            self.with_keys(move |keys| match (header, keys.first()) {
+                (Some(header), Some(key)) => header.is_of(key),
+                (header, key) => header.is_none() && key.is_none(),
+            })
+            .await
+        })
     }
 
     fn is_size_of(&self, listed_bytes: u64, held_bytes: u64) -> bool {

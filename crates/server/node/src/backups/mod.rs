@@ -2,6 +2,7 @@
 
 mod cipher;
 mod encryption;
+mod listing;
 mod store;
 
 pub use encryption::{Encrypted, read_keys};

@@ -18,6 +18,8 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use rookery_backup::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
 
+use super::listing::list_directory;
+
 /// A request fails once its answer has kept it waiting for this long, however long it has run. The HTTP client
 /// also has the kernel give a connection up on which nothing that was sent gets through for as long.
 const SILENCE_MAX: &str = "30s";
@@ -143,6 +145,11 @@ impl BackupStore for ObjectVault {
 
     fn list<'a>(&'a self, folder: &'a Address) -> BoxFuture<'a, Result<Listing>> {
         Box::pin(async move {
+            if let (None, path) = folder.parts() {
+                let path = std::path::PathBuf::from(path);
+                let listed = tokio::task::spawn_blocking(move || list_directory(&path)).await;
+                return listed.map_err(failure("list", folder))?.map_err(failure("list", folder));
+            }
             let list = async {
                 let (store, path) = self.open(folder)?;
                 store.list_with_delimiter(Some(&path)).await

@@ -70,7 +70,7 @@ impl Backups {
 
     /// One that is missing or damaged attests to nothing.
     async fn read_attestation(&self, file: &Address) -> Result<Attestation> {
-        let bytes = self.backup_store.get(file).await?.unwrap_or_default();
+        let bytes = self.get_if_legible(file).await?;
         let body = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
         Ok(body.and_then(|it| format::decode(it.0).ok()).unwrap_or_default())
     }

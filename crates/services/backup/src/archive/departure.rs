@@ -70,7 +70,7 @@ impl Backups {
     }
 
     async fn read_address(&self, file: &Address) -> Result<Option<Address>> {
-        let bytes = self.backup_store.get(file).await?.unwrap_or_default();
+        let bytes = self.get_if_legible(file).await?;
         Ok(Address::parse(&String::from_utf8_lossy(&bytes)).ok())
     }
 
@@ -84,9 +84,11 @@ impl Backups {
     /// Once the archive has all of the cell's tenants whole. A bucket may forbid removing, so the sign is emptied.
     pub async fn note_caught_up(&self, archive: &Address, cell: CellId) -> Result<()> {
         let sign = sign(archive, cell);
-        if self.backup_store.get(&sign).await?.is_some_and(|it| !it.is_empty())
-            && self.archiver.policy.folder().await.as_ref() == Some(archive)
-        {
+        let is_there = match self.backup_store.get(&sign).await {
+            Err(error) if error.is_of_former_key() => true,
+            found => found?.is_some_and(|it| !it.is_empty()),
+        };
+        if is_there && self.archiver.policy.folder().await.as_ref() == Some(archive) {
             self.backup_store.put(&sign, Default::default()).await?;
         }
         Ok(())

@@ -111,6 +111,16 @@ impl Backups {
         Ok(sound.map(|it| it.0.to_vec()).ok_or_else(|| format!("{file} has the wrong checksum")))
     }
 
+    /// Otherwise it is to be written again, before its key is removed.
+    pub async fn is_list_under_own_key(
+        &self,
+        shelf: &Shelf,
+        cell: CellId,
+        version: u64,
+    ) -> Result<bool> {
+        self.backup_store.is_under_own_key(&shelf.file(&name_of(cell, version))).await
+    }
+
     pub async fn has_directory(&self, archive: &Address, cell: CellId) -> Result<bool> {
         Ok(self.shelf(archive).await?.latest().contains_key(&cell))
     }
@@ -159,6 +169,7 @@ impl Backups {
     ) -> Result<Vec<Entry>> {
         let Some(root) = archive.parent() else { return Ok(Vec::new()) };
         let is_own = |it: Name| it.tenant == tenant && it.archive(&root) == *archive;
-        self.list(&root.join(database), None, |name| Name::parse(name).is_some_and(is_own)).await
+        let is_wanted = |name: &str| Name::parse(name).is_some_and(is_own);
+        self.list_or_stopgaps(&root.join(database), None, is_wanted).await
     }
 }

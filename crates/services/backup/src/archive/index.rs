@@ -12,7 +12,7 @@ use super::clean_cuts::CleanCut;
 use super::file::{Contents, LoggedLayout, Name, Section};
 use super::resolved::Cut;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
-use crate::{Address, Backups, Result};
+use crate::{Address, Backups, Error, Result};
 
 #[derive(Default)]
 pub(super) struct Index {
@@ -24,6 +24,8 @@ pub(super) struct Index {
     pub damaged: Vec<(PartitionId, u64, Address)>,
     /// As in [`Incoming`].
     pub damaged_unsorted: Option<(UnixMicros, Address)>,
+    /// Which of all those are only under a former key, and what reading them gave (KEY-2).
+    pub illegible: BTreeMap<Address, Error>,
     /// Of those in the tenant's folder.
     pub files_read: usize,
 }
@@ -34,11 +36,13 @@ pub struct Incoming {
     heads: BTreeMap<Address, Arc<Contents>>,
     /// The latest whose head cannot be read, and when it was written. It may be any tenant's.
     damaged: Option<(UnixMicros, Address)>,
+    illegible: BTreeMap<Address, Error>,
 }
 
 pub(super) enum Head {
     Sound(Contents),
     Damaged,
+    Illegible(Error),
     Gone,
 }
 
@@ -98,6 +102,7 @@ impl Index {
         for (partition, log) in earlier.logs {
             self.logs.entry(partition).or_default().sections.extend(log.sections);
         }
+        self.illegible.extend(earlier.illegible);
         self.resolved.extend(earlier.resolved);
         self.clean_cuts.extend(earlier.clean_cuts);
         self.arrange();
@@ -138,7 +143,10 @@ impl Backups {
         if bytes < name.head_bytes {
             return Ok(Head::Damaged);
         }
-        let start = self.backup_store.get_range(file, 0..name.head_bytes).await?;
+        let start = match self.backup_store.get_range(file, 0..name.head_bytes).await {
+            Err(error) if error.is_of_former_key() => return Ok(Head::Illegible(error)),
+            start => start?,
+        };
         Ok(start.map_or(Head::Gone, |it| name.head(&it).map_or(Head::Damaged, Head::Sound)))
     }
 
@@ -163,20 +171,24 @@ impl Backups {
             (self.files_in(&archive.join(INCOMING)).await?, known.heads.clone());
         let listed = BTreeSet::from_iter(files.iter().map(|it| it.0.clone()));
         heads.retain(|file, _| listed.contains(file));
-        files.retain(|it| !heads.contains_key(&it.0));
+        let mut illegible = known.illegible.clone();
+        illegible.retain(|file, _| listed.contains(file));
+        files.retain(|it| !heads.contains_key(&it.0) && !illegible.contains_key(&it.0));
         let mut damaged = Vec::new();
         for (file, head) in self.read_heads::<2>(files).await? {
             match head {
                 Head::Sound(head) => drop(heads.insert(file, Arc::new(head))),
                 Head::Damaged => damaged.push(file),
+                Head::Illegible(error) => drop(illegible.insert(file, error)),
                 Head::Gone => {}
             }
         }
         damaged.extend(self.files_in(&archive.join(DAMAGED)).await?.into_iter().map(|it| it.0));
+        damaged.extend(illegible.keys().cloned());
         let dated = |file: Address| {
             Some((UnixMicros(Name::<2>::parse(file.name())?.numbers[0] as i64), file))
         };
-        Ok(Incoming { heads, damaged: damaged.into_iter().filter_map(dated).max() })
+        Ok(Incoming { heads, damaged: damaged.into_iter().filter_map(dated).max(), illegible })
     }
 
     /// It passes over the sorted files unless `is_wanted` says yes to their partition and their range of indexes.
@@ -206,11 +218,16 @@ impl Backups {
         });
         let (damaged_unsorted, files_read) = (incoming.damaged.clone(), files.len());
         let mut index = Index { damaged_unsorted, files_read, ..Index::default() };
+        index.illegible = incoming.illegible.clone();
         for (file, head) in self.read_heads::<3>(files).await? {
             let [partition, _, last] = numbers(&file).expect("it was wanted");
             match head {
                 Head::Sound(head) => index.add::<3>(&file, &head, tenant),
                 Head::Damaged => index.damaged.push((PartitionId(partition), last, file)),
+                Head::Illegible(error) => {
+                    index.illegible.insert(file.clone(), error);
+                    index.damaged.push((PartitionId(partition), last, file));
+                }
                 Head::Gone => {}
             }
         }

@@ -88,6 +88,8 @@ pub trait ArchivePolicy: Send + Sync + 'static {
     /// For a partition that this node holds: its tenant's home, and whether the tenant has others.
     fn home_of(&self, partition: PartitionId) -> Option<(Placed, bool)>;
 
+    fn is_restoring(&self, partition: PartitionId) -> bool;
+
     /// Has the partition's tenant backed up, since its archive has a gap. Says whether that is recorded.
     fn order_backup(&self, partition: PartitionId) -> BoxFuture<'_, bool>;
 
@@ -99,6 +101,11 @@ impl Writer {
     /// Where it archives its logs (ARCHIVE-5).
     pub fn archive(&self, root: &Address) -> Address {
         folder_of(root, self.cluster, self.branches.last())
+    }
+
+    /// Whether it has written that archive, on any branch and in any place, or a copy of it has.
+    pub fn is_cluster_of(&self, archive: &Address) -> bool {
+        archive.name().starts_with(&format!("{PREFIX}{:08x}", self.cluster))
     }
 
     /// Those of all its branches, the latest last.

@@ -15,7 +15,7 @@ use super::index::{Incoming, Index};
 use super::plan::index_of;
 use super::resolved::{Cut, LogStart};
 use crate::service::Question;
-use crate::{Address, Backups, Result, Series};
+use crate::{Address, Backups, Error, Result, Series};
 
 /// A lost cluster's last commits may have no cut. They are passed over only if the archive ends this soon after them.
 pub(super) const LOSS_MAX: Duration = Duration::from_secs(9);
@@ -51,6 +51,7 @@ pub enum Reach {
 /// What shows that a tenant had more commits than the archive can give.
 pub(super) enum Shortfall {
     Damage(Address),
+    Illegible(Error),
     Gap,
     Unresolved,
 }
@@ -61,6 +62,7 @@ impl fmt::Display for Shortfall {
             Shortfall::Damage(file) => {
                 write!(f, "the archive is damaged: {file} has the wrong checksum")
             }
+            Shortfall::Illegible(error) => error.fmt(f),
             Shortfall::Gap => f.write_str("the archive has a gap there"),
             Shortfall::Unresolved => {
                 f.write_str("the archive has later commits, but not those of every partition")
@@ -112,7 +114,8 @@ impl Index {
             self.logs.get(partition).is_some_and(|it| it.has_gap_after(after))
         };
         if let Some(file) = sorted.map(|it| &it.2).or(unsorted.map(|it| &it.1)) {
-            Some(Shortfall::Damage(file.clone()))
+            let illegible = self.illegible.get(file).cloned().map(Shortfall::Illegible);
+            illegible.or(Some(Shortfall::Damage(file.clone())))
         } else if needed.iter().any(has_gap) {
             Some(Shortfall::Gap)
         } else {
@@ -192,7 +195,7 @@ impl Backups {
         let is_thorough = from.is_none();
         let from = match from {
             None => {
-                self.read_marker(&series.root).await?;
+                self.check_marker(&series.root).await?;
                 let latest = self.latest(series).await?.1;
                 latest.and_then(|it| {
                     Some(Origin { start: it.log_start?, layout: it.layout, has_unresolved: false })

@@ -118,7 +118,8 @@ impl Backups {
         }
         let Some(epochs) = index.epochs(&manifest.layout, &start, &cut) else {
             self.check_place(archive).await?;
-            return Err(damaged("some of its files have gone"));
+            let illegible = index.illegible.into_values().next(); // KEY-2
+            return Err(illegible.unwrap_or(damaged("some of its files have gone")));
         };
         let mut layout = epochs[epochs.len() - 1].layout.clone();
         assert_eq!(

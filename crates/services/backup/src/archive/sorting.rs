@@ -73,7 +73,8 @@ impl Backups {
             _ = env.timeout(INTERVAL, is_full).await;
             *archiver.unsorted_bytes.lock() = 0;
             if let Some(folder) = archiver.policy.folder().await
-                && let Err(error) = self.sort(&folder, self.now().await - ABANDONED_AFTER).await
+                && let Err(error) =
+                    self.sort(&folder, Some(self.now().await - ABANDONED_AFTER)).await
             {
                 tracing::warn!(%error, "the archive will be sorted later");
                 archiver.uploaded.notify_one();
@@ -81,8 +82,13 @@ impl Backups {
         }
     }
 
-    /// Sorts this node's files, and all that were written by a time.
-    pub async fn sort(&self, archive: &Address, abandoned_by: UnixMicros) -> Result<()> {
+    /// Its own cluster may still run, and lack this one's key. So files stay that would come under another.
+    pub async fn sort_foreign(&self, archive: &Address) -> Result<()> {
+        self.sort(archive, None).await
+    }
+
+    /// Sorts this node's files, and all that were written by a time. An archive without one is foreign.
+    async fn sort(&self, archive: &Address, abandoned_by: Option<UnixMicros>) -> Result<()> {
         let (incoming, me) = (archive.join(INCOMING), self.cluster.network().me());
         // While the place keeps one, more sorting would only add copies.
         let kept = self.archiver.unremoved.lock().clone();
@@ -92,13 +98,21 @@ impl Backups {
         }
         let (mut drafts, mut sorted, mut bytes) = (Drafts::new(), Vec::new(), 0);
         for text in self.backup_store.list(&incoming).await?.files.into_keys() {
-            let is_ours =
-                |it: &Name<2>| it.numbers[0] <= abandoned_by.0 as u64 || it.numbers[1] == me.0;
+            let is_ours = |it: &Name<2>| {
+                abandoned_by.is_none_or(|by| it.numbers[0] <= by.0 as u64 || it.numbers[1] == me.0)
+            };
             let (Some(name), address) = (Name::parse(&text).filter(is_ours), incoming.join(&text))
             else {
                 continue;
             };
-            let Some(file) = self.backup_store.get(&address).await? else { continue };
+            if abandoned_by.is_none() && !self.backup_store.is_under_own_key(&address).await? {
+                continue;
+            }
+            let file = match self.backup_store.get(&address).await {
+                Ok(Some(file)) => file,
+                Err(error) if !error.is_of_former_key() => return Err(error),
+                _ => continue,
+            };
             if sort_into(&mut drafts, &name, &file).is_none() {
                 tracing::warn!(%address, "a file of the archive is damaged, and is put aside");
                 self.backup_store.put(&archive.join(DAMAGED).join(&text), file.clone()).await?;

@@ -49,7 +49,7 @@ impl Backups {
             names.filter(|it| it.ends_with(SUFFIX) && Some(it) != own.as_ref()).collect::<Vec<_>>()
         {
             let sign = folder.join(&name);
-            let bytes = self.backup_store.get(&sign).await?.unwrap_or_default();
+            let bytes = self.get_if_legible(&sign).await?;
             let text = String::from_utf8_lossy(&bytes);
             let (time, place) = text.split_once(' ').unwrap_or(("", "another place"));
             if !time.parse().is_ok_and(|it| Some(UnixMicros(it)) < of.attested_at) {

@@ -467,7 +467,7 @@ impl Backups {
     /// A directory that has lost its mount must not fill this node's own disk, or pass for an empty archive.
     pub async fn check_mount(&self, archive: &Address) -> Result<()> {
         match (archive.parent(), archive.parts()) {
-            (Some(root), (None, _)) => self.read_marker(&root).await.map(drop),
+            (Some(root), (None, _)) => self.check_marker(&root).await,
             _ => Ok(()),
         }
     }

@@ -2,12 +2,17 @@
 //!
 //! Each database is an ordinary restore to the latest moment, which keeps its logins. What has been restored
 //! once is left as it has since become, so the whole can be repeated.
+//!
+//! An archive may also be of the fleet's own *past*: a former branch or place, or that of a cluster which it descends
+//! from. What the fleet lacks of its tokens and quotas has then been removed since. So it gives only databases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
-use rookery_layout::TenantId;
-use rookery_runtime::UnixMicros;
+use rookery_layout::{PartitionId, TenantId};
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
@@ -15,7 +20,7 @@ use crate::api::{
 };
 use crate::credentials::Inheritance;
 use crate::directory::{
-    ArchiveRequest, ArchivedDirectory, ArchivedTenant, List, NewTenant, Request,
+    Archive, ArchiveRequest, ArchivedDirectory, ArchivedTenant, Fate, List, NewTenant, Request,
 };
 use crate::record::{Change, TenantRecord};
 use crate::{Control, Error, Result};
@@ -71,10 +76,13 @@ impl Control {
             Box::pin(self.succeed(Forebear { archive: archive.clone(), attested_at }, moment))
                 .await?;
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
-            _ = self.backups.sort(&archive, UnixMicros(i64::MAX)).await;
+            _ = self.backups.sort_foreign(&archive).await;
             let latest = &lists[lists.len() - 1];
-            self.restore_customers(&latest.directory).await?;
-            Box::pin(self.restore_addresses(latest)).await?;
+            // No database is restored before all tokens are, so a repeat needs none of them either.
+            if !self.is_own(&archive) && !self.has_any_of(&lists).await? {
+                self.restore_customers(&latest.directory).await?;
+            }
+            Box::pin(self.restore_addresses(latest, &lists)).await?;
         }
         let named = List::databases(lists);
         let count = named.len();
@@ -92,6 +100,22 @@ impl Control {
         }
         let used_until_unix_seconds = attested_at.map(|it| it.0 / 1_000_000);
         Ok(FleetRestore { count, databases, used_until_unix_seconds })
+    }
+
+    /// Whether the fleet has, or has had, a database with one of their URLs.
+    async fn has_any_of(&self, lists: &[List]) -> Result<bool> {
+        // The mirror lacks those of other cells, and those that were purged.
+        let sample = lists.iter().flat_map(|it| it.directory.tenants.iter().take(RECORDS_AT_ONCE));
+        Ok(lists.iter().any(|it| it.shares_a_database_with(&self.mirror))
+            || try_join_all(Vec::from_iter(sample.map(|it| self.has_had(it))))
+                .await?
+                .contains(&true))
+    }
+
+    async fn has_had(&self, old: &ArchivedTenant) -> Result<bool> {
+        let seen = self.tenants.search(&old.name, None, CHANGE_PATIENCE).await?;
+        Ok(seen.is_some_and(|it| it.record.login_key() == old.login_key())
+            || self.has_ended(old).await?)
     }
 
     /// Fails if another cluster has gone on from there.
@@ -171,13 +195,20 @@ impl Control {
         Ok(())
     }
 
-    /// Every cell has them before any of their databases is served.
-    async fn restore_addresses(&self, list: &List) -> Result<()> {
-        let requests = Vec::from_iter(list.address_changes().map(once));
-        for requests in requests.chunks(RECORDS_AT_ONCE) {
-            self.check_addresses_are_heeded()?;
-            let changes = requests.iter().map(|it| self.change_fleet_wide::<()>(it));
-            try_join_all(Vec::from_iter(changes)).await?;
+    /// Every cell has them before any of their databases is served. One that the fleet has had keeps what it has now.
+    async fn restore_addresses(&self, latest: &List, all: &[List]) -> Result<()> {
+        let tenants = all.iter().flat_map(|it| &it.directory.tenants);
+        let tenants = BTreeMap::from_iter(tenants.map(|it| (it.login_key(), it)));
+        let restore = async |(login, ranges): &(_, Arc<[_]>)| match tenants.get(login) {
+            Some(tenant) if !self.has_had(tenant).await? => {
+                self.check_addresses_are_heeded()?;
+                let request = once(Change::AllowedAddresses(*login, ranges.clone()));
+                self.change_fleet_wide::<()>(&request).await.map(drop)
+            }
+            _ => Ok(()),
+        };
+        for some in latest.allowed_addresses.chunks(RECORDS_AT_ONCE) {
+            try_join_all(Vec::from_iter(some.iter().map(&restore))).await?;
         }
         Ok(())
     }
@@ -210,9 +241,10 @@ impl Control {
         let record = match seen.filter(|it| it.record.verifier.salt() == old.verifier.salt()) {
             // It has been rewound since, or was restored by a build that recorded nothing of that.
             Some(seen) if !is_as_restored(&seen.record) => return Ok(()),
+            Some(seen) if seen.record.id == old.id && self.is_own(archive) => return Ok(()),
             Some(seen) => seen.record.clone(),
             None => {
-                self.check_not_ended(old).await?;
+                self.check_not_ended(archive, old).await?;
                 let backups = self.backups.list_for(archive, name, old.id).await?;
                 let Some(lineage) = backups.first().and_then(|it| lineage_id(&it.name)) else {
                     return Err(Error::Refused("it had not been backed up yet".into()));
@@ -255,14 +287,28 @@ impl Control {
         Ok(())
     }
 
-    async fn check_not_ended(&self, old: &ArchivedTenant) -> Result<()> {
+    /// Whether this very cluster has written it.
+    fn is_own(&self, archive: &Address) -> bool {
+        Archive::of(&self.mirror.read()).is_some_and(|it| it.writer.is_cluster_of(archive))
+    }
+
+    async fn has_ended(&self, old: &ArchivedTenant) -> Result<bool> {
         let request = Request::Archive(ArchiveRequest::HasEnded(old.login_key()));
         let ask = |cell| self.agent.ask_directory::<bool>(cell, &request, CHANGE_PATIENCE);
-        match try_join_all(self.agent.cells().into_iter().map(ask)).await?.contains(&true) {
-            true => {
-                Err(Error::Refused("it was restored before, and has been dropped since".into()))
-            }
-            false => Ok(()),
+        Ok(try_join_all(self.agent.cells().into_iter().map(ask)).await?.contains(&true))
+    }
+
+    async fn check_not_ended(&self, archive: &Address, old: &ArchivedTenant) -> Result<()> {
+        // A purge notes the URL only of one that was restored or rewound. Any other is known by its id.
+        let home = PartitionId(old.id.0);
+        if self.has_ended(old).await?
+            || self.is_own(archive)
+                && self.agent.fates(&[(home, None)]).await? == [(home, Fate::Purged)]
+        {
+            return Err(Error::Refused(
+                "this cluster has had it, and it has been dropped since".into(),
+            ));
         }
+        Ok(())
     }
 }

@@ -99,7 +99,11 @@ impl Control {
         let is_earlier =
             |name: &str| earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name);
         let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);
-        let mut backups = self.backups.list(&own.folder(), Some(&archive.writer), is_its).await?;
+        let (folder, writer) = (own.folder(), Some(&archive.writer));
+        let mut backups = match moment {
+            Moment::Latest => self.backups.list_or_stopgaps(&folder, writer, is_its).await?,
+            _ => self.backups.list(&folder, writer, is_its).await?,
+        };
         backups.retain(|it| !(record.lacks_archived_commits() && it.may_be_of_old_disks()));
         Ok(backups)
     }

@@ -116,12 +116,8 @@ fn list_of(mirror: &Mirror, archive: &Archive, edition: Option<Edition>) -> List
         edition: edition.unwrap_or_default(),
         sequel: Sequel { cursor, ended, suspended, retire_policies, ..Default::default() },
         allowed_addresses: Vec::from_iter(state.allowed_addresses.clone()),
+        signer: None,
     }
-}
-
-pub(super) fn decode_list(bytes: &[u8]) -> Result<List> {
-    List::decode(bytes)
-        .map_err(|error| Error::Refused(format!("cannot read a list of databases: {error}")))
 }
 
 impl DirectoryLeader {
@@ -206,7 +202,7 @@ impl DirectoryLeader {
         let generation = mirror.generation();
         if keeper.seen != Some(generation) {
             let (_, contents) = self.present_list(edition).await?;
-            if keeper.saved.as_ref() != Some(&contents) || self.lacks_version(keeper) {
+            if keeper.saved.as_ref() != Some(&contents) || self.is_outdated(keeper) {
                 self.save_list(keeper, &self.directory.backups.own_shelf().await?).await?;
             }
             let fleet = (contents.archive, self.agent().cells());
@@ -219,10 +215,15 @@ impl DirectoryLeader {
         if is_look { self.review_list(keeper).await } else { Ok(()) }
     }
 
-    /// Whether its list is from before `fleet upgrade`.
-    fn lacks_version(&self, keeper: &Keeper) -> bool {
-        self.cluster().format() >= Format::TWELVE
-            && keeper.lists.get(&self.cell()).is_some_and(|it| it.1.sequel.version == 0)
+    /// Whether its list is from before `fleet upgrade`, or from before the secret was replaced.
+    fn is_outdated(&self, keeper: &Keeper) -> bool {
+        keeper.lists.get(&self.cell()).is_some_and(|it| it.1.signer != self.signer())
+    }
+
+    /// Before format 13 a node with a key writes nothing.
+    async fn is_under_own_key(&self, shelf: &Shelf, version: u64) -> Result<bool> {
+        Ok(self.cluster().format() < Format::THIRTEEN
+            || self.directory.backups.is_list_under_own_key(shelf, self.cell(), version).await?)
     }
 
     /// For what changes outside the mirror.
@@ -233,10 +234,15 @@ impl DirectoryLeader {
             return Ok(());
         }
         let shelf = self.directory.backups.own_shelf().await?;
-        let is_settled = |(version, list): &(u64, List)| {
-            shelf.latest().get(&self.cell()) == Some(version) && list.sequel.carried.is_empty()
+        let is_settled = match own {
+            Some((version, list)) => {
+                shelf.latest().get(&self.cell()) == Some(version)
+                    && list.sequel.carried.is_empty()
+                    && self.is_under_own_key(&shelf, *version).await?
+            }
+            None => false,
         };
-        if !own.is_some_and(is_settled) || self.lacks_version(keeper) {
+        if !is_settled || self.is_outdated(keeper) {
             self.save_list(keeper, &shelf).await?;
         }
         let old = self.agent().cell_time().await - END_LIFETIME_MIN;
@@ -285,15 +291,16 @@ impl DirectoryLeader {
                 None => (0, self.parents_list(shelf).await?),
             };
             let carried = self.still_carried(keeper, shelf, &previous, &list).await?;
-            let format = self.cluster().format();
-            let has_version = format >= Format::TWELVE;
+            let has_version = self.cluster().format() >= Format::TWELVE;
             list.carry(&previous, carried);
             if version > 0
                 && previous.has_serial()
-                && has_version == (previous.sequel.version > 0)
+                && previous.signer == self.signer()
                 && list.digest() == previous.digest()
+                && self.is_under_own_key(shelf, version).await?
             {
-                list.directory.saved_at = previous.directory.saved_at;
+                (list.directory.saved_at, list.signer) =
+                    (previous.directory.saved_at, previous.signer);
                 list.sequel = Sequel { carried: list.sequel.carried, ..previous.sequel };
             } else {
                 let latest = shelf.latest();
@@ -311,12 +318,13 @@ impl DirectoryLeader {
                 list.sequel.version = if has_version { version } else { 0 };
                 list.sequel.serial = serial;
                 list.directory.saved_at = self.agent().cell_time().await;
-                backups.save_list(shelf, cell, version, list.encode(format)).await?;
+                self.write_list(shelf, version, &mut list).await?;
             }
             backups.retire_lists(shelf, cell, version).await?;
             self.stop_superseded(&list).await?;
             keeper.lists.insert(cell, (version, list));
         }
+        self.demand_signatures().await?;
         keeper.saved = Some(contents);
         Ok(())
     }
@@ -350,13 +358,6 @@ impl DirectoryLeader {
         let list = self.read_list(shelf, cell, version).await?;
         keeper.lists.extend(list.map(|it| (cell, (version, it))));
         Ok(())
-    }
-
-    async fn read_list(&self, shelf: &Shelf, cell: CellId, version: u64) -> Result<Option<List>> {
-        let bytes = self.directory.backups.read_list(shelf, cell, version).await?;
-        let bytes =
-            bytes.inspect_err(|flaw| tracing::warn!(flaw, "a list of databases is damaged"));
-        bytes.ok().map(|it| decode_list(&it)).transpose()
     }
 
     /// This cell's, in the last of its cluster's branches that has one (WITNESS-4), with that one's archive and the version in its name.

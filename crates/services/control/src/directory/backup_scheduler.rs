@@ -172,7 +172,7 @@ pub fn unpruned(mirror: &Mirror) -> Vec<Database> {
     mirror.served().into_iter().filter_map(describe).collect()
 }
 
-fn placed(record: &TenantRecord) -> Vec<Placed> {
+pub(super) fn placed(record: &TenantRecord) -> Vec<Placed> {
     record.serving().map(|it| it.placed()).collect()
 }
 
@@ -310,6 +310,10 @@ impl DirectoryLeader {
         // Also if the backup has failed, which may be for want of room.
         let pruned = backups.prune(&order.series, &earlier, archive.policy.retention()).await;
         let outcome = outcome?;
+        if outcome == Outcome::Taken {
+            // The next backup tries again.
+            _ = Box::pin(self.remove_stopgaps(record, &order.series)).await;
+        }
         // A bucket may well forbid removing, and the backup is no worse for that.
         let Err(error) = pruned else {
             return Ok((outcome, None));
@@ -354,6 +358,9 @@ impl DirectoryLeader {
             Err(backup::Error::Refused(reason)) => Some(BackupJob::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
         };
+        if failure.is_none() {
+            Box::pin(self.back_up_before_serving(&record)).await?;
+        }
         if let Some((source, hold)) = seen.held() {
             self.directory.backups.release_order(source, hold).await; // V3
         }

@@ -2,7 +2,8 @@
 //!
 //! BEHIND-1. A list has a *serial*, which its directory commits before it gathers the list. So a directory that has
 //!           not reached the serial of its cell's list is on old disks, and that list has all that the disks had.
-//! BEHIND-2. Each leader looks once, before it writes a list. Old disks always begin a term.
+//! BEHIND-2. Each leader looks once, before it writes a list. Old disks always begin a term. It believes only its
+//!           own cluster's lists (SIGN-2).
 //! BEHIND-3. No order waits for that. Until then, a record's first change in a term leaves what it replaces in an
 //!           *undo* row. What has been changed since the disks came back stays so.
 //! BEHIND-4. All else becomes what `fleet restore` would make it: tokens, quotas, suspensions, passwords, allowed
@@ -21,7 +22,6 @@ use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
 use super::DirectoryLeader;
-use super::archived::decode_list;
 use super::lists::{ArchivedTenant, List};
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
 use crate::Result;
@@ -151,7 +151,10 @@ impl DirectoryLeader {
     pub(super) async fn draw_serial(&self, shelf: &Shelf) -> Result<u64> {
         let (feed, term, mut seen) = (&self.directory.feed, self.leader.term(), 0);
         let is_first = feed.is_in_doubt(term);
-        if is_first && let Some((archive, name, list)) = self.last_list(shelf).await? {
+        if is_first
+            && let Some((archive, name, list)) = self.last_list(shelf).await?
+            && self.may_follow(&list).await?
+        {
             seen = list.sequel.serial;
             if let Some(since) = self.behind_since(name, &list).await? {
                 Box::pin(self.follow_lists(&archive, since)).await?;
@@ -161,7 +164,7 @@ impl DirectoryLeader {
         let mut serial = self.agent().cell_time().await.0.max(0).unsigned_abs();
         let mut rows = Rows::locking(&self.leader).await?;
         let raise = |last: Option<u64>| {
-            serial = serial.max(seen.max(last.unwrap_or(0)) + 1);
+            serial = serial.max(seen.max(last.unwrap_or(0)).saturating_add(1));
             serial
         };
         rows.replace_single(Single::Serial, raise).await?;
@@ -190,9 +193,17 @@ impl DirectoryLeader {
     /// BEHIND-4. It can be repeated, since what it changes leaves undo rows too.
     async fn follow_lists(&self, archive: &Address, listed_at: UnixMicros) -> Result<()> {
         tracing::warn!("the directory is on older disks than its archive's list, and follows that");
-        let mut lists = Vec::new();
-        for bytes in self.directory.backups.read_lists(archive).await?.into_iter().flatten() {
-            lists.push(decode_list(&bytes)?);
+        let (shelf, mut lists) = (self.directory.backups.shelf(archive).await?, Vec::new());
+        let mut versions = shelf.latest();
+        versions.retain(|cell, _| shelf.cells().contains(cell));
+        for (cell, version) in versions {
+            if let Some(list) = self.read_list(&shelf, cell, version).await?
+                && self.may_follow(&list).await?
+            {
+                lists.push(list);
+            } else if cell == self.cell() {
+                return Err(crate::Error::Unavailable("its list has just been replaced".into()));
+            }
         }
         List::fill_in_sequels(&mut lists);
         let mirror = &self.agent().mirror;

@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rookery_auth::hash;
+use rookery_auth::{Fingerprint, hash};
 use rookery_layout::{Quota, TenantId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, Format, FormatError};
@@ -63,6 +63,8 @@ pub struct List {
     pub(super) sequel: Sequel,
     /// The whole fleet's. From format 13.
     pub allowed_addresses: Vec<(LoginKey, Arc<[AddressRange]>)>,
+    /// The secret of this cluster's by which it is known to be signed (SIGN-1).
+    pub(super) signer: Option<Fingerprint>,
 }
 
 /// What release 0.2.0 does not write, and passes over at a list's end. Before format 12 every version in it is zero.
@@ -110,7 +112,7 @@ impl List {
     pub fn decode(bytes: &[u8]) -> Result<List, FormatError> {
         if Format::of(bytes)? >= Format::THIRTEEN {
             let (directory, edition, sequel, allowed_addresses) = format::decode(bytes)?;
-            return Ok(List { directory, edition, sequel, allowed_addresses });
+            return Ok(List { directory, edition, sequel, allowed_addresses, signer: None });
         }
         // Of the lists of earlier releases, only those of several cells have an edition.
         let (directory, edition, sequel) = match format::decode(bytes) {
@@ -120,11 +122,11 @@ impl List {
             },
             whole => whole?,
         };
-        Ok(List { directory, edition, sequel, allowed_addresses: Vec::new() })
+        Ok(List { directory, edition, sequel, ..List::default() })
     }
 
     pub(super) fn encode(&self, in_force: Format) -> Vec<u8> {
-        let List { directory, edition, sequel, allowed_addresses } = self;
+        let List { directory, edition, sequel, allowed_addresses, .. } = self;
         if !allowed_addresses.is_empty() {
             let all = (directory, edition, sequel, allowed_addresses);
             return format::encode_in(Format::THIRTEEN, &all);
@@ -174,7 +176,7 @@ impl List {
             .chain(self.address_changes())
     }
 
-    pub fn address_changes(&self) -> impl Iterator<Item = Change> {
+    fn address_changes(&self) -> impl Iterator<Item = Change> {
         let all = self.allowed_addresses.iter().cloned();
         all.map(|(login, ranges)| Change::AllowedAddresses(login, ranges))
     }

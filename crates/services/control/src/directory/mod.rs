@@ -17,6 +17,7 @@ mod dropped;
 mod ended_archives;
 mod fates;
 mod feed;
+mod first_backups;
 mod fleet_settings;
 mod ids;
 mod lists;
@@ -38,6 +39,7 @@ mod root_sync;
 mod roster;
 mod rows;
 mod scrubbing;
+mod signatures;
 mod split;
 mod watching;
 
@@ -444,6 +446,7 @@ pub struct Directory {
     agent: Arc<Agent>,
     coordinator: Arc<Coordinator>,
     backups: Arc<Backups>,
+    keyring: rookery_auth::Keyring,
     calendar: Calendar,
     retentions: dropped::Retentions,
     conclusions: ended_archives::Conclusions,
@@ -482,6 +485,7 @@ impl Directory {
         agent: Arc<Agent>,
         coordinator: Arc<Coordinator>,
         backups: Arc<Backups>,
+        keyring: rookery_auth::Keyring,
     ) -> Arc<dyn LeaderService> {
         let (reconciler, census, packing, reserved) = Default::default();
         let feed = Feed::new(agent.clone());
@@ -489,6 +493,7 @@ impl Directory {
             agent,
             coordinator,
             backups,
+            keyring,
             calendar: Calendar::default(),
             retentions: Default::default(),
             conclusions: Default::default(),

@@ -66,7 +66,10 @@ impl DirectoryLeader {
             return rows.conclude(Ok(())).await;
         }
         rows.set(RESTORED_SUBJECTS, &key, Some(&())).await?;
-        rows.publish(&self.directory.feed, change).await
+        match rows.latest(&change.subject(), EXCLUSIVE).await? {
+            Some(_own) => rows.commit().await,
+            None => rows.publish(&self.directory.feed, change).await,
+        }
     }
 
     /// Before a restored tenant is served. Whoever ordered it may have crashed before suspending it.

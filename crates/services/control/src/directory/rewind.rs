@@ -13,7 +13,7 @@
 //!           begun a branch are a rival history, and a password stays only if both have it.
 //! REWIND-7. An order that is repeated, even after that commit, rewinds only once.
 
-use rookery_backup::Heritage;
+use rookery_backup::{Heritage, REWINDING_SUFFIX as SUFFIX};
 use rookery_layout::TenantId;
 
 use super::rows::Rows;
@@ -23,8 +23,6 @@ use crate::record::{BackupJob, Change, Subject, TenantRecord};
 use crate::revocations::Withdrawer;
 use crate::{Error, Result};
 
-/// No name that a customer can give has a dot.
-const SUFFIX: &str = ".rewinding";
 /// The moments of a state that is more rewinds back are restored by the address of one of its backups.
 const HISTORIES_MAX: usize = 1024;
 
@@ -138,7 +136,7 @@ impl DirectoryLeader {
             customer: former.customer.clone(),
             verifier: former.verifier.clone(),
             former_verifiers: inheritance(&former).into_iter().chain(order).collect(),
-            // Its own moments can be restored only from its first backup on.
+            // Its own moments can be restored only from its first backup under this name on.
             backup_job: Some(Box::new(BackupJob::Backup { order: rows.draw()?, is_fresh: false })),
             ..restored
         };

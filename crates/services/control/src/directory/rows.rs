@@ -74,6 +74,8 @@ pub enum Single {
     Serial = 72,
     /// `Inherited`, until the next serial is drawn (BEHIND-5).
     Inherited,
+    /// `()`: its lists are signed (SIGN-2).
+    Signs,
     // A directory of format 4 may have a row at 56, and one of format 11 at 8, which nothing reads.
 }
 

@@ -74,6 +74,10 @@ impl ArchivePolicy for Archiving {
         Some((record.home().placed(), record.partitions.len() > 1))
     }
 
+    fn is_restoring(&self, partition: PartitionId) -> bool {
+        self.agent.mirror.read().own.get(&partition).is_some_and(|it| it.is_restoring())
+    }
+
     fn order_backup(&self, partition: PartitionId) -> BoxFuture<'_, bool> {
         Box::pin(async move {
             let Some(record) = self.agent.mirror.read().own.get(&partition).cloned() else {

@@ -7,6 +7,7 @@
 mod clocks;
 mod damage;
 mod files;
+mod first_backups;
 mod former_lives;
 mod lists;
 mod moments;
@@ -15,6 +16,7 @@ mod prefixes;
 mod reach;
 mod replays;
 mod rewinds;
+mod strangers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};

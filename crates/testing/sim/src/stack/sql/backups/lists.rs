@@ -15,7 +15,7 @@ use super::*;
 
 impl Bank {
     /// Returns its id.
-    async fn create(&self, name: &'static str) -> String {
+    pub(super) async fn create(&self, name: &'static str) -> String {
         let order =
             || CreateDatabase { name: name.into(), size_bytes: 1 << 20, tps: 1, customer: None };
         let create =
@@ -25,7 +25,7 @@ impl Bank {
         id
     }
 
-    async fn end(&self, name: &'static str, is_purge: bool) {
+    pub(super) async fn end(&self, name: &'static str, is_purge: bool) {
         let end = |it: Arc<Control>| async move {
             match is_purge {
                 true => it.purge_database(&Operator, name).await.map(drop),
@@ -35,7 +35,7 @@ impl Bank {
         self.call("end", end).await;
     }
 
-    async fn issue(&self, label: &'static str) -> IssuedToken {
+    pub(super) async fn issue(&self, label: &'static str) -> IssuedToken {
         let order =
             || IssueToken { customer: None, operator: true, read_only: false, label: label.into() };
         let issue = |it: Arc<Control>| async move { it.issue_token(&Operator, order()).await };
@@ -95,7 +95,7 @@ impl Bank {
     }
 
     /// Of every cell.
-    fn lists(&self) -> Vec<(String, bytes::Bytes)> {
+    pub(super) fn lists(&self) -> Vec<(String, bytes::Bytes)> {
         let is_list =
             |file: &str| file.split_once("/directory/").is_some_and(|it| !it.1.contains('.'));
         lose(self).0.into_iter().filter(|it| is_list(&it.0)).collect()
@@ -113,7 +113,7 @@ fn restored(remains: Remains) -> Vec<String> {
     play(1, story, |_, _| {})
 }
 
-fn play_in<T: Send + 'static, F: Future<Output = T> + 'static>(
+pub(super) fn play_in<T: Send + 'static, F: Future<Output = T> + 'static>(
     format: Format,
     cells: usize,
     story: impl FnOnce(Arc<Bank>) -> F,

@@ -1,0 +1,30 @@
+# What a running fleet believes of its place, and a consumer of its position
+
+Three faults had one shape: something from outside was taken for a part of the present history. Nothing here was measured. The choices are by what each way can prove.
+
+## Lists
+A directory on old disks follows the archive's list, so whoever could write a list ran the fleet.
+
+- **Refusing plain files where there is a key** helps only those who encrypt, and files from before the key must stay readable.
+- **Naming the cluster in the list** stops an accident, and nobody who means it.
+- **A signature by the cluster's secret** was chosen. Every node has that already, and it can be replaced. A new cluster need not have it, so `fleet restore` checks none: there the operator names the place.
+
+Lists of earlier releases have none. Never following those would let old disks revive tokens in the very hours of an upgrade. So a directory follows one until it has saved a signed list, and only if it shares a database or a token with it.
+
+## A backup before the first commit
+A rewound state is a new tenant, whose log means nothing without a backup.
+
+- **A reference to the rewind's source** costs nothing at the time. But a restore would lay two tenants' logs over one backup, across two layouts, and retention would have to keep the chain.
+- **A backup in the database's own folder** passes for the latest while the former state still serves, and for good if the rewind is called off. It would also date the rewind too early.
+- **A stopgap under `NAME.rewinding`** was chosen. Only `latest` looks there, and only for a state that has no other backup. It costs a second backup.
+
+A place that fails does not hold a restore up. Nothing is promised of such a place, and the rows may be needed at once.
+
+## Positions that are given twice
+- **Positions that leap at each term** cannot be given twice, but their difference would no longer be a lag in bytes.
+- **Asking whether a position ends a transaction** fails when transactions have one size.
+- **Counting salvages** needs no format, since a checkpoint has each log's index. It does not see old disks. It was kept for `fleet forget`.
+- **Recording what a slot has sent, before it is sent,** was chosen for old disks. The record goes back with them, and the consumer's position does not.
+
+A position beyond the record may also be a consumer's own choice: Debezium goes on from `pg_current_wal_lsn()` after a new snapshot. So it is taken in the term of the record, and if this leader gave it out.
+Otherwise the slot is only in doubt, and keeps its backlog.

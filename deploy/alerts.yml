@@ -27,6 +27,14 @@ groups:
           summary: "{{ $value }} replicas are on nodes that do not answer, and are not rebuilt yet."
           action: One more failure may stop their databases. Bring the nodes back, or add some.
 
+      - alert: RookeryReplicasMissing
+        expr: max by (job) (rookery_fleet_partitions_short) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} partitions have fewer than three replicas, as after `rookery fleet forget`."
+          action: One more failure may stop or lose their databases. Add nodes, and they are rebuilt by themselves.
+
       - alert: RookeryZoneDown
         expr: max by (job) (rookery_fleet_zones_down) > 0
         for: 2m

@@ -240,7 +240,9 @@ impl Job {
             },
             Work::Install(installation) => install(*installation, store)?,
             Work::Adopt(partition, files) => {
-                store.adopt(files.rows)?;
+                forget_shredding(partition, store);
+                // One that has lacked them counts as caught up from here on (FILES-4).
+                store.adopt(files.rows).and_then(|()| store.flush())?;
                 Outcome::Installed(partition, Some(files.state.into()), Intake::default())
             }
         }))
@@ -391,6 +393,7 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
     let mut batch = StoreBatch::default();
     if chunk.start.is_empty() {
         intake = Intake::default();
+        forget_shredding(partition, store);
         if blank {
             State::delete(partition, &mut batch);
         }
@@ -410,6 +413,12 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
         None => intake.write(store, batch)?,
     }
     Ok(Outcome::Installed(partition, state, intake))
+}
+
+/// A replica that had left is coming back.
+fn forget_shredding(partition: PartitionId, store: &dyn Store) {
+    let prefix = Prefix::partition(partition);
+    store.forget_shredded(prefix.bytes()..&prefix.end());
 }
 
 fn chunk_bytes_max(view: &View) -> usize {

@@ -1,6 +1,6 @@
 //! All that a replica can see of the node around it, and all that it can ask of it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
@@ -24,6 +24,8 @@ pub(crate) struct ReplicaContext {
     pub bars_digest: Digest,
     /// Whether this node is able and willing to lead.
     pub fit: bool,
+    /// See [`crate::Event::Accused`].
+    pub accused: BTreeMap<PartitionId, Vec<NodeId>>,
     pub log: GroupCommit,
     pub cache_bytes: NodeCacheBytes,
     pub applications: Vec<Application>,
@@ -50,6 +52,7 @@ impl ReplicaContext {
             bars_digest: quarantines.digest(),
             quarantines,
             fit: true,
+            accused: BTreeMap::new(),
             log: GroupCommit::default(),
             cache_bytes: NodeCacheBytes::default(),
             applications: Vec::new(),

@@ -28,6 +28,7 @@ mod shred;
 mod store;
 mod tail;
 mod temporary;
+mod uncompared;
 
 use std::fs::{self, File};
 use std::io;
@@ -132,8 +133,7 @@ impl Storage {
         let log = DurableLog::open(log_options, DefaultFileSystem, disk.clone(), progress)?;
         let gauge = DiskGauge { disk, directory: directory.to_owned() };
         let (log, store) = (Arc::new(log), Arc::new(store));
-        let reserve =
-            Reserve { directory: directory.to_owned(), log: log.clone(), store: store.clone() };
+        let reserve = Reserve::new(directory, log.clone(), store.clone());
         let scrubber = Scrubber::new(log.clone(), store.clone(), reports);
         Ok(Storage {
             log,

@@ -1,10 +1,13 @@
 //! A large owner's rows as the store's own files, which another store takes over as they are.
 
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Owner, Result, Snapshot};
+use crate::{Order, Owner, Reach, Result, Snapshot, Store};
+
+const NEW_FILE_BYTES_MAX: usize = 64 << 20;
 
 /// Follows from a file's contents, so it is the same in every store that has the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,8 +75,12 @@ pub struct PiecedFile {
 
 impl PiecedFile {
     pub(crate) fn piece(store: &dyn Snapshot, key: &[u8]) -> Result<Vec<u8>> {
-        let piece = store.get(key, crate::Reach::DiskInPassing)?;
+        let piece = store.get(key, Reach::DiskInPassing)?;
         piece.ok_or_else(|| crate::Error::Damaged("a piece of a file is missing".into()))
+    }
+
+    pub(crate) fn owner(&self) -> Owner {
+        Owner::of(&self.first_key).expect("a sorted file has an owner")
     }
 
     pub(crate) fn rename(&self, key: &[u8]) -> Vec<u8> {
@@ -87,8 +94,53 @@ pub type Assembled = Arc<dyn Send + Sync>;
 /// An owner's rows after some batch, with every batch before the export.
 pub struct Export {
     pub bundle: Arc<dyn Bundle>,
-    /// The oldest come first.
+    /// The oldest come first. No two have one id.
     pub files: Vec<StoreFile>,
+}
+
+impl Export {
+    /// Of an owner that has no files of its own, by writing some. `None` if it has no rows. It blocks.
+    pub fn of_rows(store: &dyn Store, owner: Owner) -> Result<Option<Export>> {
+        let (mut files, snapshot) = (NewFiles::new(store.new_bundle(owner)?), store.snapshot());
+        let (Range { start, end }, mut written) = (&owner.keys(), Ok(()));
+        snapshot.scan(start..end, Order::Ascending, Reach::DiskInPassing, &mut |key, value| {
+            written = files.put(key, value);
+            if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        written.and_then(|()| files.finish())
+    }
+}
+
+/// Writes any number of ascending rows as files. Everything here blocks.
+pub struct NewFiles {
+    export: Export,
+    /// With the size of its rows.
+    open: Option<(Box<dyn FileWriter>, usize)>,
+}
+
+impl NewFiles {
+    pub fn new(bundle: Arc<dyn Bundle>) -> NewFiles {
+        NewFiles { export: Export { bundle, files: Vec::new() }, open: None }
+    }
+
+    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        if let Some((full, _)) = self.open.take_if(|it| it.1 >= NEW_FILE_BYTES_MAX) {
+            self.export.files.push(full.finish()?);
+        }
+        let (writer, bytes) = match &mut self.open {
+            Some(open) => open,
+            none => none.insert((self.export.bundle.writer()?, 0)),
+        };
+        *bytes += key.len() + value.len();
+        writer.put(key, value)
+    }
+
+    /// `None` if there was no row.
+    pub fn finish(mut self) -> Result<Option<Export>> {
+        let Some((last, _)) = self.open else { return Ok(None) };
+        self.export.files.push(last.finish()?);
+        Ok(Some(self.export))
+    }
 }
 
 /// Rows that are ready for [`crate::Store::adopt`]. Dropping them does not block.
@@ -107,7 +159,7 @@ impl Staged {
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         match &self.rows {
             StagedRows::Durable(tree) => tree.get(key),
-            StagedRows::Memory(rows) => rows.get(key, crate::Reach::Disk),
+            StagedRows::Memory(rows) => rows.get(key, Reach::Disk),
         }
     }
 }

@@ -17,7 +17,9 @@ mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError, parse_size};
 pub use durable::{Reserve, Scrubber, Storage, StorageOptions};
-pub use files::{Assembled, Bundle, Export, FileId, FileWriter, PiecedFile, Staged, StoreFile};
+pub use files::{
+    Assembled, Bundle, Export, FileId, FileWriter, NewFiles, PiecedFile, Staged, StoreFile,
+};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};

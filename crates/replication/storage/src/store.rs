@@ -85,8 +85,8 @@ pub trait Store: Send + Sync + 'static {
     /// Flushes the store, and pins those files. `None` if the owner has none.
     fn export(&self, owner: Owner) -> Result<Option<Export>>;
 
-    /// For the files of another store's export.
-    fn new_bundle(&self) -> Result<Arc<dyn Bundle>>;
+    /// For the files of another store's export, or for new ones.
+    fn new_bundle(&self, owner: Owner) -> Result<Arc<dyn Bundle>>;
 
     /// Puts rows that this store has staged in place of all their owner's. That counts as one batch.
     fn adopt(&self, rows: Staged) -> Result<()>;
@@ -99,6 +99,9 @@ pub trait Store: Send + Sync + 'static {
     fn keep(&self, rows: Staged, tag: u64) -> Result<()>;
 
     fn kept_tag(&self, owner: Owner) -> Option<u64>;
+
+    /// Shows `visit` the rows that are kept until it breaks, and returns their tag.
+    fn scan_kept(&self, owner: Owner, visit: &mut Visit<'_>) -> Result<Option<u64>>;
 
     /// Drops the rows that are kept, if their tag is less than this one.
     fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()>;
@@ -141,10 +144,21 @@ pub trait Store: Send + Sync + 'static {
     /// Has a range that was just deleted leave the files soon, and the log's dropped entries with it.
     fn shred(&self, _keys: Range<&[u8]>) {}
 
-    /// Whether that is known to have been done for this very range, in this run or an earlier one.
+    /// Whether a look at the disk has shown that to be done for this very range, in this run or an earlier one.
     fn has_shredded(&self, _keys: Range<&[u8]>) -> bool {
         true
     }
+
+    /// For a range that is about to have rows again. It then neither waits, nor is done.
+    fn forget_shredded(&self, _keys: Range<&[u8]>) {}
+
+    /// The owners whose rows an earlier build may have left wrong, and which are yet to be compared with their copies.
+    fn uncompared(&self) -> Vec<Owner> {
+        Vec::new()
+    }
+
+    /// It blocks.
+    fn note_compared(&self, _owner: Owner) {}
 
     /// Whether any range is still waiting for that, and so for its room to come back.
     fn is_shredding(&self) -> bool {

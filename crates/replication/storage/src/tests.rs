@@ -8,6 +8,7 @@ mod log;
 mod pair;
 mod platter;
 mod power_loss;
+mod purge;
 mod store;
 
 use std::path::Path;

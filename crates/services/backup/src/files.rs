@@ -87,8 +87,10 @@ impl Backups {
         // Earlier builds backed temporary tables up.
         if manifest.format >= Format::ELEVEN
             && leader.takes_files().await?
-            && let Some(bundle) =
-                self.cluster.bundle_for(chunks.iter().map(|it| it.1.bytes).sum()).await
+            && let Some(bundle) = self
+                .cluster
+                .bundle_for(leader.partition(), chunks.iter().map(|it| it.1.bytes).sum())
+                .await
         {
             let written = self.write_files(leader, folder, &chunks, &bundle).await?;
             let files = Vec::from_iter(written.iter().filter_map(|it| it.file.clone()));

@@ -5,13 +5,15 @@
 //!
 //! CHECKSUM-1. Only checksums of the same entry are compared. A voter that does not answer holds the pass
 //!             up, and is no difference.
-//! CHECKSUM-2. A difference is recorded in the partition itself, and nothing else is done about it. It stays
-//!             until a pass that an operator ordered has found none.
+//! CHECKSUM-2. A difference is recorded in the partition itself, and no row is changed for it. It stays until an
+//!             ordered pass has found none. Till then a replica that it *accuses* is the last to lead or be copied.
 //! CHECKSUM-3. A view is held for one slice, so it pins little. Where the pass goes on is recorded too, so
 //!             it outlasts any number of leaders.
 //! CHECKSUM-4. A routine slice is taken only at a leader that is awake, and whose tenant has done something
 //!             since the last (R8). All of a node's together take a hundredth of one thread's time,
 //!             and its ordered slices a tenth. Waiting for the disk or for a thread counts as time.
+
+mod uncompared;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
-use rookery_multiraft::View;
+use rookery_multiraft::{Event, View};
 use rookery_runtime::format::{self, Format};
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId};
@@ -88,6 +90,8 @@ pub(crate) struct Consistency {
     suspects: Mutex<BTreeMap<PartitionId, u64>>,
     /// At first, all are suspects.
     all_suspected: OnceCell<()>,
+    /// So that the host hears the later record last.
+    reviewing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,11 +193,23 @@ impl Cluster {
 
     async fn read_checks(&self, partition: PartitionId) -> kv::Result<Checks> {
         let store = self.disk.store.clone();
-        let read = move || match View::at_rest(partition, &*store) {
-            Ok(view) => view.as_ref().map_or(Ok(Checks::default()), Checks::read),
-            Err(error) => Err(kv::Error::Disk(error.to_string())),
-        };
-        self.env.offload(read).await
+        self.env.offload(move || Checks::stored(partition, &*store)).await
+    }
+
+    /// CHECKSUM-2. Tells the host whom this node's replica knows to be accused.
+    pub(crate) fn review_accused(self: &Arc<Self>, view: &View) {
+        let (cluster, partition) = (self.clone(), view.partition);
+        if let (Ok(_turn), Some(checks)) =
+            (self.consistency.reviewing.try_lock(), Checks::in_memory(view))
+        {
+            return self.tell(Event::Accused { partition, nodes: checks.accused() });
+        }
+        self.env.spawn(async move {
+            let _turn = cluster.consistency.reviewing.lock().await;
+            if let Ok(checks) = cluster.read_checks(partition).await {
+                cluster.tell(Event::Accused { partition, nodes: checks.accused() });
+            }
+        });
     }
 
     async fn take_routine_turn(&self, leader: &Arc<Leader>, interval: Duration) -> kv::Result<()> {

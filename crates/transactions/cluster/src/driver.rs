@@ -8,11 +8,11 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_layout::PartitionId;
 use rookery_multiraft::{
-    DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, Shortage, StartupScan, TICK,
+    DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, Shortage, StartupScan, TICK, View,
 };
 use rookery_runtime::{Caller, Lane, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
-use rookery_transaction::{Leader, NodeState};
+use rookery_transaction::{Checks, Leader, NodeState};
 use tokio::sync::mpsc;
 
 use crate::Cluster;
@@ -41,13 +41,24 @@ pub(crate) async fn run(
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
     let (env, surveyed) = (&cluster.env, disk.clone());
-    let survey =
-        match env.offload(move || StartupScan::take(&*surveyed.log, &*surveyed.store)).await {
-            Ok(survey) => survey,
-            Err(error) => return cluster.fail(error),
+    let survey = move || {
+        let survey = StartupScan::take(&*surveyed.log, &*surveyed.store)?;
+        let accusation = |partition| {
+            let nodes = Checks::stored(partition, &*surveyed.store).ok()?.accused();
+            (!nodes.is_empty()).then_some(Event::Accused { partition, nodes })
         };
+        Ok((Vec::from_iter(survey.partitions().filter_map(accusation)), survey))
+    };
+    let (accusations, survey) = match env.offload(survey).await {
+        Ok(found) => found,
+        Err(error) => return cluster.fail(error),
+    };
     let mut host = Host::new(cluster.network.me(), origin, survey, env.random_u64(), env.now());
     host.keep_loaded(loaded_max);
+    accusations.into_iter().for_each(|it| host.step(env.now(), it));
+    if !disk.store.uncompared().is_empty() {
+        env.spawn(cluster.clone().verify_uncompared());
+    }
     cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
     let (brief_jobs, queue) = mpsc::unbounded_channel();
@@ -128,7 +139,7 @@ async fn tick(cluster: Arc<Cluster>) {
                 leader.tend_sequences(now, is_short);
             }
             cluster.consistency.expire(now);
-            cluster.files.expire(now, cluster.room());
+            cluster.expire_exports(now);
             cluster.former_leaders.lock().retain(|_, leaders| {
                 leaders.retain(|leader| leader.strong_count() > 0);
                 !leaders.is_empty()
@@ -163,6 +174,7 @@ impl Cluster {
                 None => self.run(job, disk.clone()),
             },
             Effect::Leading { partition, term, state } => {
+                self.review_accused(&View::new(partition, state.clone(), disk.store.snapshot()));
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
                 let (disks, waits) = (self.disks.clone(), self.waits.clone());
@@ -179,7 +191,10 @@ impl Cluster {
             Effect::Applied { view, commands } => {
                 self.leading(view.partition).on_applied(view, commands)
             }
-            Effect::Checksum { id, view } => self.consistency.keep(id, view, self.env.now()),
+            Effect::Checksum { id, view } => {
+                self.review_accused(&view);
+                self.consistency.keep(id, view, self.env.now());
+            }
             Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
             Effect::Partners { partition, nodes } => self.leading(partition).on_partners(nodes),
             Effect::Witness { partition, word } => match word {

@@ -22,6 +22,7 @@ use rookery_layout::PartitionId;
 use rookery_multiraft::{CopiedFiles, Event, FilesWanted, Offered, Purpose, TICK, View};
 use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{self as storage, Bundle, Export, FileId, Owner, StoreFile};
+use rookery_transaction::Checks;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -56,15 +57,6 @@ impl Default for Files {
     fn default() -> Files {
         let (copying, exports) = Default::default();
         Files { copying, exports, pieces: Semaphore::new(NODE_PIECES_MAX) }
-    }
-}
-
-impl Files {
-    /// A disk that is nearly full keeps none.
-    pub fn expire(&self, now: Moment, room: Option<storage::Room>) {
-        let is_full = room.is_some_and(|it| it.is_exhausted);
-        let idle_max = if is_full { RETRY } else { EXPORT_IDLE_MAX };
-        self.exports.lock().retain(|_, (_, used_at)| now - *used_at < idle_max);
     }
 }
 
@@ -158,10 +150,27 @@ impl Sender {
         offered: Offered,
     ) -> storage::Result<ExportReply> {
         let (cluster, store, owner) = (&self.0, self.0.disk.store.clone(), Owner(partition.0));
+        let (me, leads) =
+            (cluster.network.me(), cluster.ask(move |host| host.leads(partition)).await);
+        // CHECKSUM-2. It leads only if no other can.
+        let is_shunned = move |checks: Checks| !leads && checks.accused().contains(&me);
         let export = cluster.env.offload(move || match View::at_rest(partition, &*store)? {
             None => Ok(Err(ExportReply::Unable)),
             Some(view) if !offered.is_met_by(view.state.applied) => Ok(Err(ExportReply::Behind)),
-            Some(_) => store.export(owner).map(|it| it.ok_or(ExportReply::Unable)),
+            Some(view) if Checks::read(&view).ok().is_none_or(is_shunned) => {
+                Ok(Err(ExportReply::Unable))
+            }
+            Some(view) => {
+                let has_room =
+                    |it: storage::Room| it.spare_bytes > view.state.stored_bytes() as i64;
+                let export = match store.export(owner)? {
+                    None if offered.needs_files() && store.room().is_none_or(has_room) => {
+                        Export::of_rows(&*store, owner)?
+                    }
+                    export => export,
+                };
+                storage::Result::Ok(export.ok_or(ExportReply::Unable))
+            }
         });
         Ok(export.await?.map_or_else(
             |refusal| refusal,
@@ -205,6 +214,21 @@ struct Taker {
 }
 
 impl Cluster {
+    /// A disk that is nearly full keeps none that is idle, and a purge waits for those of its partitions.
+    pub(crate) fn expire_exports(self: &Arc<Self>, now: Moment) {
+        let is_full = self.room().is_some_and(|it| it.is_exhausted);
+        let idle_max = if is_full { RETRY } else { EXPORT_IDLE_MAX };
+        let mut exports = self.files.exports.lock();
+        exports.retain(|_, (_, used_at)| now - *used_at < idle_max);
+        let (partitions, cluster) = (Vec::from_iter(exports.keys().map(|it| it.0)), self.clone());
+        if !partitions.is_empty() {
+            self.env.spawn(async move {
+                let dropped = cluster.dropped(partitions).await;
+                cluster.files.exports.lock().retain(|key, _| !dropped.contains(&key.0));
+            });
+        }
+    }
+
     /// Unless that is under way.
     pub(crate) fn copy_files(self: &Arc<Self>, partition: PartitionId) {
         if !self.files.copying.lock().insert(partition) {
@@ -224,9 +248,12 @@ impl Cluster {
 impl Taker {
     async fn new(cluster: Arc<Cluster>, partition: PartitionId) -> storage::Result<Taker> {
         let store = cluster.disk.store.clone();
-        let begin = move || match store.export(Owner(partition.0))? {
-            Some(Export { bundle, files }) => Ok((bundle, files.iter().map(|it| it.id).collect())),
-            None => store.new_bundle().map(|bundle| (bundle, BTreeSet::new())),
+        // Its own files only save it work.
+        let begin = move || match store.export(Owner(partition.0)) {
+            Ok(Some(Export { bundle, files })) => {
+                Ok((bundle, files.iter().map(|it| it.id).collect()))
+            }
+            _ => store.new_bundle(Owner(partition.0)).map(|bundle| (bundle, BTreeSet::new())),
         };
         let (bundle, own) = cluster.env.offload(begin).await?;
         let (verified, sender, doubted, fixed_purpose) = Default::default();
@@ -239,6 +266,7 @@ impl Taker {
         loop {
             match self.wanted().await {
                 None if env.now() >= kept_until => break,
+                None if !self.cluster.dropped(vec![partition]).await.is_empty() => break,
                 None => {}
                 Some(wanted) => {
                     let outcome = self.attempt(wanted).await;
@@ -298,8 +326,12 @@ impl Taker {
             return Err(Interruption::Unwanted);
         }
         let (bundle, partition) = (self.bundle.clone(), self.partition);
-        let files = env.offload(move || CopiedFiles::open(partition, &*bundle, &files)).await?;
-        let files = files.ok_or(Interruption::NoSender)?.into();
+        let files = env.offload(move || CopiedFiles::open(partition, &*bundle, &files)).await;
+        if let Err(storage::Error::Damaged(_)) = files {
+            (self.doubted, self.own, self.verified) =
+                (Some(sender), BTreeSet::new(), BTreeSet::new());
+        }
+        let files = files?.ok_or(Interruption::NoSender)?.into();
         self.cluster.tell(Event::Files { partition, files });
         tracing::info!(%partition, %sender, bytes, took = ?(env.now() - began), "a replica's files are copied");
         Ok(())

@@ -4,6 +4,7 @@ mod aside;
 mod eviction;
 mod held_log;
 mod inbox;
+mod lacking;
 #[cfg(test)]
 mod model;
 mod quarantine;
@@ -170,6 +171,11 @@ pub enum Event {
     ShortOfRoomForFiles {
         partition: PartitionId,
     },
+    /// The nodes whose replicas a comparison has found to differ from the majority's, as far as the one here knows.
+    Accused {
+        partition: PartitionId,
+        nodes: Vec<NodeId>,
+    },
     /// While this move lasts, the log is to be kept after this index.
     HoldForMove(PartitionId, crate::Shadowing, u64),
     /// The node is about to stop, and seeks no more leaderships.
@@ -257,6 +263,8 @@ pub struct Status {
     pub waiting_for_room: usize,
     /// The voters here that have yet to catch up, in order.
     pub lags: Vec<Lag>,
+    /// The same, of those that have the log and wait for a restore's rows.
+    pub lacking: Vec<PartitionId>,
 }
 
 #[derive(Clone, Debug)]
@@ -288,6 +296,8 @@ pub struct Host {
     questions: BTreeMap<NodeId, Question>,
     /// Voters here that were found to be behind, though they have lost nothing, and behind whom.
     lags: BTreeMap<PartitionId, (NodeId, Position)>,
+    /// Those that the survey found, until their replicas are in memory (FILES-4).
+    doubted_loads: BTreeMap<PartitionId, Position>,
     asides: BTreeMap<PartitionId, Aside>,
     tombstones_heard: u64,
     /// The partitions whose tombstones this run has cleared. Not even a newborn node remembers what it promised in those.
@@ -363,6 +373,7 @@ impl Host {
             are_sightings_changed: false,
             questions: BTreeMap::new(),
             lags: BTreeMap::new(),
+            doubted_loads: survey.doubted_loads,
             asides: BTreeMap::new(),
             tombstones_heard: 0,
             cleared: BTreeSet::new(),
@@ -459,6 +470,13 @@ impl Host {
                 self.with(partition, |it, _| it.receive_files(files))
             }
             Event::ShortOfRoomForFiles { partition } => self.make_room_for_snapshot(partition),
+            Event::Accused { partition, nodes } if nodes.is_empty() => {
+                drop(self.out.accused.remove(&partition))
+            }
+            Event::Accused { partition, nodes } => {
+                self.out.accused.insert(partition, nodes);
+                self.with(partition, |_, _| {});
+            }
             Event::HoldForMove(partition, at, after) => self.hold_for_move(partition, at, after),
             Event::Retire => self.retiring = true,
         }
@@ -546,6 +564,7 @@ impl Host {
             served_from_old_disk: self.rejoin.unproved_starts.is_refuted,
             waiting_for_room: self.count_waiting_for_room(),
             lags: self.lagging(),
+            lacking: self.lacking(),
         }
     }
 
@@ -569,6 +588,7 @@ impl Host {
             && !self.asides.keys().any(|&partition| self.is_being_set_aside(partition))
             && !self.slots.values().any(|slot| self.debt_as_voter(slot).is_some())
             && !self.lags.iter().any(|(&partition, &(_, log))| self.lags_behind(partition, log))
+            && self.lacking().is_empty()
     }
 
     fn lagging(&self) -> Vec<Lag> {
@@ -641,6 +661,11 @@ impl Host {
         self.slots.get(&partition).is_some_and(|it| it.record().is_whole())
     }
 
+    /// Whether its replica is the partition's leader, though it may not serve yet.
+    pub fn leads(&self, partition: PartitionId) -> bool {
+        matches!(self.slots.get(&partition), Some(Slot::Loaded(it)) if it.is_leader())
+    }
+
     pub fn files_wanted(&self, partition: PartitionId) -> Option<FilesWanted> {
         let Slot::Loaded(replica) = self.slots.get(&partition)? else { return None };
         replica.files_wanted(&self.out)
@@ -651,6 +676,7 @@ impl Host {
         let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
         self.out.peers.is_fit(node)
             && replica.keeps_up(node, &self.out)
+            && !replica.is_accused(node, &self.out)
             && !replica.is_sending_snapshot()
     }
 
@@ -877,6 +903,7 @@ impl Host {
         self.compare_notes();
         self.tick_foundings();
         self.retry_asides();
+        self.load_lacking();
         self.rouse_dozers();
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };

@@ -163,6 +163,7 @@ impl Host {
             self.rejoin.cancel(partition);
             self.salvaging.insert(partition);
             self.untruncated.remove(&partition);
+            self.doubted_loads.remove(&partition);
             self.slots.insert(partition, Slot::Waiting(Box::new(record.clone()), Vec::new()));
             work.push((partition, record, members));
         }

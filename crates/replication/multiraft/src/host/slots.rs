@@ -185,7 +185,7 @@ impl Host {
         }
     }
 
-    fn deliver_to_member(&mut self, partition: PartitionId, input: Input) {
+    pub(super) fn deliver_to_member(&mut self, partition: PartitionId, input: Input) {
         if let Some(Slot::Dormant(record)) = self.slots.get(&partition) {
             let record = record.clone();
             if !record.is_blank() {
@@ -321,6 +321,7 @@ impl Host {
         let log_write = self.out.log.push(partition, tombstone.rewrite(partition));
         self.erasing.push_back((log_write, partition));
         self.untruncated.remove(&partition);
+        self.doubted_loads.remove(&partition);
         self.slots.insert(partition, Slot::Waiting(Box::new(tombstone), Vec::new()));
     }
 
@@ -330,9 +331,12 @@ impl Host {
 
     pub(super) fn loaded(&mut self, partition: PartitionId, state: State, undigested: Vec<Entry>) {
         self.untruncated.insert(partition);
+        let doubted_load = self.doubted_loads.remove(&partition);
         self.resume(partition, |record, host| {
             let tail = Tail::new(*record, undigested, &host.out.cache_bytes);
-            Slot::Loaded(Box::new(Replica::new(partition, tail, state, &host.out)))
+            let mut replica = Box::new(Replica::new(partition, tail, state, &host.out));
+            replica.doubted_load = doubted_load;
+            Slot::Loaded(replica)
         });
     }
 

@@ -1,5 +1,7 @@
 //! Three hosts, for tests that hold back the writes to a log or of a snapshot, or choose its batches of events.
 
+mod files;
+
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -32,6 +34,8 @@ struct Trio {
     held: Option<Vec<Job>>,
     /// `Some` while the chunks that the last node is sent wait to be written.
     chunks: Option<VecDeque<Job>>,
+    /// `Some` while the second node's entries wait to be applied.
+    applications: Option<VecDeque<Job>>,
     /// How many snapshots it has begun to write.
     snapshots_begun: usize,
     /// Nothing reaches these.
@@ -54,6 +58,7 @@ impl Trio {
             slow: LEADER,
             held: None,
             chunks: None,
+            applications: None,
             snapshots_begun: 0,
             deaf: Vec::new(),
             committed: 0,
@@ -75,6 +80,11 @@ impl Trio {
                     (Effect::Run(Job(Work::Install(it))), _) if self.chunks.is_some() => {
                         self.snapshots_begun += usize::from(it.chunk.start.is_empty());
                         self.chunks.as_mut().unwrap().push_back(Job(Work::Install(it)));
+                    }
+                    (Effect::Run(job @ Job(Work::Apply(_))), _)
+                        if node == 1 && self.applications.is_some() =>
+                    {
+                        self.applications.as_mut().unwrap().push_back(job);
                     }
                     (Effect::Run(job), _) => {
                         events.push_back((node, Event::Done(job.run(log, store).unwrap())));

@@ -11,7 +11,8 @@ use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_runtime::format;
 use rookery_storage::{
-    self as storage, Entry, GroupId, Log, Order, Reach, Store, StoreBatch, StoreWrite,
+    self as storage, Entry, Export, GroupId, Log, NewFiles, Order, Owner, Reach, Store, StoreBatch,
+    StoreWrite,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,11 @@ use crate::rows::state::{Prefix, decode, state_key};
 use crate::{Change, Command, Position, State, View};
 
 /// No partition has an id from here on. Rows that no log continues are erased when a node starts.
-const SCRATCH_IDS: u64 = 0xfe << 56;
+pub(crate) const SCRATCH_IDS: u64 = 0xfe << 56;
+/// In a row's key, where others have their generation. The rest of it is that of a row that is kept (LOAD-1).
+const KEPT_ROW: u8 = 0xfe;
+/// Likewise. It follows those, and its value is their tag.
+const KEPT_TAG: u8 = 0xfd;
 
 /// What the file of a replica that was set aside consists of, each after its length in eight bytes.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +47,8 @@ enum SetAsideRecord<'a> {
     },
 }
 
-/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows.
+/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows. So are
+/// the rows that are kept for an entry of it, if that is applied meanwhile.
 pub(crate) fn set_aside(
     partition: PartitionId,
     record: &Record,
@@ -55,7 +61,11 @@ pub(crate) fn set_aside(
     if !may_have_content(partition, record, &state, log)? {
         return Ok(Outcome::SetAside(partition, term));
     }
-    let bytes = state.stored_bytes();
+    let (owner, mut bytes) = (Owner(partition.0), state.stored_bytes());
+    store.scan_kept(owner, &mut |key, value| {
+        bytes += (key.len() + value.len()) as u64;
+        ControlFlow::Continue(())
+    })?;
     if bytes >= spare_bytes(store) {
         return Ok(Outcome::NotSetAside(partition, format!("no room for {bytes} bytes")));
     }
@@ -80,6 +90,16 @@ pub(crate) fn set_aside(
             }
         }
         let (prefix, mut kept) = (Prefix::partition(partition), Ok(()));
+        let tag = store.scan_kept(owner, &mut |key, value| {
+            let key = prefix.clone().then(&[KEPT_ROW]).then(&key[prefix.bytes().len()..]);
+            kept = keep(SetAsideRecord::Row { key: key.bytes().into(), value: value.into() });
+            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        std::mem::replace(&mut kept, Ok(()))?;
+        if let Some(tag) = tag {
+            let (key, value) = (prefix.clone().then(&[KEPT_TAG]), format::encode(&tag));
+            keep(SetAsideRecord::Row { key: key.bytes().into(), value: value[..].into() })?;
+        }
         let (keys, reach) = (prefix.bytes()..&prefix.end()[..], Reach::DiskInPassing);
         store.snapshot().scan(keys, Order::Ascending, reach, &mut |key, value| {
             kept = keep(SetAsideRecord::Row { key: key.into(), value: value.into() });
@@ -266,10 +286,27 @@ impl SetAsideSurvey {
         let partition = PartitionId(SCRATCH_IDS | chance >> 8);
         let (scratch, mut batch) = (Scratch(partition, store.clone()), StoreBatch::default());
         let prefix = Prefix::partition(partition);
+        let (owner, mut kept) = (Owner(partition.0), None);
         for_each_record(&*store, name, |part| {
-            if let SetAsideRecord::Row { key, value } = part {
-                let key = key.get(prefix.bytes().len()..).unwrap_or_default();
-                batch.push_under(prefix.bytes(), StoreWrite::Put { key, value });
+            let SetAsideRecord::Row { key, value } = part else { return Ok(()) };
+            match key.get(prefix.bytes().len()..).unwrap_or_default() {
+                [KEPT_ROW, key @ ..] => {
+                    let files = match &mut kept {
+                        Some(files) => files,
+                        none => none.insert(NewFiles::new(store.new_bundle(owner)?)),
+                    };
+                    files.put(prefix.clone().then(key).bytes(), value)?;
+                }
+                [KEPT_TAG] => {
+                    let export = kept.take().map(NewFiles::finish).transpose()?.flatten();
+                    let Export { bundle, files } =
+                        export.ok_or_else(|| damaged("some rows are missing"))?;
+                    store.keep(
+                        bundle.stage(owner, &files)?,
+                        decode(value, "a tag", self.partition)?,
+                    )?;
+                }
+                key => batch.push_under(prefix.bytes(), StoreWrite::Put { key, value }),
             }
             if batch.size_bytes() >= READ_BYTES_MAX {
                 store.write(std::mem::take(&mut batch))?;

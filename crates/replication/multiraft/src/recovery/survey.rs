@@ -16,8 +16,9 @@ use crate::record::{Record, Standing};
 use crate::recovery::quarantines::Quarantines;
 use crate::recovery::rejoin::ForgottenByOperator;
 use crate::recovery::runs::{KnownRuns, Stamp};
+use crate::rows::load::load_without_files;
 use crate::rows::state::{Prefix, decode};
-use crate::{Change, Command, State};
+use crate::{Change, Command, Position, State};
 
 /// No partition has these ids. Their records in the log are about the node as a whole.
 pub(crate) const BARS: PartitionId = PartitionId(u64::MAX);
@@ -44,6 +45,8 @@ pub fn has_shredded(partition: PartitionId, store: &dyn Store) -> bool {
 #[derive(Default)]
 pub struct StartupScan {
     pub(crate) records: Vec<(PartitionId, Record)>,
+    /// The entries that are yet to be applied, and whose files are not here (FILES-4).
+    pub(crate) doubted_loads: BTreeMap<PartitionId, Position>,
     pub(crate) quarantines: Quarantines,
     pub(crate) stamp: Stamp,
     pub(crate) sightings: KnownRuns,
@@ -66,7 +69,7 @@ impl StartupScan {
             let state = State::read(partition, &*snapshot)?;
             let is_empty = |it: &Record| it.standing != Standing::Member || it.is_blank();
             if !is_empty(&record)
-                && let Some(repaired) = reconcile(&mut record, state)
+                && let Some(repaired) = reconcile(&mut record, state.clone())
             {
                 tracing::warn!(%partition, "the log and the store disagree; catching up from peers");
                 repairs.extend(repaired.rewrite(partition));
@@ -77,6 +80,10 @@ impl StartupScan {
                 // Half a snapshot, or rows that the log no longer continues from.
                 erase_if_used(&prefix, store, &mut leftovers)?;
                 store.discard_kept(storage::Owner(partition.0), u64::MAX)?;
+            } else {
+                let state = state.unwrap_or_else(|| State::initial(&record));
+                let load = load_without_files(partition, (&record, &state), log, store);
+                survey.doubted_loads.extend(load.map(|it| (partition, it)));
             }
             if record.standing == Standing::Dropped
                 && (leftovers.size_bytes() > erasures_before || !has_shredded(partition, store))
@@ -102,6 +109,11 @@ impl StartupScan {
         }
         to_shred.iter().for_each(|&partition| shred(partition, store));
         Ok(StartupScan { records, ..survey })
+    }
+
+    /// Those of which it has a replica with rows.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.records.iter().filter(|it| it.1.is_whole()).map(|it| it.0)
     }
 
     fn read_own(&mut self, id: PartitionId, bytes: &[u8]) -> storage::Result<()> {

@@ -8,6 +8,7 @@
 //! FILL-6. A leader puts a file together and verifies it before it proposes to ingest it. So no entry fails at every
 //!         replica, and the partition's commits wait only for the store to take a finished file.
 //! FILL-7. Files are written for the first generation. A replica whose rows are in the other rewrites them.
+//!         So does one that was set aside, and is replayed under another id.
 
 use rookery_kv::{IndexId, IndexSize};
 use rookery_layout::PartitionId;
@@ -15,6 +16,7 @@ use rookery_storage::{self as storage, Owner, PiecedFile, StoreFile};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::recovery::set_aside::SCRATCH_IDS;
 use crate::rows::apply::{Applier, push};
 use crate::rows::state::Generation;
 use crate::{Change, Shadowing, State};
@@ -47,7 +49,8 @@ impl ShadowFile {
         let (rows, pieces) =
             (state.prefix(partition, self.index.shadow()), state.prefix(partition, PIECES));
         let key = |number: u32| pieces.clone().then(&number.to_be_bytes()).bytes().to_vec();
-        let is_as_written = state.generation == Generation::default(); // FILL-7
+        // FILL-7.
+        let is_as_written = state.generation == Generation::default() && partition.0 < SCRATCH_IDS;
         PiecedFile {
             file: self.file.clone(),
             pieces: (0..self.pieces).map(key).collect(),
@@ -79,5 +82,44 @@ impl Applier<'_> {
         }
         self.state.shadowing = Some(at.next());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_storage::{MemoryStore, Reach, Store};
+
+    use super::*;
+    use crate::{RowWriter, RunId};
+
+    /// FILL-7.
+    #[test]
+    fn a_file_that_is_replayed_under_another_id_leaves_the_original_replica_alone() {
+        let (store, index) = (MemoryStore::new(rookery_kv::cells::merge), IndexId::FIRST_USER);
+        let (original, scratch) = (PartitionId(7), PartitionId(SCRATCH_IDS | 1));
+        let (at, bundle) =
+            (Shadowing { run: RunId(1), open_round: 0 }, store.new_bundle(Owner(7)).unwrap());
+        let mut writer = RowWriter::new(original, &*bundle).unwrap().shadowing(at);
+        writer.put(index, b"key", b"row").unwrap();
+        let file = writer.finish().unwrap();
+        let piece = bundle.read(file.id, 0, file.bytes as usize).unwrap().into();
+        let file = ShadowFile {
+            index,
+            first_key: ByteBuf::from(*b"key"),
+            growth: IndexSize::default(),
+            file,
+            pieces: 1,
+        };
+
+        let (state, batch) =
+            (State { shadowing: Some(at), ..State::default() }, &mut Default::default());
+        let mut applier = Applier { partition: scratch, state, store: &store, batch };
+        applier.fill_file(at, &FileStep::Piece(0, piece)).unwrap();
+        applier.fill_file(at.next(), &FileStep::Ingest(file)).unwrap();
+        let has_row = |partition| {
+            let key = applier.state.prefix(partition, index.shadow()).then(b"key");
+            store.snapshot().get(key.bytes(), Reach::Disk).unwrap().is_some()
+        };
+        assert_eq!([original, scratch].map(has_row), [false, true]);
     }
 }

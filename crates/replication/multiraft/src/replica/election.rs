@@ -46,7 +46,7 @@ impl Replica {
     }
 
     /// Another node that leads, as far as we know, and is fit to.
-    fn fit_leader(&self, out: &ReplicaContext) -> Option<NodeId> {
+    pub(super) fn fit_leader(&self, out: &ReplicaContext) -> Option<NodeId> {
         self.leader().filter(|&leader| out.peers.is_fit(leader))
     }
 
@@ -75,6 +75,7 @@ impl Replica {
     pub fn want_leader(&mut self, out: &mut ReplicaContext) {
         self.election.wanted_until = out.now + WANTED_FOR;
         self.doubt_leader(out);
+        self.defer_to_others(out);
         if !self.is_leader() && !self.may_lead(out) {
             out.effects.push(Effect::Elsewhere {
                 partition: self.partition,
@@ -92,7 +93,11 @@ impl Replica {
     }
 
     fn may_lead(&self, out: &ReplicaContext) -> bool {
-        out.fit && self.raft.raft.promotable() && !self.owes() && !self.is_switching()
+        out.fit
+            && self.raft.raft.promotable()
+            && !self.owes()
+            && !self.is_switching()
+            && !self.holds_back(out)
     }
 
     /// Stands for election in a partition that has just been created, where nobody can object.
@@ -140,6 +145,7 @@ impl Replica {
             MessageType::MsgAppend | MessageType::MsgHeartbeat if message.term >= self.term() => {
                 self.election.doubt_until = None;
                 self.election.campaign_after = out.now;
+                self.yielding = Default::default();
                 true
             }
             // The transferee's answer can overtake its request for a vote, and must not set off a rival campaign.
@@ -184,6 +190,7 @@ impl Replica {
         if log < self.last() {
             // It cannot win, and whoever wanted it to still needs a leader.
             self.election.wanted_until = out.now + WANTED_FOR;
+            self.stop_holding_back(out);
         } else if request.term > self.term() {
             // Not for a repeated request, or two candidates could hold each other back for ever.
             self.back_off(out);

@@ -55,6 +55,12 @@ impl Replica {
         self.leadership.as_ref().is_some_and(|it| it.phase == Phase::Serving)
     }
 
+    /// Whether it leads, and has not begun to.
+    pub(super) fn could_hand_over(&self) -> bool {
+        let is_staying = |it: &Leadership| !matches!(it.phase, Phase::HandingOver { .. });
+        self.is_leader() && self.leadership.as_deref().is_some_and(is_staying)
+    }
+
     pub(super) fn serving(&mut self, term: u64) -> Option<&mut Leadership> {
         self.leadership.as_deref_mut().filter(|it| it.term == term && it.phase == Phase::Serving)
     }
@@ -96,7 +102,8 @@ impl Replica {
             .followers()
             .filter(|&(node, _)| self.members().voters.contains(&node) && out.peers.is_fit(node));
         let transferee = voters.max_by_key(|&(node, it)| {
-            (self.keeps_up(node, out), transferees.contains(&node), it.matched, node)
+            let is_sound = !self.is_accused(node, out); // YIELD-2
+            (is_sound, self.keeps_up(node, out), transferees.contains(&node), it.matched, node)
         });
         let transferee = transferee.map(|(node, _)| node);
         self.advance_leadership(out);
@@ -114,6 +121,7 @@ impl Replica {
     /// disks are no quicker, as under a bulk load, a change would only cost the running transactions.
     pub fn quicker_heirs(&self, out: &ReplicaContext) -> Vec<NodeId> {
         let voters = self.members().voters.iter().copied().filter(|_| self.is_serving());
+        let voters = voters.filter(|&node| !self.is_accused(node, out));
         voters.filter(|&node| out.peers.is_quick(node) && self.keeps_up(node, out)).collect()
     }
 

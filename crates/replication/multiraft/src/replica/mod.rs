@@ -17,6 +17,7 @@ mod confirming;
 mod election;
 mod leading;
 mod transfer;
+mod yielding;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -83,6 +84,9 @@ pub(crate) struct Replica {
     leadership: Option<Box<leading::Leadership>>,
     incoming: Option<Box<transfer::Incoming>>,
     lack: Option<Box<transfer::files::Lack>>,
+    /// An entry that loads files, which came while it was away or which it is known not to have (FILES-4).
+    pub doubted_load: Option<Position>,
+    yielding: yielding::Yielding,
     /// The record that the replica leaves behind, once its jobs have come back.
     tombstone: Option<Box<Record>>,
     /// The latest term in which it has led, since it was loaded.
@@ -164,6 +168,8 @@ impl Replica {
             leadership: None,
             incoming: None,
             lack: None,
+            doubted_load: None,
+            yielding: yielding::Yielding::default(),
             tombstone: None,
             led_in: 0,
             used_at: out.now,
@@ -286,6 +292,7 @@ impl Replica {
         }
         loop {
             self.advance_election(out);
+            self.advance_yielding(out);
             self.advance_leadership(out);
             if !self.raft.has_ready() {
                 break;
@@ -335,6 +342,11 @@ impl Replica {
     /// Queues what `ready` must make durable, and returns the number of the write that will.
     fn write_ready(&mut self, ready: &mut Ready, out: &mut ReplicaContext) -> Option<u64> {
         let (partition, group) = (self.partition, GroupId(self.partition.0));
+        if self.owes()
+            && let Some(load) = ready.entries().iter().rfind(|it| Command::loads(it))
+        {
+            self.doubted_load = Some(Position { term: load.term, index: load.index });
+        }
         let tail = self.raft.mut_store();
         if !ready.snapshot().is_empty() {
             let record = tail.record.restarted_at(self.state.applied, self.state.members.clone());
@@ -365,7 +377,7 @@ impl Replica {
     /// Takes note of a committed entry. Members change now; rows change when it is applied.
     fn digest(&mut self, entry: &Entry, out: &mut ReplicaContext) {
         self.backlog.add(entry);
-        if Command::checksum_id(entry).is_some() {
+        if Command::checksum_id(entry).is_some() || Command::loads(entry) {
             // The followers are to hear at the next tick that it is committed.
             self.dozes_until = out.now;
         }
@@ -604,7 +616,7 @@ impl Replica {
     pub fn may_doze(&self, out: &ReplicaContext) -> bool {
         out.now < self.dozes_until
             && self.incoming.is_none()
-            && self.lack.is_none()
+            && !self.lacks_rows()
             && self.raft.store().offer.is_none()
             && self.election.is_over(out.now)
             && self.is_leadership_steady(out)
@@ -624,7 +636,7 @@ impl Replica {
     }
 
     pub fn is_evictable(&self) -> bool {
-        !self.has_jobs() && !self.owes() && self.state.shadowing.is_none() && self.lack.is_none()
+        !self.has_jobs() && !self.owes() && self.state.shadowing.is_none() && !self.lacks_rows()
     }
 
     /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).
@@ -644,7 +656,7 @@ impl Replica {
     pub fn close(&mut self, mut tombstone: Record, out: &mut ReplicaContext) {
         self.end_leadership(out);
         self.bear_witness(None, out);
-        (self.incoming, self.lack) = (None, None);
+        (self.incoming, self.lack, self.doubted_load) = (None, None, None);
         tombstone.term = self.term();
         self.tombstone = Some(Box::new(tombstone));
     }

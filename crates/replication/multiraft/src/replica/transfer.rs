@@ -103,7 +103,13 @@ impl Replica {
     }
 
     pub(super) fn offer(&mut self, view: &View, out: &ReplicaContext) {
-        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.offer.wanted) {
+        // FILES-1. Files of a store that has gone on to a later entry of an earlier term would never meet it.
+        let Position { term, index } = view.state.applied;
+        let is_replaying =
+            term < self.term() && index < self.raft.raft.raft_log.committed && self.lack.is_none();
+        if let Some(leadership) =
+            self.leadership.as_mut().filter(|it| it.offer.wanted && !is_replaying)
+        {
             let offer = &mut leadership.offer;
             (offer.wanted, offer.used_at, offer.is_taken) = (false, out.now, false);
             self.raft.mut_store().offer = Some(view.clone());

@@ -8,8 +8,9 @@
 //! By then RocksDB has deleted the files that only they named. So all have a second link until the log has agreed.
 
 use std::ffi::OsString;
+use std::fs;
+use std::io::{self, Read};
 use std::path::Path;
-use std::{fs, io};
 
 use super::{damaged, sync_directory};
 use crate::Result;
@@ -24,22 +25,38 @@ const UNCUT: &str = "uncut";
 /// The same while it is made or removed.
 const PARTLY_UNCUT: &str = "uncut.partly";
 
+/// Of the one that is in use.
+pub fn name(store: &Path) -> io::Result<String> {
+    Ok(fs::read_to_string(store.join("CURRENT"))?.trim_end().to_owned())
+}
+
+/// One at a time, since an earlier build let the file grow to a gigabyte.
+fn blocks(file: &Path) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    let mut file = fs::File::open(file).ok();
+    std::iter::from_fn(move || {
+        let mut block = Vec::with_capacity(BLOCK_BYTES);
+        let read = file.as_mut()?.take(BLOCK_BYTES as u64).read_to_end(&mut block);
+        file.take_if(|_| read.is_err());
+        read.map(|bytes| (bytes > 0).then_some(block)).transpose()
+    })
+}
+
 /// A file that cannot be read is left to RocksDB, which says why.
 pub fn check(store: &Path) -> Result<()> {
-    let name = fs::read_to_string(store.join("CURRENT")).unwrap_or_default();
-    let name = name.trim_end();
-    let mut bytes = fs::read(store.join(name)).unwrap_or_default();
-    if let Some(end) = torn_record(&bytes) {
+    let name = name(store).unwrap_or_default();
+    let path = store.join(&name);
+    if let Ok(Some(end)) = torn_record(&path) {
         tracing::warn!(name, "the store's manifest ends in a torn record, which is cut off");
-        bytes.truncate(end);
         keep_uncut(store)?;
         let draft = store.join("manifest.cut");
-        fs::write(&draft, &bytes)?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(draft, store.join(name))?;
+        let mut cut = fs::File::create(&draft)?;
+        io::copy(&mut fs::File::open(&path)?.take(end as u64), &mut cut)?;
+        cut.sync_all()?;
+        fs::rename(draft, &path)?;
         sync_directory(store)?;
     }
-    for mut block in bytes.chunks(BLOCK_BYTES) {
+    for block in blocks(&path).flatten() {
+        let mut block = &block[..];
         while let Some((&[_, _, _, _, low, high, kind], rest)) = block.split_first_chunk() {
             if kind > KIND_MAX {
                 return damaged(format!("in the store: {name} has a record of kind {kind}"));
@@ -97,17 +114,27 @@ fn file_names(folder: &Path) -> io::Result<Vec<OsString>> {
 }
 
 /// Where the first bad record begins, if some sector from there on is blank.
-fn torn_record(bytes: &[u8]) -> Option<usize> {
-    let mut at = 0;
-    while let Some(end) = sound_record(bytes, at) {
-        let next_block = end.next_multiple_of(BLOCK_BYTES);
-        at = if next_block - end < HEADER_BYTES { next_block } else { end };
-    }
-    let rest = bytes.get(at..).filter(|_| at > 0)?;
-    let (first, others) = rest.split_at(rest.len().min(SECTOR_BYTES - at % SECTOR_BYTES));
+fn torn_record(file: &Path) -> io::Result<Option<usize>> {
     let is_blank = |part: &[u8]| !part.is_empty() && part.iter().all(|&it| it == 0);
-    let is_torn = is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank);
-    is_torn.then_some(at)
+    let mut first_bad = None;
+    for (number, block) in blocks(file).enumerate() {
+        let (block, mut at) = (block?, 0);
+        if first_bad.is_none() {
+            while let Some(end) = sound_record(&block, at) {
+                at = end;
+            }
+            if BLOCK_BYTES - at < HEADER_BYTES {
+                continue;
+            }
+            first_bad = Some(number * BLOCK_BYTES + at);
+        }
+        let rest = &block[at..];
+        let (first, others) = rest.split_at(rest.len().min(SECTOR_BYTES - at % SECTOR_BYTES));
+        if is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank) {
+            return Ok(first_bad.filter(|&it| it > 0));
+        }
+    }
+    Ok(None)
 }
 
 /// Its end.

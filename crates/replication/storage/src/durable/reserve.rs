@@ -7,6 +7,7 @@
 //! Another program can still fill the disk. So a disk that is not ample has a *ballast*: a file that holds
 //! nothing, and is removed by a node that would otherwise have no room to start.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
@@ -14,12 +15,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use raft_engine::env::DefaultFileSystem;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use super::log::DurableLog;
 use super::reclaim;
+use super::shred::Purged;
 use super::store::DurableStore;
+use super::store::leftovers::Leftovers;
 use crate::{Log, Room, Store};
 
 const BALLAST: &str = "reserve";
@@ -31,6 +35,7 @@ const COMPACTION_BYTES_MAX: u64 = 1 << 30;
 /// Between measurements, of a disk that is nearly full and of one that is ample.
 const MEASURING_PAUSE: RangeInclusive<Duration> =
     Duration::from_millis(20)..=Duration::from_millis(250);
+const SHREDDING_PAUSE: Duration = Duration::from_millis(250);
 const SEPARATING_RETRY: Duration = Duration::from_secs(10);
 /// After measuring or compacting, it rests at least so many times as long as that took.
 const REST_FACTOR: u32 = 10;
@@ -90,12 +95,22 @@ impl Footprint {
 }
 
 pub struct Reserve {
-    pub(super) directory: PathBuf,
-    pub(super) log: Arc<DurableLog<DefaultFileSystem>>,
-    pub(super) store: Arc<DurableStore>,
+    directory: PathBuf,
+    log: Arc<DurableLog<DefaultFileSystem>>,
+    store: Arc<DurableStore>,
+    /// Purged ranges that wait only for those files to go.
+    rewritten: Mutex<VecDeque<(Vec<Purged>, Leftovers)>>,
 }
 
 impl Reserve {
+    pub(super) fn new(
+        directory: &Path,
+        log: Arc<DurableLog<DefaultFileSystem>>,
+        store: Arc<DurableStore>,
+    ) -> Reserve {
+        Reserve { directory: directory.to_owned(), log, store, rewritten: Mutex::default() }
+    }
+
     /// Call it before anything is written in `directory`.
     pub fn make_room_to_start(directory: &Path) {
         if let Ok(volume) = Volume::of(directory) {
@@ -164,29 +179,68 @@ impl Reserve {
         }
     }
 
+    /// A purge waits for this, so it looks often, and rests only from rewriting.
     fn keep_shredding(&self) {
+        let mut rested_at = Instant::now();
         loop {
             let began = Instant::now();
-            if let Err(error) = self.store.drop_retired().and_then(|()| self.shred()) {
-                tracing::warn!(%error, "purged rows are still in some files");
+            let mut outcome = Ok(());
+            if began >= rested_at && self.store.is_shredding() {
+                outcome = self.store.drop_retired().and_then(|()| self.rewrite_purged());
+                rested_at = Instant::now() + began.elapsed() * REST_FACTOR;
             }
-            std::thread::sleep(reclaim::DELAY.max(began.elapsed() * REST_FACTOR));
+            let began = Instant::now();
+            if let Err(error) = outcome.and_then(|()| self.confirm_shredded()) {
+                tracing::warn!(%error, "purged rows are still in some files");
+                std::thread::sleep(reclaim::DELAY);
+            }
+            std::thread::sleep(SHREDDING_PAUSE.max(began.elapsed() * REST_FACTOR));
         }
     }
 
-    /// Rewrites the files that hold purged ranges, if there is room to (`shred.rs`).
+    /// Takes purged ranges as far out of the files as can be done now (`shred.rs`).
     pub fn shred(&self) -> crate::Result<()> {
+        self.store.drop_retired()?;
+        self.rewrite_purged()?;
+        self.confirm_shredded()
+    }
+
+    /// If there is room to.
+    fn rewrite_purged(&self) -> crate::Result<()> {
         let has_room = |bytes| self.store.room().is_none_or(|it| it.spare_bytes >= bytes as i64);
-        let ranges = self.store.ready_to_shred();
+        let mut ranges = self.store.ready_to_shred();
+        ranges.retain(|range| !self.rewritten.lock().iter().any(|it| it.0.contains(range)));
+        let ranges = self.settled(ranges)?;
         if ranges.is_empty() || !has_room(0) {
             return Ok(());
         }
         self.store.flush()?;
-        ranges.iter().try_for_each(|range| self.store.rewrite(range))?;
+        ranges.iter().try_for_each(|range| self.store.rewrite(&range.keys))?;
         // What is in the files of new writes is copied twice.
-        if has_room(2 * self.log.file_bytes()) {
-            self.log.rewrite()?;
-            self.store.to_shred.remove_first(ranges.len())?;
+        if !has_room(2 * self.log.file_bytes()) {
+            std::thread::sleep(reclaim::DELAY);
+            return Ok(());
+        }
+        self.log.rewrite()?;
+        self.store.begin_manifest()?;
+        self.rewritten.lock().push_back((ranges, Leftovers::default()));
+        Ok(())
+    }
+
+    /// Those of them that meet SHRED-3.
+    fn settled(&self, ranges: Vec<Purged>) -> crate::Result<Vec<Purged>> {
+        let is_settled = |it: Purged| Ok((!self.store.has_in_passing(&it.keys)?).then_some(it));
+        ranges.into_iter().map(is_settled).filter_map(Result::transpose).collect()
+    }
+
+    /// SHRED-4.
+    fn confirm_shredded(&self) -> crate::Result<()> {
+        let mut rewritten = self.rewritten.lock();
+        while let Some((_, leftovers)) = rewritten.front_mut()
+            && self.store.sweep(leftovers)?
+            && let Some((ranges, _)) = rewritten.pop_front()
+        {
+            self.store.to_shred.finish(&self.settled(ranges)?)?;
         }
         Ok(())
     }

@@ -90,26 +90,33 @@ impl Scrubber {
         is_verified
     }
 
-    /// A slow pass gives way to one that is wanted.
+    /// It opens each file, and then reads the rows. A slow pass gives way to one that is wanted.
     fn pass(&self) -> Result<()> {
         let (is_wanted, began, mut next) = (self.is_pass_wanted(), Instant::now(), Vec::new());
+        let pause = || self.pause(if is_wanted { Duration::ZERO } else { SLICE_PAUSE });
+        let mut files = self.store.file_names()?;
         loop {
-            let mut bytes = 0;
+            let (mut bytes, file) = (0, files.pop());
             let start = std::mem::take(&mut next);
-            let read = self.store.verify(&start, &mut |key, value| {
+            let mut count = |key: &[u8], value: &[u8]| {
                 bytes += key.len() + value.len();
                 if bytes <= SLICE_BYTES || key == start {
                     return ControlFlow::Continue(());
                 }
                 next = key.to_vec();
                 ControlFlow::Break(())
-            });
-            let read = read.and_then(|()| if next.is_empty() { self.log.verify() } else { Ok(()) });
-            self.pause(if is_wanted { Duration::ZERO } else { SLICE_PAUSE })?;
+            };
+            let read = match &file {
+                Some(name) => self.store.verify_file(name),
+                None => self.store.verify(&start, &mut count),
+            };
+            let is_last = file.is_none() && next.is_empty();
+            let read = read.and_then(|()| if is_last { self.log.verify() } else { Ok(()) });
+            pause()?;
             if let Err(error) = read {
                 tracing::warn!(%error, "could not verify the store");
                 return Ok(());
-            } else if next.is_empty() {
+            } else if is_last {
                 let mut passes = self.passes.lock();
                 passes.clean_from = Some(began);
                 passes.wanted_from.take_if(|wanted| *wanted <= began);

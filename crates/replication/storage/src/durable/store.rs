@@ -12,10 +12,14 @@
 
 mod bisection;
 mod bundle;
+#[cfg(test)]
+mod crash_tests;
 mod edges;
 #[cfg(test)]
 mod file_tests;
 pub(crate) mod ingestion;
+pub(super) mod leftovers;
+mod links;
 mod listings;
 mod pieces;
 mod separation;
@@ -37,19 +41,24 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rocksdb::{Cache, DB, ErrorKind, InfoLogger, LogLevel, ReadOptions, WriteBatch, WriteOptions};
 
+use self::leftovers::Leftovers;
 use self::separation::Separation;
 use self::snapshot::{Admission, DurableSnapshot};
 use self::trees::{LastLevel, Tree, Trees};
-use self::tuning::{FLUSHED_FILES, MEMTABLES_MAX, Tuning, cache_bytes, divide_cache};
+use self::tuning::{
+    FLUSHED_FILES, MANIFEST_LIMIT, MEMTABLES_MAX, NO_MANIFEST_GROWTH, Tuning, cache_bytes,
+    divide_cache,
+};
 use self::writing::add_write;
 use super::gaps::Gaps;
 use super::pacing::{self, Arrears, Intake, Pacer};
 use super::reclaim::Reclaimer;
 use super::reserve::Footprint;
 use super::rows::RowCache;
-use super::shred::Backlog;
+use super::shred::{Backlog, Purged};
 use super::temporary::TemporaryFiles;
-use super::{Progress, StorageOptions, damaged};
+use super::uncompared::Uncompared;
+use super::{Progress, StorageOptions, damaged, manifest};
 use crate::disk::Disk;
 use crate::files::StagedRows;
 use crate::{
@@ -99,6 +108,7 @@ pub struct DurableStore {
     ingestion: ingestion::Ingestion,
     assemblies: pieces::Assemblies,
     pub(super) to_shred: Backlog,
+    uncompared: Uncompared,
 }
 
 struct Writer {
@@ -160,7 +170,7 @@ impl DurableStore {
         if !create && !directory.join("CURRENT").try_exists()? {
             return damaged("the store is missing");
         }
-        super::manifest::check(directory)?;
+        manifest::check(directory)?;
         let cache_bytes = cache_bytes(options);
         let (row_bytes, block_bytes) = divide_cache(cache_bytes, (0, cache_bytes));
         let blocks = Cache::new_hyper_clock_cache(block_bytes, 0);
@@ -176,6 +186,7 @@ impl DurableStore {
             tuning.create_if_missing(create);
             has_compaction_lacked_room = super::no_room::forget_failures(tuning);
             pacer.govern(tuning);
+            links::watch(tuning);
             tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
             let disk = disk.clone();
             let observe = move |level, line: &str| observe(&disk, level, line);
@@ -183,6 +194,7 @@ impl DurableStore {
         })?;
         let trees = Trees::open(directory, tuning, pacer.clone())?;
         let stamp = trees.db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
+        let uncompared = Uncompared::open(directory, trees.routes().own.keys().copied());
         let mut unlogged = WriteOptions::new();
         unlogged.disable_wal(true); // S1
         let mut unlogged_or_refused = WriteOptions::new();
@@ -223,6 +235,7 @@ impl DurableStore {
             ingestion,
             assemblies: Default::default(),
             to_shred: Backlog::open(directory),
+            uncompared,
         })
     }
 
@@ -332,12 +345,46 @@ impl DurableStore {
     }
 
     /// Those that can be compacted away now.
-    pub(super) fn ready_to_shred(&self) -> Vec<Range<Vec<u8>>> {
+    pub(super) fn ready_to_shred(&self) -> Vec<Purged> {
         let has_snapshots = self.count(c"rocksdb.num-snapshots") > 0;
         let oldest = has_snapshots.then(|| self.count(c"rocksdb.oldest-snapshot-sequence"));
         let mut ranges = self.to_shred.ready(oldest);
         ranges.retain(|_| self.known_damage().is_none()); // S4
         ranges
+    }
+
+    /// SHRED-3. Whether anything of the range's owner is on its way into the store, or out of it.
+    pub(super) fn has_in_passing(&self, keys: &Range<Vec<u8>>) -> Result<bool> {
+        let Some(owner) = Owner::of(&keys.start) else { return Ok(false) };
+        let prefix = draft_prefix(owner);
+        for entry in self.db().path().read_dir()? {
+            if entry?.file_name().to_string_lossy().starts_with(&prefix) {
+                return Ok(true);
+            }
+        }
+        Ok(self.shared.trees.has_unrouted(owner))
+    }
+
+    /// A manifest has the first and the last key of every file since it was begun. It blocks.
+    pub(super) fn begin_manifest(&self) -> Result<()> {
+        let (trees, folder) = (&self.shared.trees, self.db().path());
+        trees.set_options(NO_MANIFEST_GROWTH);
+        let begin = || {
+            let (former, writer) = (manifest::name(folder)?, self.writer.lock());
+            // So that there is something to flush.
+            self.db().put_opt(STAMP_KEY, writer.stamp.to_le_bytes(), &self.unlogged)?;
+            drop(writer);
+            self.flush()?;
+            let is_begun = manifest::name(folder)? != former;
+            is_begun.then_some(()).ok_or_else(|| Error::Io("no new manifest was begun".into()))
+        };
+        let outcome = begin();
+        trees.set_options(MANIFEST_LIMIT);
+        outcome
+    }
+
+    pub(super) fn sweep(&self, leftovers: &mut Leftovers) -> Result<bool> {
+        leftovers.sweep(self.db())
     }
 
     /// Rewrites every shared file that has keys of this range. It blocks.
@@ -353,6 +400,20 @@ impl DurableStore {
     /// Of each tree.
     fn counts(&self, property: &CStr) -> impl Iterator<Item = u64> {
         Vec::from_iter(self.shared.trees.routes().all().map(|it| it.count(property))).into_iter()
+    }
+
+    /// Of all trees.
+    pub(super) fn file_names(&self) -> Result<Vec<String>> {
+        let files = self.db().live_files()?.into_iter();
+        Ok(files.map(|it| it.name.trim_start_matches('/').into()).collect())
+    }
+
+    /// Reads what a scan does not, such as its filter, unless the store has done with that file.
+    pub(super) fn verify_file(&self, name: &String) -> Result<()> {
+        match trees::check_opening(&self.db().path().join(name)) {
+            Err(_) if !self.file_names()?.contains(name) => Ok(()),
+            outcome => self.shared.check(outcome),
+        }
     }
 
     /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
@@ -374,6 +435,10 @@ impl DurableStore {
         }
         Ok(())
     }
+}
+
+fn draft_prefix(owner: Owner) -> String {
+    format!("{DRAFT_PREFIX}{:x}-", owner.0)
 }
 
 /// RocksDB reports each file on the thread that wrote it, before the file counts and with no lock
@@ -477,7 +542,7 @@ impl Store for DurableStore {
     fn export(&self, owner: Owner) -> Result<Option<Export>> {
         // One that loses its route meanwhile has the files of some batch.
         let tree = self.shared.trees.routes().own.get(&owner).cloned();
-        let export = tree.map(|it| self.flush().and_then(|()| self.link_files(&it)));
+        let export = tree.map(|it| self.flush().and_then(|()| self.link_files(owner, &it)));
         Ok(export.transpose()?.filter(|it| !it.files.is_empty()))
     }
 
@@ -485,8 +550,8 @@ impl Store for DurableStore {
         _ = self.shared.check::<()>(Err(error));
     }
 
-    fn new_bundle(&self) -> Result<Arc<dyn Bundle>> {
-        Ok(Arc::new(self.empty_bundle()?))
+    fn new_bundle(&self, owner: Owner) -> Result<Arc<dyn Bundle>> {
+        Ok(Arc::new(self.empty_bundle(owner)?))
     }
 
     fn adopt(&self, Staged { owner, rows }: Staged) -> Result<()> {
@@ -511,6 +576,20 @@ impl Store for DurableStore {
 
     fn kept_tag(&self, owner: Owner) -> Option<u64> {
         self.shared.trees.routes().kept.get(&owner).map(|(tag, _)| *tag)
+    }
+
+    fn scan_kept(&self, owner: Owner, visit: &mut Visit<'_>) -> Result<Option<u64>> {
+        let kept = self.shared.trees.routes().kept.get(&owner).cloned();
+        let (Some((tag, tree)), mut options) = (kept, ReadOptions::default()) else {
+            return Ok(None);
+        };
+        options.fill_cache(false);
+        let mut rows = self.db().raw_iterator_cf_opt(&*tree, options);
+        rows.seek_to_first();
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            rows.next();
+        }
+        self.shared.check(rows.status()).map(|()| Some(tag))
     }
 
     fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()> {
@@ -564,6 +643,18 @@ impl Store for DurableStore {
 
     fn has_shredded(&self, keys: Range<&[u8]>) -> bool {
         self.to_shred.is_done(&(keys.start.to_vec()..keys.end.to_vec()))
+    }
+
+    fn forget_shredded(&self, keys: Range<&[u8]>) {
+        self.to_shred.forget(&(keys.start.to_vec()..keys.end.to_vec()));
+    }
+
+    fn uncompared(&self) -> Vec<Owner> {
+        self.uncompared.owners()
+    }
+
+    fn note_compared(&self, owner: Owner) {
+        self.uncompared.remove(owner);
     }
 
     fn is_shredding(&self) -> bool {

@@ -54,6 +54,7 @@ struct State {
     /// An owner with so many rows counts as large.
     large_rows_min: Option<usize>,
     adoptions: usize,
+    uncompared: Vec<Owner>,
 }
 
 impl MemoryStore {
@@ -83,7 +84,14 @@ impl MemoryStore {
             apply(&mut rows, batch, self.merge);
         }
         let set_aside = state.set_aside.clone();
-        let state = State { current: rows.clone(), flushed: rows, set_aside, ..State::default() };
+        let uncompared = state.uncompared.clone();
+        let state = State {
+            current: rows.clone(),
+            flushed: rows,
+            set_aside,
+            uncompared,
+            ..State::default()
+        };
         MemoryStore { merge: self.merge, state: Mutex::new(state) }
     }
 
@@ -100,6 +108,11 @@ impl MemoryStore {
     /// Without this, no owner has files of its own.
     pub fn set_large_from(&self, rows: usize) {
         self.state.lock().large_rows_min = Some(rows);
+    }
+
+    /// See [`Store::uncompared`].
+    pub fn set_uncompared(&self, owners: Vec<Owner>) {
+        self.state.lock().uncompared = owners;
     }
 
     /// How often it has taken another store's files over.
@@ -198,7 +211,7 @@ impl Store for MemoryStore {
         Ok(Some(bundle::export(&Vec::from_iter(rows))).filter(|it| !it.files.is_empty()))
     }
 
-    fn new_bundle(&self) -> Result<Arc<dyn Bundle>> {
+    fn new_bundle(&self, _: Owner) -> Result<Arc<dyn Bundle>> {
         Ok(Arc::<MemoryBundle>::default())
     }
 
@@ -225,6 +238,16 @@ impl Store for MemoryStore {
 
     fn kept_tag(&self, owner: Owner) -> Option<u64> {
         format::decode(self.state.lock().current.get(&kept_key(owner)[..])?).ok()
+    }
+
+    fn scan_kept(&self, owner: Owner, visit: &mut Visit<'_>) -> Result<Option<u64>> {
+        let kept = self.state.lock().current.get(&kept_key(owner)[..]).cloned();
+        Ok(kept.map(|kept| {
+            let (tag, rows): (u64, Vec<(&[u8], _)>) =
+                format::decode(&kept).expect("it encoded them");
+            _ = rows.into_iter().try_for_each(|(key, value)| visit(key, value));
+            tag
+        }))
     }
 
     fn discard_kept(&self, owner: Owner, tag: u64) -> Result<()> {
@@ -259,6 +282,14 @@ impl Store for MemoryStore {
         state.flushed = state.current.clone();
         state.unflushed.clear();
         Ok(())
+    }
+
+    fn uncompared(&self) -> Vec<Owner> {
+        self.state.lock().uncompared.clone()
+    }
+
+    fn note_compared(&self, owner: Owner) {
+        self.state.lock().uncompared.retain(|&it| it != owner);
     }
 
     fn is_shredding(&self) -> bool {

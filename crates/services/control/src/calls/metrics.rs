@@ -154,6 +154,9 @@ impl Control {
         let partitions = tenants.iter().flat_map(|record| record.serving());
         let crowded = partitions.filter(|it| has_zones && shares_zone(&it.replicas)).count();
         page.count("fleet_partitions_crowded", "Partitions with two replicas in one zone", crowded);
+        let partitions = tenants.iter().flat_map(|record| record.serving());
+        let short = partitions.filter(|it| it.replicas.len() < crate::placement::REPLICAS).count();
+        page.count("fleet_partitions_short", "Partitions with fewer than three replicas", short);
     }
 }
 

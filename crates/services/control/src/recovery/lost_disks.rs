@@ -200,6 +200,12 @@ impl Agent {
                 "room on its disk, to set aside {count} replicas that may hold commits which the others lack"
             ));
         }
+        if let [partition, ..] = status.lacking[..] {
+            return Some(format!(
+                "the rows of {} replicas that were restored while it was away, such as {partition}",
+                status.lacking.len()
+            ));
+        }
         // A node that hears no majority cannot know how far behind it is.
         let awaited = if status.caught_up { &status.missed } else { &status.awaited };
         if awaited.is_empty() {

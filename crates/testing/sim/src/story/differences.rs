@@ -8,7 +8,7 @@ use futures::future::join;
 use rookery_kv::{Access, IndexId, Sees, Transaction, cells};
 use rookery_multiraft::{State, View};
 use rookery_runtime::format;
-use rookery_storage::{Order, Reach, Store, StoreBatch, StoreWrite};
+use rookery_storage::{Order, Owner, Reach, Store, StoreBatch, StoreWrite};
 use rookery_transaction::Difference;
 
 use super::handovers::leader;
@@ -199,5 +199,100 @@ fn a_move_copies_an_index_whose_count_of_rows_is_zero() {
             transaction.discard(INDEX);
             transaction.commit(None).await.unwrap();
         }
+    });
+}
+
+/// Its row is changed, and a comparison has named it.
+async fn accuse(fleet: &Fleet, machine: usize) {
+    write(fleet, b"key", b"original").await;
+    fleet.outside.sleep(SETTLING).await;
+    assert!(tamper(fleet, machine, "original", "tampered"));
+    assert_eq!(fleet.verify(HOME).await.len(), 1);
+    fleet.outside.sleep(SETTLING).await;
+}
+
+async fn read(fleet: &Fleet, slot: usize) -> Option<Vec<u8>> {
+    let mut transaction = leader(fleet, slot).await.begin(None).unwrap();
+    let row = transaction.get(INDEX, b"key", Access::EXISTS, Sees::Everything).await.unwrap();
+    row.map(|it| it.to_vec())
+}
+
+/// CHECKSUM-2.
+#[test]
+fn a_large_replica_is_not_copied_from_one_that_is_accused() {
+    for (accused, other) in [(1, 2), (2, 1)] {
+        once((Workload::Kv, 0), async move |fleet| {
+            fleet.large_rows_min.get_or_init(|| 1);
+            restart_all(&fleet).await;
+            reshape(&fleet, HOME, &[0, 1, 2]).await;
+            accuse(&fleet, accused).await;
+            reshape(&fleet, HOME, &[0, accused, 3]).await;
+            assert_eq!(fleet.node(3).unwrap().store.adoptions(), 1);
+            assert!(!tamper(&fleet, 3, "tampered", "tampered"));
+            reshape(&fleet, HOME, &[0, other, 3]).await;
+            assert_eq!(fleet.verify(HOME).await, []);
+            discard(&fleet).await;
+        });
+    }
+}
+
+/// CHECKSUM-2.
+#[test]
+fn a_leader_that_is_accused_hands_over_and_is_not_elected_again() {
+    once((Workload::Kv, 0), async |fleet| {
+        reshape(&fleet, HOME, &[0, 1, 2]).await;
+        accuse(&fleet, 0).await;
+        for _ in 0..6 {
+            assert_eq!(read(&fleet, 0).await, Some(cells::single(b"original").to_vec()));
+            restart_all(&fleet).await;
+        }
+        discard(&fleet).await;
+        assert_eq!(fleet.verify(HOME).await, []);
+    });
+}
+
+/// PIN-1, COMPARE-2. The other follower is down.
+#[test]
+fn a_move_neither_copies_an_accused_replica_nor_compares_one_with_itself() {
+    for is_accused in [true, false] {
+        once((Workload::Sql, 0), async move |fleet| {
+            let mut session = connect(&fleet, 3, MEMOS).await;
+            reshape(&fleet, HOME, &[0, 1, 2]).await;
+            fleet.outside.sleep(SETTLING).await;
+            (0..4).for_each(|_| assert!(tamper(&fleet, 1, "original", "tampered")));
+            assert!(!is_accused || fleet.verify(HOME).await.len() == 1);
+            fleet.crash(2);
+            fleet.outside.sleep(SETTLING).await;
+            fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
+            fleet.stack.pursue_split(&fleet, 0).await;
+            assert_eq!(leader(&fleet, 0).await.layout().is_whole(), !is_accused);
+            let found = session
+                .query("SELECT count(*) FROM memos WHERE note LIKE '%original'", false)
+                .await;
+            assert_eq!(found.unwrap()[0], [Some("4".into())]);
+            fleet.start(2);
+            session.run_script("DROP TABLE memos").await.unwrap();
+            assert_eq!(fleet.verify(HOME).await, []);
+            split(&fleet, Cut::by_row(vec![0, 1])).await;
+        });
+    }
+}
+
+/// Nobody uses the tenant, or orders anything.
+#[test]
+fn a_replica_that_an_earlier_build_may_have_left_wrong_is_compared_at_the_start() {
+    once((Workload::Kv, 0), async |fleet| {
+        write(&fleet, b"key", b"original").await;
+        fleet.outside.sleep(SETTLING).await;
+        assert!(tamper(&fleet, 2, "original", "tampered"));
+        fleet.node(2).unwrap().store.set_uncompared(vec![Owner(HOME.0)]);
+        restart_all(&fleet).await;
+        fleet.outside.sleep(2 * SETTLING).await;
+        assert!(
+            matches!(&alerts(&fleet, 0).await[..], [Difference::Replicas { nodes, .. }] if *nodes == [fleet.id(2)])
+        );
+        assert_eq!(fleet.node(2).unwrap().store.uncompared(), []);
+        discard(&fleet).await;
+        assert_eq!(fleet.verify(HOME).await, []);
     });
 }

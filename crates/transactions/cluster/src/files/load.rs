@@ -18,10 +18,12 @@ const ATTEMPTS_MAX: usize = 3;
 
 impl Cluster {
     /// For rows that take about so much in a store. `None` if they are better written as commits.
-    pub async fn bundle_for(&self, bytes: u64) -> Option<Arc<dyn Bundle>> {
+    pub async fn bundle_for(&self, partition: PartitionId, bytes: u64) -> Option<Arc<dyn Bundle>> {
         let store = self.disk.store.clone();
         self.env
-            .offload(move || store.gives_own_files(bytes).then(|| store.new_bundle().ok())?)
+            .offload(move || {
+                store.gives_own_files(bytes).then(|| store.new_bundle(Owner(partition.0)).ok())?
+            })
             .await
     }
 
@@ -41,7 +43,7 @@ impl Cluster {
         reply.is_ok_and(|it| format::decode(&it) == Ok(true))
     }
 
-    /// LOAD-1. Returns whether this node and a majority now keep the files, and so does every voter that is alive.
+    /// LOAD-1. Returns whether this node and a majority now keep the files, and so does every member that is alive.
     pub async fn spread_files(&self, leader: &Leader, tag: u64, export: Export) -> bool {
         let (partition, me, export) = (leader.partition(), self.network.me(), Arc::new(export));
         let members = leader.state().members.clone();
@@ -62,9 +64,7 @@ impl Cluster {
         let members = leader.state().members.clone();
         kept == Ok(true)
             && members.majority(&keeps)
-            && self
-                .ask(move |host| members.voters.iter().all(|&it| keeps(it) || !host.is_alive(it)))
-                .await
+            && self.ask(move |host| members.all().all(|it| keeps(it) || !host.is_alive(it))).await
     }
 
     /// Returns whether they are kept, durably.

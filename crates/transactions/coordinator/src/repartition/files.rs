@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::PartitionId;
 use rookery_runtime::panic::Mutex;
-use rookery_storage::{self as storage, Bundle, Store};
+use rookery_storage::{self as storage, Bundle, Owner, Store};
 use rookery_transaction::{Change, FillPart, RowWriter, ShadowFile, Shadowing, disk_error};
 use serde_bytes::ByteBuf;
 use tokio::sync::mpsc;
@@ -69,7 +69,7 @@ impl Draft {
         at: Shadowing,
         first_key: &[u8],
     ) -> storage::Result<Draft> {
-        let bundle = store.new_bundle()?;
+        let bundle = store.new_bundle(Owner(target.0))?;
         let writer = RowWriter::new(target, &*bundle)?.shadowing(at);
         let (first_key, growth) = (ByteBuf::from(first_key), IndexSize::default());
         Ok(Draft { bundle, writer, first_key, growth, cost_bytes: 0 })

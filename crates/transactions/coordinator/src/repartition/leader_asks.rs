@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{PartitionId, Transition};
 use rookery_runtime::NodeId;
@@ -88,6 +89,7 @@ pub(crate) struct PinEntry {
     pub partition: PartitionId,
     pub id: u64,
     pub leader: NodeId,
+    /// Those that may be read (PIN-1).
     pub voters: Vec<NodeId>,
 }
 
@@ -150,8 +152,8 @@ impl Ask {
 }
 
 async fn pin(leader: &Leader, me: NodeId) -> kv::Result<PinEntry> {
-    let (partition, id) = (leader.partition(), leader.propose_checksum().await?);
-    Ok(PinEntry { partition, id, leader: me, voters: leader.voters() })
+    let (id, voters) = try_join(leader.propose_checksum(), leader.sound_voters()).await?;
+    Ok(PinEntry { partition: leader.partition(), id, leader: me, voters })
 }
 
 /// What the one true leader has applied, if the move is still under way.

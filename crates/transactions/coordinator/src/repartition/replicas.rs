@@ -1,7 +1,7 @@
 //! What a builder asks of any replica: the rows of a pinned view, their sums, and the entries that follow.
 //!
 //! PIN-1. All of a partition's replicas have the same view at one entry, so any of them may answer. Followers
-//!        are asked, and the leader only if none of them can.
+//!        are asked, and the leader only if none of them can. One that a comparison has accused is not.
 //! PIN-2. A view is kept until it is released, or its replica has no more part in that move.
 
 use std::collections::BTreeMap;
@@ -154,10 +154,9 @@ impl Readers {
     }
 
     /// Puts a view's followers in the order in which to ask them, and counts on the first.
-    fn choose(&self, followers: &mut [NodeId], shunned: Option<NodeId>) {
+    fn choose(&self, followers: &mut [NodeId]) {
         let mut views = self.views.lock();
-        followers
-            .sort_by_key(|&it| (Some(it) == shunned, views.get(&it).copied(), it != self.builder));
+        followers.sort_by_key(|&it| (views.get(&it).copied(), it != self.builder));
         followers.first().inspect(|&&it| *views.entry(it).or_default() += 1);
     }
 }
@@ -398,7 +397,7 @@ impl Coordinator {
 }
 
 impl Pinned {
-    /// PIN-1. A node that is `shunned` is asked last.
+    /// PIN-1. A node that is `shunned` is asked last, even after the leader (COMPARE-2).
     pub async fn take(
         coordinator: &Arc<Coordinator>,
         at: Shadowing,
@@ -407,10 +406,12 @@ impl Pinned {
         readers: &Readers,
     ) -> kv::Result<Pinned> {
         let id = PinId(partition, id);
-        voters.retain(|&it| it != leader && coordinator.cluster.is_linked(it));
-        readers.choose(&mut voters, shunned);
+        voters.retain(|&it| it == leader || coordinator.cluster.is_linked(it));
+        let last = Vec::from_iter(voters.extract_if(.., |it| Some(*it) == shunned));
+        let next = Vec::from_iter(voters.extract_if(.., |it| *it == leader));
+        readers.choose(&mut voters);
         let call = NodeCall::Pin(at, id);
-        for mut holders in [voters, vec![leader]] {
+        for mut holders in [voters, next, last] {
             // The others keep it too, if they can, and stand by.
             if let Some((first, contents)) = coordinator.call_any(&holders, &call).await {
                 holders.sort_by_key(|&it| it != first);
@@ -474,11 +475,11 @@ mod tests {
     use super::*;
 
     /// The reader of each view, if node 1 builds.
-    fn chosen(views: &[[u64; 2]], shunned: Option<u64>) -> Vec<u64> {
+    fn chosen(views: &[[u64; 2]]) -> Vec<u64> {
         let readers = Readers::new(NodeId(1), views.len());
         let choose = |view: &[u64; 2]| {
             let mut followers = view.map(NodeId);
-            readers.choose(&mut followers, shunned.map(NodeId));
+            readers.choose(&mut followers);
             followers[0].0
         };
         views.iter().map(choose).collect()
@@ -486,9 +487,8 @@ mod tests {
 
     #[test]
     fn views_are_spread_over_followers_and_many_spare_the_builder() {
-        assert_eq!(chosen(&[[2, 1]], None), [1]);
-        assert_eq!(chosen(&[[2, 1], [1, 2], [1, 3]], None), [1, 2, 3]);
-        assert_eq!(chosen(&[[1, 2], [1, 2], [2, 3], [3, 4], [3, 5]], None), [2, 2, 3, 4, 5]);
-        assert_eq!(chosen(&[[2, 1]; 5], Some(2)), [1; 5]); // COMPARE-2
+        assert_eq!(chosen(&[[2, 1]]), [1]);
+        assert_eq!(chosen(&[[2, 1], [1, 2], [1, 3]]), [1, 2, 3]);
+        assert_eq!(chosen(&[[1, 2], [1, 2], [2, 3], [3, 4], [3, 5]]), [2, 2, 3, 4, 5]);
     }
 }

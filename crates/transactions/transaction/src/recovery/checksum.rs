@@ -66,6 +66,27 @@ impl Checks {
         rows.first().map_or(Ok(Checks::default()), |row| decode(row))
     }
 
+    /// `None` if that would take the disk.
+    pub fn in_memory(view: &View) -> Option<Checks> {
+        let row = view.get(Space::Committed(CHECKS), &[], Reach::Memory).ok()?;
+        row.map_or(Some(Checks::default()), |row| decode(&row).ok())
+    }
+
+    /// As the store has them. It blocks.
+    pub fn stored(partition: PartitionId, store: &dyn Store) -> kv::Result<Checks> {
+        let view = View::at_rest(partition, store).map_err(crate::reading::read::disk_error)?;
+        view.as_ref().map_or(Ok(Checks::default()), Checks::read)
+    }
+
+    /// The nodes whose replicas were found to differ.
+    pub fn accused(&self) -> Vec<NodeId> {
+        let nodes = self.differences.iter().flat_map(|it| match it {
+            Difference::Replicas { nodes, .. } => &nodes[..],
+            Difference::Copy { .. } => &[],
+        });
+        nodes.copied().collect()
+    }
+
     pub fn note(&mut self, difference: Difference) {
         self.differences
             .retain(|it| std::mem::discriminant(it) != std::mem::discriminant(&difference));
@@ -150,6 +171,18 @@ impl Leader {
     /// It changes whenever the tenant has written here, or has committed a transaction anchored here.
     pub fn activity(&self) -> u64 {
         self.state().revision.wrapping_add(self.tally().committed)
+    }
+
+    /// Those that no comparison has accused, or all if it has accused all.
+    pub async fn sound_voters(&self) -> kv::Result<Vec<NodeId>> {
+        let (partition, store) = (self.partition(), self.store.clone());
+        let accused = match Checks::in_memory(&View::new(partition, self.state(), store.snapshot()))
+        {
+            Some(checks) => checks.accused(),
+            None => self.env.offload(move || Checks::stored(partition, &*store)).await?.accused(),
+        };
+        let sound = Vec::from_iter(self.voters().into_iter().filter(|it| !accused.contains(it)));
+        Ok(if sound.is_empty() { self.voters() } else { sound })
     }
 
     /// Has every replica keep its view at one entry, and returns that entry's id.

@@ -9,6 +9,8 @@
 //! FILES-2. The state is read from the files themselves, and never from what their sender says.
 //! FILES-3. A replica that lacks the files of an entry (LOAD-3) has its log, and is offered nothing. Any later state
 //!          will do once that log has the same entry, and has it committed.
+//! FILES-4. Such a voter has not caught up. Nor has one that may turn out so: it has yet to apply an entry that
+//!          loads files, and took that while it was catching up, or started without those files.
 
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
@@ -36,6 +38,11 @@ impl Offered {
     pub fn is_met_by(self, applied: Position) -> bool {
         let is_of_term = self.term.is_none_or(|term| applied.term == term);
         applied == self.entry || is_of_term && applied.index > self.entry.index
+    }
+
+    /// Whether its taker has no other way to its rows, since no leader offers it any (FILES-3).
+    pub fn needs_files(self) -> bool {
+        self.term.is_none()
     }
 }
 
@@ -134,9 +141,17 @@ impl Replica {
         self.lack = Some(Box::new(Lack { entry, files: None, asked_at: None }));
     }
 
+    /// FILES-4.
+    pub fn lacks_rows(&self) -> bool {
+        self.lack.is_some() || self.doubted_load.is_some()
+    }
+
     /// FILES-3. A snapshot would make up for it too, and goes first.
     pub(in crate::replica) fn advance_lack(&mut self, out: &mut ReplicaContext) {
         self.lack.take_if(|it| self.state.applied >= it.entry);
+        let (applied, record) = (self.state.applied, &self.raft.store().record);
+        self.doubted_load
+            .take_if(|it| applied.index >= it.index || record.position(it.index) != Some(*it));
         let is_free = !self.store_busy && self.incoming.is_none();
         let (Some(lack), record) = (&mut self.lack, &self.raft.store().record) else { return };
         let files = lack.files.take_if(|it| is_free && it.state.applied.index <= record.digested);
@@ -149,8 +164,14 @@ impl Replica {
 
     /// Returns whether it lacks any.
     pub(in crate::replica) fn tick_lack(&mut self, out: &mut ReplicaContext) -> bool {
-        let Some(lack) = &mut self.lack else { return false };
-        if lack.asked_at.is_none_or(|at| out.now - at >= FETCH_RETRY) {
+        if !self.lacks_rows() {
+            return false;
+        }
+        // Only a leader has the entry applied, here and at the replica that is to send the files.
+        self.wake_others(out);
+        if let Some(lack) = &mut self.lack
+            && lack.asked_at.is_none_or(|at| out.now - at >= FETCH_RETRY)
+        {
             lack.asked_at = Some(out.now);
             out.effects.push(Effect::CopyFiles { partition: self.partition });
         }

@@ -1,13 +1,17 @@
 // What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
 // the end of its flush (listings.rs), a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
+// Also opening a file by itself, hearing of links (links.rs), and changing the options of an open database.
 
 #include <algorithm>
 #include <cstring>
 #include <functional>
 
 #include "rocksdb/compaction_filter.h"
+#include "rocksdb/convenience.h"
 #include "rocksdb/db.h"
+#include "rocksdb/file_system.h"
 #include "rocksdb/metadata.h"
+#include "rocksdb/sst_file_reader.h"
 #include "rocksdb/sst_partitioner.h"
 
 // As in RocksDB's db/c.cc.
@@ -63,6 +67,17 @@ extern "C" void rookery_place_file(rocksdb_livefile_t* file, const FilePlace* pl
   it.smallest_seqno = place->first_sequence;
   it.largest_seqno = place->last_sequence;
   it.level = place->level;
+}
+
+extern "C" void rookery_open_file(const rocksdb_options_t* options, Text path, char** failure) {
+  auto status = rocksdb::SstFileReader(options->rep).Open(string(path));
+  if (!status.ok()) *failure = strdup(status.ToString().c_str());
+}
+
+// The change holds even if there is no room to note it in the file of options.
+extern "C" void rookery_set_options(rocksdb_t* db, Text options) {
+  std::unordered_map<std::string, std::string> each;
+  if (rocksdb::StringToMap(string(options), &each).ok()) db->rep->SetDBOptions(each);
 }
 
 // Of the compaction that this thread has asked for.
@@ -142,7 +157,25 @@ struct PacedFactory : rocksdb::CompactionFilterFactory {
   }
 };
 
+struct WatchedLinks : rocksdb::FileSystemWrapper {
+  bool (*has_linked)(Text);
+  explicit WatchedLinks(bool (*it)(Text)) : FileSystemWrapper(rocksdb::FileSystem::Default()), has_linked(it) {}
+  const char* Name() const override { return "links"; }
+  rocksdb::IOStatus LinkFile(const std::string& file, const std::string& link, const rocksdb::IOOptions& options,
+                             rocksdb::IODebugContext* context) override {
+    auto status = target()->LinkFile(file, link, options, context);
+    if (!status.ok() || has_linked(text(link))) return status;
+    return rocksdb::IOStatus::IOError("While syncing the folder of", link);
+  }
+};
+
 }  // namespace
+
+// It is always given the same function.
+extern "C" void rookery_watch_links(rocksdb_options_t* options, bool (*has_linked)(Text)) {
+  static auto* env = rocksdb::NewCompositeEnv(std::make_shared<WatchedLinks>(has_linked)).release();
+  options->rep.env = env;
+}
 
 extern "C" void rookery_pace(rocksdb_options_t* options, void* state, void (*step)(void*, bool),
                              void (*release)(void*), uint64_t step_bytes, uint64_t row_bytes_min) {

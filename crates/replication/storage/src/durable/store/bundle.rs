@@ -1,5 +1,7 @@
 //! Files on their way from one store to another: a folder in the store, of links or of copies.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,8 +13,8 @@ use rustix::fs::{Advice, fadvise};
 use tempfile::{TempDir, TempPath};
 
 use super::trees::{Tree, Trees, file_name};
-use super::tuning::{compress_last_level, table_format};
-use super::{DRAFT_PREFIX, DurableStore};
+use super::tuning::{checking_options, compress_last_level, table_format};
+use super::{DurableStore, draft_prefix};
 use crate::disk::Disk;
 use crate::files::StagedRows;
 use crate::{Bundle, Error, Export, FileId, FileWriter, Owner, Result, Staged, StoreFile};
@@ -60,10 +62,6 @@ impl Drop for DurableBundle {
     }
 }
 
-fn new_folder(within: &Path) -> io::Result<TempDir> {
-    tempfile::Builder::new().prefix(DRAFT_PREFIX).tempdir_in(within)
-}
-
 fn identify(path: &Path, bytes: u64) -> io::Result<FileId> {
     let mut end = vec![0; bytes.min(NAMING_BYTES) as usize];
     let offset = bytes - end.len() as u64;
@@ -72,24 +70,34 @@ fn identify(path: &Path, bytes: u64) -> io::Result<FileId> {
 }
 
 impl DurableStore {
-    pub(super) fn empty_bundle(&self) -> Result<DurableBundle> {
+    pub(super) fn empty_bundle(&self, owner: Owner) -> Result<DurableBundle> {
         let (trees, disk) = (self.shared.trees.clone(), self.disk.clone());
-        Ok(DurableBundle { folder: new_folder(trees.db.path())?.keep(), trees, disk })
+        let folder = TempDir::with_prefix_in(draft_prefix(owner), trees.db.path())?.keep();
+        Ok(DurableBundle { folder, trees, disk })
     }
 
     /// It must have been flushed.
-    pub(super) fn link_files(&self, tree: &Tree) -> Result<Export> {
-        let (bundle, db) = (self.empty_bundle()?, &self.shared.trees.db);
-        let link = |(name, file): (String, StoreFile)| {
-            let path = db.path().join(name);
-            let id = identify(&path, file.bytes)?;
-            fs::hard_link(path, bundle.path(id)).map(|()| StoreFile { id, ..file })
+    pub(super) fn link_files(&self, owner: Owner, tree: &Tree) -> Result<Export> {
+        let (bundle, db) = (self.empty_bundle(owner)?, &self.shared.trees.db);
+        let link = || -> io::Result<Vec<StoreFile>> {
+            let (mut named, mut ids, mut files) = (tree.files(), BTreeSet::new(), Vec::new());
+            // A replay ingests a file again. It has only puts, so the later twin hides all of the earlier.
+            named.sort_by_key(|(_, it)| (it.level, Reverse(it.sequences)));
+            for (name, file) in named {
+                let path = db.path().join(name);
+                let id = identify(&path, file.bytes)?;
+                if ids.insert(id) {
+                    fs::hard_link(path, bundle.path(id))?;
+                    files.push(StoreFile { id, ..file });
+                }
+            }
+            Ok(files)
         };
         db.disable_file_deletions()?;
-        let files: io::Result<Vec<_>> = tree.files().into_iter().map(link).collect();
+        let files = link();
         db.enable_file_deletions()?;
         let mut files = files?;
-        files.sort_by_key(|it| std::cmp::Reverse(it.level));
+        files.reverse();
         Ok(Export { bundle: Arc::new(bundle), files })
     }
 }
@@ -101,7 +109,7 @@ impl DurableBundle {
 
     /// RocksDB takes the links that it is given.
     fn link_again(&self, files: &[StoreFile]) -> io::Result<TempDir> {
-        let folder = new_folder(&self.folder)?;
+        let folder = TempDir::new_in(&self.folder)?;
         let link =
             |it: &StoreFile| fs::hard_link(self.path(it.id), folder.path().join(file_name(it.id)));
         files.iter().try_for_each(link).map(|()| folder)
@@ -120,9 +128,10 @@ impl DurableBundle {
     pub(super) fn open_alone<T>(
         &self,
         files: &[StoreFile],
+        mut options: Options,
         read: impl FnOnce(&DB, &Tree) -> Result<T>,
     ) -> Result<T> {
-        let (links, mut options) = (self.link_again(files)?, Options::default());
+        let links = self.link_again(files)?;
         options.create_if_missing(true);
         options.set_disable_auto_compactions(true);
         options.set_stats_dump_period_sec(0);
@@ -158,7 +167,7 @@ impl Bundle for DurableBundle {
 
     fn verify(&self, files: &[StoreFile]) -> Result<()> {
         files.iter().try_for_each(|it| self.seal(it))?;
-        self.open_alone(files, |_, tree| tree.verify_database())
+        self.open_alone(files, checking_options(), |_, tree| tree.verify_database())
     }
 
     fn retain(&self, files: &[FileId]) -> Result<()> {
@@ -175,8 +184,6 @@ impl Bundle for DurableBundle {
     fn stage(&self, owner: Owner, files: &[StoreFile]) -> Result<Staged> {
         let links = self.link_again(files)?;
         let tree = self.trees.add(owner, Some((links.path(), files)))?;
-        // RocksDB has linked them into the store, and does not sync that.
-        crate::durable::sync_directory(self.trees.db.path())?;
         Ok(Staged { owner, rows: StagedRows::Durable(tree) })
     }
 }

@@ -12,11 +12,11 @@ use crate::{MemoryStore, Order, SortedFile, StoreFile};
 const OWNERS: Range<u64> = 1..4;
 const ROWS: usize = 30_000;
 
-fn model() -> MemoryStore {
+pub(super) fn model() -> MemoryStore {
     MemoryStore::new(crate::tests::options().merge)
 }
 
-fn own_store(directory: &Path) -> DurableStore {
+pub(super) fn own_store(directory: &Path) -> DurableStore {
     let store = new_store(directory);
     store.allow_own_files();
     store
@@ -31,7 +31,7 @@ fn rows(snapshot: &dyn Snapshot, keys: Range<&[u8]>, order: Order) -> Vec<(Vec<u
     scan.map(|()| rows).unwrap()
 }
 
-fn all(store: &dyn Store) -> Vec<(Vec<u8>, Vec<u8>)> {
+pub(super) fn all(store: &dyn Store) -> Vec<(Vec<u8>, Vec<u8>)> {
     rows(&*store.snapshot(), b""..b"\xff", Order::Ascending)
 }
 
@@ -68,7 +68,7 @@ fn write_randomly(stores: &[&dyn Store], random: &mut StdRng, batches: usize) {
     }
 }
 
-fn erase(store: &dyn Store, owner: u64) {
+pub(super) fn erase(store: &dyn Store, owner: u64) {
     let (mut batch, keys) = (StoreBatch::default(), Owner(owner).keys());
     batch.push(StoreWrite::DeleteRange { start: &keys.start, end: &keys.end });
     store.write(batch).unwrap();
@@ -84,8 +84,8 @@ fn crashed(store: &DurableStore) -> (DurableStore, tempfile::TempDir) {
     (own_store(copy.path()), copy)
 }
 
-fn fetch(export: &Export, taker: &dyn Store) -> Arc<dyn Bundle> {
-    let bundle = taker.new_bundle().unwrap();
+pub(super) fn fetch(export: &Export, taker: &dyn Store) -> Arc<dyn Bundle> {
+    let bundle = taker.new_bundle(Owner(1)).unwrap();
     for &StoreFile { id, bytes, .. } in &export.files {
         for (offset, end) in [(bytes / 2, bytes), (0, bytes / 2)] {
             let piece = export.bundle.read(id, offset, (end - offset) as usize).unwrap();
@@ -264,7 +264,7 @@ fn written_files_are_kept_through_a_crash_until_they_are_adopted_outdone_or_eras
     let directory = tempfile::tempdir().unwrap();
     let (real, model, owner) = (own_store(directory.path()), model(), Owner(1));
     let keep = |store: &dyn Store, tag: u64| {
-        let bundle = store.new_bundle().unwrap();
+        let bundle = store.new_bundle(owner).unwrap();
         let files = [0..10, 10..20].map(|numbers| {
             let mut writer = bundle.writer().unwrap();
             numbers.for_each(|it| writer.put(&key(1, it), &[tag as u8]).unwrap());
@@ -351,7 +351,7 @@ fn an_owner_that_was_erased_gets_no_tree_for_its_dead_files() {
 
 /// Does `work` while RocksDB neither flushes nor compacts.
 #[allow(unsafe_code)]
-fn paused<T>(store: &DurableStore, work: impl FnOnce() -> T) -> T {
+pub(super) fn paused<T>(store: &DurableStore, work: impl FnOnce() -> T) -> T {
     use librocksdb_sys::{rocksdb_continue_background_work, rocksdb_pause_background_work};
     use rocksdb::AsRawPtr;
 
@@ -496,13 +496,13 @@ fn many_sorted_files_of_small_owners_do_not_fill_the_first_level_until_writers_a
 }
 
 /// Writes these rows of owner 9 as a file at `writer`, and puts its pieces in `taker`, to be `owner`'s.
-fn send_pieces(
+pub(super) fn send_pieces(
     writer: &dyn Store,
     taker: &dyn Store,
     owner: u64,
     numbers: Range<usize>,
 ) -> crate::PiecedFile {
-    let (bundle, mut batch) = (writer.new_bundle().unwrap(), StoreBatch::default());
+    let (bundle, mut batch) = (writer.new_bundle(Owner(9)).unwrap(), StoreBatch::default());
     let mut file = bundle.writer().unwrap();
     numbers.clone().for_each(|it| file.put(&key(9, it), it.to_string().as_bytes()).unwrap());
     let (file, pieces) = (file.finish().unwrap(), [key(7, 0), key(7, 1)]);
@@ -571,4 +571,111 @@ fn files_that_came_in_pieces_are_never_rewritten() {
     write_both_ends();
     let kept = store.export(Owner(9)).unwrap().unwrap().files;
     assert!(files.iter().all(|&id| kept.iter().any(|it| (it.id, it.level) == (id, 6))), "{kept:?}");
+}
+
+/// A replay ingests a file again, over what has changed its rows since.
+#[test]
+fn a_tree_that_has_ingested_a_file_twice_is_exported() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [taker, store] = directories.each_ref().map(|it| own_store(it.path()));
+    store.expect(Owner(9), 1 << 30).unwrap();
+    store.shared.trees.routes().own[&Owner(9)].switch_compactions(true);
+    let file = send_pieces(&taker, &store, 9, 0..1000);
+    for number in 0..9 {
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Delete { key: &key(9, number) });
+        store.ingest_pieces(&file).and_then(|()| store.write(batch)).unwrap();
+    }
+    copy(9, &store, &taker);
+    assert!(all(&taker).len() == 999 && all(&store).ends_with(&all(&taker)));
+}
+
+/// A file of so many narrow rows has a filter of 75 kB, just before its index.
+const FILTERED_ROWS: usize = 60_000;
+const FILTER_FROM_END: usize = 40_000;
+
+#[test]
+fn a_flipped_bit_in_a_filter_is_found_in_a_copy_and_in_the_store() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [taker, store] = directories.each_ref().map(|it| own_store(it.path()));
+    store.expect(Owner(9), 1 << 30).unwrap();
+    let file = send_pieces(&taker, &store, 9, 0..FILTERED_ROWS);
+    store.ingest_pieces(&file).unwrap();
+    let (export, StoreFile { id, bytes, .. }) =
+        (store.export(Owner(9)).unwrap().unwrap(), file.file);
+    let flip = |bundle: &dyn Bundle, offset| {
+        bundle.write(id, offset, &[bundle.read(id, offset, 1).unwrap()[0] ^ 4]).unwrap();
+    };
+    for offset in (bytes - 100_000..bytes).step_by(4001) {
+        let bundle = fetch(&export, &taker);
+        flip(&*bundle, offset);
+        assert!(matches!(bundle.verify(&export.files), Err(Error::Damaged(_))), "at {offset}");
+    }
+    let verify = || store.file_names().unwrap().iter().try_for_each(|it| store.verify_file(it));
+    assert_eq!(verify(), Ok(()));
+    // It is a link to the store's own.
+    flip(&*export.bundle, bytes - FILTER_FROM_END as u64);
+    assert!(matches!(verify(), Err(Error::Damaged(_))));
+}
+
+/// FILL-6, S9.
+#[test]
+fn pieces_with_a_damaged_filter_are_refused_ahead_and_taken_once_they_are_committed() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [writer, store] = directories.each_ref().map(|it| own_store(it.path()));
+    for owner in [8, 9] {
+        let (file, mut batch) =
+            (send_pieces(&writer, &store, owner, 0..FILTERED_ROWS), StoreBatch::default());
+        let mut value = store.snapshot().get(&file.pieces[1], Reach::Disk).unwrap().unwrap();
+        let at = value.len() - FILTER_FROM_END;
+        value[at] ^= 1;
+        batch.push(StoreWrite::Put { key: &file.pieces[1], value: &value });
+        store.write(batch).unwrap();
+        assert!(matches!(store.assemble(&file), Err(Error::Damaged(_))));
+        store.ingest_pieces(&file).unwrap();
+        let found = rows(&*store.snapshot(), &key(owner, 0)..&key(owner + 1, 0), Order::Ascending);
+        assert_eq!(found.len(), FILTERED_ROWS);
+    }
+    store.file_names().unwrap().iter().for_each(|it| store.verify_file(it).unwrap());
+}
+
+#[test]
+fn an_owner_without_a_tree_is_exported_by_writing_its_rows() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [taker, store] = directories.each_ref().map(|it| own_store(it.path()));
+    write_randomly(&[&store], &mut StdRng::seed_from_u64(11), 3);
+    for owner in OWNERS.map(Owner) {
+        let export = Export::of_rows(&store, owner).unwrap().unwrap();
+        taker.adopt(fetch(&export, &taker).stage(owner, &export.files).unwrap()).unwrap();
+    }
+    assert!(all(&taker) == all(&store) && Export::of_rows(&store, Owner(9)).unwrap().is_none());
+}
+
+#[test]
+fn the_trees_that_an_earlier_build_has_left_are_listed_until_they_are_compared() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = own_store(directory.path());
+    OWNERS.for_each(|owner| store.separate_at_once(Owner(owner)).unwrap());
+    store.flush().unwrap();
+    assert_eq!(crashed(&store).0.uncompared(), []);
+    std::fs::remove_file(directory.path().join("to-compare")).unwrap();
+    let upgraded = crashed(&store);
+    upgraded.0.note_compared(Owner(2));
+    assert_eq!(crashed(&upgraded.0).0.uncompared(), [1, 3].map(Owner));
+}
+
+#[test]
+fn a_manifest_is_begun_anew_before_it_grows_long() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = own_store(directory.path());
+    // Nor does a purge leave it without a limit.
+    store.begin_manifest().unwrap();
+    for _ in 0..60 {
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Put { key: &[1; 100_000], value: b"" });
+        store.write(batch).and_then(|()| store.flush()).unwrap();
+    }
+    store.db().wait_for_compact(&Default::default()).unwrap();
+    let manifest = directory.path().join(manifest::name(directory.path()).unwrap());
+    assert!(manifest.metadata().unwrap().len() < 10 << 20);
 }

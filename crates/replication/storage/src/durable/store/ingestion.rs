@@ -10,10 +10,10 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
-use tempfile::TempPath;
+use tempfile::{NamedTempFile, TempPath};
 
 use super::tuning::{FLUSHED_FILES, table_format};
-use super::{DRAFT_PREFIX, DurableStore};
+use super::{DRAFT_PREFIX, DurableStore, draft_prefix};
 use crate::{Owner, Result, SortedFile, StoreBatch, StoreWrite};
 
 /// Each has a buffer, a filter and an index in memory.
@@ -74,12 +74,11 @@ impl DurableStore {
                 return Ok(false);
             }
             none => {
-                let named =
-                    tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(self.db().path());
-                let (path, writer) = (named?.into_temp_path(), SstFileWriter::create(&OPTIONS));
-                writer.open(&path)?;
                 let first_key = Vec::from(batch.iter().find_map(|it| it.key()).unwrap_or_default());
                 let owner = Owner::of(&first_key).expect("a sorted file has an owner");
+                let named = NamedTempFile::with_prefix_in(draft_prefix(owner), self.db().path());
+                let (path, writer) = (named?.into_temp_path(), SstFileWriter::create(&OPTIONS));
+                writer.open(&path)?;
                 let _open = self.ingestion.open.clone();
                 none.insert(Box::new(Draft { writer, path, owner, first_key, _open }))
             }

@@ -3,15 +3,17 @@
 //! S7. Its rows get no sequence number unless they lie over others. RocksDB would otherwise rewrite the file,
 //!     to take that away, as soon as no snapshot is older.
 //! S8. Of the caches only the gaps hear of it. The others know only keys that have been read.
+//! S9. Leaders of release 0.3.0 let a file with a damaged filter through. It is written anew from its rows.
 
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rocksdb::{IngestExternalFileOptions, ReadOptions};
+use rocksdb::{IngestExternalFileOptions, Options, ReadOptions};
 
 use super::DurableStore;
 use super::bundle::DurableBundle;
-use crate::{Bundle, FileId, Owner, PiecedFile, Result, Store};
+use super::trees::check_opening;
+use crate::{Bundle, Error, FileId, PiecedFile, Result, Store};
 
 pub(super) struct Assembly {
     bundle: DurableBundle,
@@ -32,17 +34,29 @@ impl DurableStore {
         Ok(assembly)
     }
 
-    fn join(&self, pieced: &PiecedFile, reads_all: bool) -> Result<Assembly> {
-        let (bundle, snapshot, mut offset) = (self.empty_bundle()?, self.snapshot(), 0);
+    /// A file that is not assembled ahead has been committed, and must be taken if it can be (S9).
+    fn join(&self, pieced: &PiecedFile, is_ahead: bool) -> Result<Assembly> {
+        let (bundle, snapshot, mut offset) =
+            (self.empty_bundle(pieced.owner())?, self.snapshot(), 0);
         for key in &pieced.pieces {
             let piece = PiecedFile::piece(&*snapshot, key)?;
             bundle.write(pieced.file.id, offset, &piece)?;
             offset += piece.len() as u64;
         }
         drop(snapshot);
-        let (files, mut file) = (std::slice::from_ref(&pieced.file), pieced.file.id);
-        if pieced.renamed_bytes > 0 {
-            file = bundle.open_alone(files, |db, tree| {
+        let (files, id) = (std::slice::from_ref(&pieced.file), pieced.file.id);
+        if is_ahead {
+            bundle.verify(files)?;
+        }
+        let opens =
+            || match bundle.seal(&pieced.file).and_then(|()| check_opening(&bundle.path(id))) {
+                Err(Error::Damaged(_)) => Ok(false),
+                outcome => outcome.map(|()| true),
+            };
+        let file = match pieced.renamed_bytes == 0 && (is_ahead || opens()?) {
+            true => id,
+            // With these options no filter is read.
+            false => bundle.open_alone(files, Options::default(), |db, tree| {
                 let (mut writer, mut options) = (bundle.writer()?, ReadOptions::default());
                 options.fill_cache(false);
                 let mut rows = db.raw_iterator_cf_opt(tree, options);
@@ -53,13 +67,9 @@ impl DurableStore {
                 }
                 rows.status()?;
                 Ok(writer.finish()?.id)
-            })?;
-        } else if reads_all {
-            bundle.verify(files)?;
-        } else {
-            bundle.seal(&pieced.file)?;
-        }
-        Ok(Assembly { bundle, file, origin: (pieced.file.id, pieced.first_key.clone()) })
+            })?,
+        };
+        Ok(Assembly { bundle, file, origin: (id, pieced.first_key.clone()) })
     }
 
     pub(super) fn take_in_pieces(&self, pieced: &PiecedFile) -> Result<()> {
@@ -67,7 +77,7 @@ impl DurableStore {
         let is_meant = |it: &mut Weak<Assembly>| it.upgrade().is_some_and(|it| it.origin == origin);
         let ready = self.assemblies.lock().extract_if(.., is_meant).find_map(|it| it.upgrade());
         let assembly = ready.map_or_else(|| self.join(pieced, false).map(Arc::new), Ok)?;
-        let owner = Owner::of(&pieced.first_key).expect("a sorted file has an owner");
+        let owner = pieced.owner();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         options.set_snapshot_consistency(false); // S7

@@ -17,7 +17,7 @@ use parking_lot::MutexGuard;
 use rocksdb::{IngestExternalFileOptions, ReadOptions, SstFileWriter, WriteBatch};
 
 use super::trees::{Tree, Unrouted};
-use super::{DRAFT_PREFIX, DurableStore, Writer, add_write};
+use super::{DurableStore, Writer, add_write, draft_prefix};
 use crate::{Order, Owner, Reach, Result, Store, StoreBatch, StoreWrite};
 
 /// Each has a memtable, and adds a file to every flush.
@@ -236,7 +236,7 @@ impl DurableStore {
         let mut rows = self.db().raw_iterator_opt(options);
         drop(writer);
 
-        let draft = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(self.db().path())?;
+        let draft = tempfile::NamedTempFile::with_prefix_in(draft_prefix(owner), self.db().path())?;
         let tuning = &trees.tuning;
         let mut file = SstFileWriter::create(if are_final { &tuning.own } else { &tuning.default });
         file.open(draft.path())?;

@@ -20,7 +20,7 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -36,9 +36,10 @@ use rocksdb::{
     DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, Options, WriteBatch,
 };
 
+use super::leftovers::Sweeper;
 use super::listings::{Listing, Listings};
-use super::tuning::Tuning;
-use super::{BEYOND_ALL, STAMP_KEY};
+use super::tuning::{Tuning, checking_options};
+use super::{BEYOND_ALL, STAMP_KEY, links};
 use crate::durable::damaged;
 use crate::durable::pacing::Pacer;
 use crate::{Error, FileId, Owner, Result, StoreFile};
@@ -124,6 +125,12 @@ unsafe extern "C" {
         visit: unsafe extern "C" fn(*mut c_void, *const FilePlace),
     );
     fn rookery_place_file(file: *mut ffi::rocksdb_livefile_t, place: *const FilePlace);
+    fn rookery_open_file(
+        options: *const ffi::rocksdb_options_t,
+        path: Text,
+        failure: *mut *mut c_char,
+    );
+    fn rookery_set_options(db: *mut ffi::rocksdb_t, options: Text);
     fn rookery_compact(
         db: *mut ffi::rocksdb_t,
         tree: *mut ffi::rocksdb_column_family_handle_t,
@@ -181,6 +188,18 @@ fn c_string(bytes: impl Into<Vec<u8>>) -> CString {
 
 pub fn file_name(file: FileId) -> String {
     format!("{:032x}.sst", file.0)
+}
+
+/// Reads all of a file but its rows. It blocks.
+pub fn check_opening(file: &Path) -> Result<()> {
+    let (options, path) = (checking_options(), Text::of(file.as_os_str().as_bytes()));
+    // SAFETY: all arguments outlive the call.
+    checked(|failure| unsafe { rookery_open_file(options.as_raw_ptr(), path, failure) })
+}
+
+/// How the names of an owner's trees begin.
+fn name_start(owner: Owner) -> String {
+    format!("{:x}-", owner.0)
 }
 
 impl Tree {
@@ -380,8 +399,9 @@ pub struct Trees {
     routes: RwLock<Arc<Routes>>,
     /// They wait for a flush (TREE-3).
     retired: Mutex<Vec<Arc<Tree>>>,
-    /// Routed or not.
-    count: AtomicUsize,
+    /// Of all that have not been dropped, routed or not.
+    names: Mutex<BTreeSet<String>>,
+    sweeper: Sweeper,
     last_number: AtomicU64,
     /// How many threads may be holding RocksDB's writers up, to change its files or trees.
     stalling: AtomicUsize,
@@ -458,8 +478,9 @@ impl Trees {
         Ok(Arc::new(Trees {
             routes: RwLock::new(Arc::new(routes)),
             retired: Mutex::new(unrouted.into_values().collect()),
-            count: names.len().into(),
             last_number: numbers.max().unwrap_or(0).into(),
+            names: Mutex::new(names.into_iter().collect()),
+            sweeper: Sweeper::default(),
             stalling: AtomicUsize::new(0),
             listings: Listings::default(),
             pacer,
@@ -495,20 +516,44 @@ impl Trees {
         !self.retired.lock().is_empty()
     }
 
+    /// Whether the owner has one that is yet to get its route, or to be dropped.
+    pub fn has_unrouted(&self, owner: Owner) -> bool {
+        let (routes, start) = (self.routes(), name_start(owner));
+        let routed = [routes.own.get(&owner), routes.kept.get(&owner).map(|it| &it.1)];
+        let is_routed = |name: &String| routed.iter().flatten().any(|it| it.name == *name);
+        self.names.lock().iter().any(|it| it.starts_with(&start) && !is_routed(it))
+    }
+
+    fn change_names(&self, change: impl FnOnce(&mut BTreeSet<String>) -> bool) {
+        let mut names = self.names.lock();
+        change(&mut names);
+        self.tuning.allow_for(names.len());
+    }
+
+    /// Of the database as a whole.
+    pub fn set_options(&self, options: &str) {
+        // SAFETY: the database is open, and the text outlives the call.
+        self.stall(|| unsafe {
+            rookery_set_options(self.db.as_raw_ptr(), Text::of(options.as_bytes()))
+        });
+    }
+
     /// An empty one, or one of the files in a folder. It waits for flushes, so not for the writer.
     pub fn add(
         self: &Arc<Self>,
         owner: Owner,
         files: Option<(&Path, &[StoreFile])>,
     ) -> Result<Unrouted> {
-        let name = format!("{:x}-{}", owner.0, self.last_number.fetch_add(1, Relaxed) + 1);
+        let name = format!("{}{}", name_start(owner), self.last_number.fetch_add(1, Relaxed) + 1);
         let mut options = self.tuning.own.clone();
         options.set_disable_auto_compactions(true);
         let tree = self.stall(|| match files {
             None => Tree::create(&self.db, name, &options),
-            Some((folder, files)) => Tree::import(&self.db, name, &options, folder, files),
+            Some((folder, files)) => {
+                links::synced(files.len(), || Tree::import(&self.db, name, &options, folder, files))
+            }
         })?;
-        self.tuning.allow_for(self.count.fetch_add(1, Relaxed) + 1);
+        self.change_names(|names| names.insert(tree.name.clone()));
         self.pacer.hurry(|| self.listings.outwait()); // TREE-1
         Ok(Unrouted { tree: Some(Arc::new(tree)), trees: self.clone() })
     }
@@ -563,7 +608,8 @@ impl Trees {
         drop(listing);
         for tree in retired {
             self.stall(|| tree.drop_from_database())?;
-            self.tuning.allow_for(self.count.fetch_sub(1, Relaxed) - 1);
+            self.change_names(|names| names.remove(&tree.name));
+            self.sweeper.sweep_soon(&self.db);
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! How RocksDB is set up, by the node's memory and cores.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DataBlockIndexType,
-    MergeOperands, Options, WriteBufferManager,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
+    DataBlockIndexType, MergeOperands, Options, WriteBufferManager,
 };
 
 use super::edges::{NAME_BYTES, end_files_anywhere, end_files_with_indexes};
@@ -18,6 +18,7 @@ pub(super) const CACHE_BYTES_MIN: u64 = 16 << 20;
 const CACHE_BYTES_PER_SURE_BYTE: u64 = 3;
 /// The blocks leave this part free for the rows to grow into.
 const CACHE_BYTES_PER_FREE_BYTE: u64 = 16;
+const CHECKING_CACHE_BYTES: usize = 1 << 20;
 const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
 const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
 const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
@@ -34,6 +35,11 @@ const RANGE_DELETIONS_MAX: usize = 512;
 const DELETIONS_MAX: usize = 256 << 10;
 /// Deletions leave the upper levels after this long at the latest, and so do the rows that they hide.
 const UPPER_FILE_SECONDS_MAX: u64 = 30 * 24 * 3600;
+
+/// A new manifest is begun once it has so many bytes, and is so many percent longer than when it began.
+pub(super) const MANIFEST_LIMIT: &str = "max_manifest_file_size=4M;max_manifest_space_amp_pct=500";
+/// The same, at its next record.
+pub(super) const NO_MANIFEST_GROWTH: &str = "max_manifest_file_size=1;max_manifest_space_amp_pct=0";
 
 pub fn cache_bytes(options: &StorageOptions) -> u64 {
     let spare_bytes = options.memory_bytes.saturating_sub(UPKEEP_BYTES);
@@ -58,6 +64,16 @@ pub(super) fn table_format() -> BlockBasedOptions {
     table.set_partition_filters(true);
     table.set_pin_top_level_index_and_filter(true);
     table
+}
+
+/// For checking files. Opening one then reads all of its filter, as the store may, and nothing else does.
+/// The cache is new each time, since a damaged copy would find its original's blocks in any other.
+pub(super) fn checking_options() -> Options {
+    let (mut options, mut table) = (Options::default(), table_format());
+    table.set_block_cache(&Cache::new_lru_cache(CHECKING_CACHE_BYTES));
+    table.set_partition_pinning_tier(BlockBasedTablePinningTier::All);
+    options.set_block_based_table_factory(&table);
+    options
 }
 
 pub(super) fn compress_last_level(options: &mut Options) {
@@ -120,7 +136,7 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
     // With the fourth, the memtable remembers where it put an index's last key, so a rising key needs no search.
     let mut tuning = Options::default().get_options_from_string(format!(
         "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
-         allow_fallocate=false;\
+         allow_fallocate=false;{MANIFEST_LIMIT};\
          memtable_insert_with_hint_prefix_extractor=capped:{NAME_BYTES}"
     ))?;
     tuning.set_allow_concurrent_memtable_write(false);

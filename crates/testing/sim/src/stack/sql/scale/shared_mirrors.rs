@@ -92,8 +92,11 @@ impl Store for Thrifty<Arc<dyn Store>> {
         self.own.export(owner)
     }
 
-    fn new_bundle(&self) -> Result<Arc<dyn rookery_storage::Bundle>> {
-        self.own.new_bundle()
+    fn new_bundle(
+        &self,
+        owner: rookery_storage::Owner,
+    ) -> Result<Arc<dyn rookery_storage::Bundle>> {
+        self.own.new_bundle(owner)
     }
 
     fn adopt(&self, rows: rookery_storage::Staged) -> Result<()> {
@@ -110,6 +113,14 @@ impl Store for Thrifty<Arc<dyn Store>> {
 
     fn kept_tag(&self, owner: rookery_storage::Owner) -> Option<u64> {
         self.own.kept_tag(owner)
+    }
+
+    fn scan_kept(
+        &self,
+        owner: rookery_storage::Owner,
+        visit: &mut rookery_storage::Visit<'_>,
+    ) -> Result<Option<u64>> {
+        self.own.scan_kept(owner, visit)
     }
 
     fn discard_kept(&self, owner: rookery_storage::Owner, tag: u64) -> Result<()> {

@@ -14,6 +14,8 @@ So the rows are read once, with a lookup in each index, and only such indexes ar
 The verification for format 8 reads no index until it has been compared, and has the first write build a unique one again. Done to every index, that would make the upgrade an outage.
 Here few tables have a flaw. So they serve as before, and a flaw is saved the moment that it is found. The price is that a damaged table answers wrongly until the audit reaches that row.
 
+The first statement on an older table starts it, and it then goes on to the others, smallest first. With each table waiting for its own first use, that use always came too early.
+
 It begins only in format 15. Before that an older node could still do harm behind it, and its progress could not be stored.
 
 ## Mend or report

@@ -337,7 +337,6 @@ impl Worker<'_, '_, '_> {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
         self.session.effects.is_relocatable = prepared.is_pure_read();
-        self.session.start_chore(&self.open.attachment);
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         let mut outcome = self.run_bound(query, earlier, &prepared, arguments).await;
@@ -402,6 +401,7 @@ impl Worker<'_, '_, '_> {
         self.open.state.must_bind_again = false;
         let outcome = self.sql().0.execute_on(earlier, prepared, arguments).await;
         (self.session.prepared, self.session.labels) = (None, None);
+        self.session.start_chore(&self.open.attachment);
         self.session.effects.rejected |= std::mem::take(&mut self.open.state.has_failed_to_plan);
         outcome
     }

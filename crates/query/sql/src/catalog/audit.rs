@@ -26,6 +26,8 @@ pub enum Flaw {
     Null(ColumnId),
     /// A row is outside the subtable's bounds.
     Misplaced,
+    /// Its definition or its rows gave an error that would come again.
+    Unreadable,
 }
 
 impl Table {
@@ -43,7 +45,7 @@ impl Table {
                 self.checks.iter_mut().for_each(|it| it.validated &= it.oid != oid);
                 self.foreign_keys.iter_mut().for_each(|it| it.validated &= it.oid != oid);
             }
-            Flaw::Null(_) | Flaw::Misplaced => {}
+            Flaw::Null(_) | Flaw::Misplaced | Flaw::Unreadable => {}
         }
     }
 
@@ -68,6 +70,7 @@ impl Table {
                 Some(format!("have nulls in column {}", quote(&column.name)))
             }
             Flaw::Misplaced => self.parent().map(|_| "belong in another partition".into()),
+            Flaw::Unreadable => Some("could not be checked".into()),
         }
     }
 

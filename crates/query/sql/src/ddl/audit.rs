@@ -15,20 +15,20 @@ use rookery_runtime::format::Format;
 use rookery_value::{Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
 
-use super::backfill::{DdlContinuation, batch_rows};
+use super::backfill::{DdlContinuation, batch_rows, is_interruption};
 use super::editor::{Editor, table_in};
 use super::job::{RowTest, Task};
 use super::orphans::first_broken;
 use super::unasked_build::holds_for_strangers;
 use super::verification::keys_of;
-use crate::Context;
 use crate::catalog::{Audit, Flaw, Oid, Table, row};
 use crate::error::KvResult;
 use crate::expr::is_identical;
 use crate::write::{IndexWriter, TableWriter, WRITE_STEPS};
+use crate::{Context, may_show_catalog};
 
-/// A new leader goes on from what was saved. To save is to lock the table, so that is done only every few minutes.
-const UNSAVED_BATCHES_MAX: u32 = 20_000;
+/// After so many it saves, and lets the tenant's other chores have a turn. To save is to lock the table, so they take some minutes.
+const BATCHES_MAX: u32 = 20_000;
 
 /// From format 15.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +37,8 @@ pub struct AuditStep {
     /// The work ends if the table has another by now.
     saved: Option<Audit>,
     reached: Audit,
-    unsaved_batches: u32,
+    /// Since the chore began.
+    batches: u32,
 }
 
 impl AuditStep {
@@ -52,12 +53,12 @@ impl AuditStep {
             table: table.oid,
             saved: table.audit.clone(),
             reached: table.audit.clone().unwrap_or_else(start),
-            unsaved_batches: 0,
+            batches: 0,
         })
     }
 
     pub(super) async fn run(mut self, context: &mut Context<'_>, failures: u32) -> Result<()> {
-        let may_go_on = self.unsaved_batches < UNSAVED_BATCHES_MAX && self.news().next().is_none();
+        let may_go_on = self.batches < BATCHES_MAX && self.news().next().is_none();
         let Some((store, range)) = self.reached.rest.clone().filter(|_| may_go_on) else {
             return self.save(context).await;
         };
@@ -69,11 +70,18 @@ impl AuditStep {
         if !self.is_due(context) {
             return Ok(());
         }
-        let writer = context.writer(self.table)?;
         let owner = context.restricted_to(context.catalog().owner(self.table));
-        let rest = self.read_batch(owner.context, &writer, (store, range), failures).await;
+        let rest = self.read_batch(owner.context, (store, range), failures).await;
         drop(owner);
-        (self.reached.rest, self.unsaved_batches) = (rest?, self.unsaved_batches + 1);
+        self.batches += 1;
+        self.reached.rest = match rest {
+            // To fail would keep the other tables from their turns.
+            Err(error) if may_show_catalog(&error) && !is_interruption(&error) => {
+                self.reached.flaws.insert(Flaw::Unreadable);
+                None
+            }
+            rest => rest?,
+        };
         context.session.leave(DdlContinuation::Audit(Box::new(self)));
         Ok(())
     }
@@ -94,8 +102,7 @@ impl AuditStep {
         if !self.is_due(editor.context) {
             return Ok(());
         }
-        let in_force = editor.context.session.format();
-        let next = editor.change_table(self.table, |table| {
+        editor.change_table(self.table, |table| {
             self.news().for_each(|flaw| table.heed(flaw));
             // A function of the tenant's own may have come to give other results.
             let mut formulas = table.columns.iter().filter_map(|it| it.generation());
@@ -103,21 +110,35 @@ impl AuditStep {
                 table.compared = None;
             }
             table.audit = Some(self.reached.clone());
-            super::next_check(table, in_force)
         });
         editor.save().await?;
-        next.into_iter().for_each(|next| context.session.leave(next));
+        if let Some(next) = self.next(context).filter(|_| self.batches < BATCHES_MAX) {
+            let next = AuditStep { batches: self.batches, ..next };
+            context.session.leave(DdlContinuation::Audit(Box::new(next)));
+        }
         Ok(())
+    }
+
+    /// The rest of this table, or else the smallest other one, so that most are done before they are used.
+    fn next(&self, context: &Context<'_>) -> Option<AuditStep> {
+        let due = context.catalog().tables().filter_map(|table| {
+            let (step, rows) = (
+                AuditStep::due_for(table, context.session.format())?,
+                context.kv.size(table.rows).rows,
+            );
+            (rows > 0).then_some(((table.oid != self.table, rows), step))
+        });
+        due.min_by_key(|it| it.0).map(|it| it.1)
     }
 
     /// Gives what is left.
     async fn read_batch(
         &mut self,
         context: &mut Context<'_>,
-        writer: &TableWriter,
         (store, range): (IndexId, KeyRange),
         failures: u32,
     ) -> Result<Option<(IndexId, KeyRange)>> {
+        let writer = &*context.writer(self.table)?;
         let table = &*writer.table;
         if !table.stores().contains(&store) {
             return Ok(Some((table.rows, KeyRange::ALL)));

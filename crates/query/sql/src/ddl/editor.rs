@@ -210,8 +210,10 @@ impl<'a, 'c> Editor<'a, 'c> {
             lock(self.context, oid).await?;
         }
         let sources = std::mem::take(&mut self.sources);
-        let supports: Vec<_> =
-            entries().flat_map(Entry::supports).chain(sources.iter().copied()).collect();
+        let supports: Vec<_> = entries()
+            .flat_map(|it| foundations(edited, it))
+            .chain(sources.iter().copied())
+            .collect();
         self.context.rely_on_both(&supports, &reads).await?;
         let used = changed.iter().chain(&sources).chain(&reads.entries);
 
@@ -221,7 +223,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             let stored = entry.stored_sql();
             let quoted = stored.iter().flat_map(|it| it.quoted_oids());
             keys.map(|key| key.parent)
-                .chain(entry.supports())
+                .chain(foundations(now, entry))
                 .chain(quoted)
                 .any(|oid| changed.contains(&oid))
                 || entry.names().iter().any(|name| names.contains(name))
@@ -549,6 +551,12 @@ pub(super) fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {
         Entry::Table(table) => Some(table),
         _ => None,
     }
+}
+
+/// Its supports, and the types within those that it is declared with, since its values have their shapes too.
+fn foundations(catalog: &Catalog, entry: &Entry) -> Vec<Oid> {
+    let inner = entry.typed_parts().into_iter().flat_map(|it| catalog.types_within(it.1));
+    entry.supports().into_iter().chain(inner).collect()
 }
 
 /// Whether all that became of a table is that CASCADE took foreign keys of its along with the keys

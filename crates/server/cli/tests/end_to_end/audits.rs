@@ -21,6 +21,10 @@ fn the_flaws_of_an_earlier_releases_tables_are_mended_or_reported() {
     let cluster = Cluster::start();
     let backup = pinned_backup(&cluster, "raced");
     let url = &cluster.run(&format!("db restore raced --from {}", backup.display()));
+    // One statement on a sound table starts it all.
+    sql(url, "table shops");
+    let invalid = "select conname from pg_constraint where not convalidated order by 1";
+    eventually("the broken constraints", || (sql(url, invalid) == "billed\nsettled").then_some(()));
     for (query, answer) in [
         ("select shop from indexed where note = 'moved'", "11"),
         ("select count(*) from tally", "5009"),
@@ -36,8 +40,6 @@ fn the_flaws_of_an_earlier_releases_tables_are_mended_or_reported() {
     ] {
         eventually(flaw, || warnings(url, table).ends_with(flaw).then_some(()));
     }
-    let invalid = "select conname from pg_constraint where not convalidated order by 1";
-    assert_eq!(sql(url, invalid), "billed\nsettled");
     let write = "insert into orders values (11, 'new')";
     assert_eq!(state(try_sql(url, write)).as_deref(), Some("23505"));
 

@@ -104,6 +104,18 @@ fn a_subtable_keeps_its_rows_under_a_foreign_key_that_came_first() {
 }
 
 #[test]
+fn a_type_is_not_changed_under_a_new_table_that_has_it_within_another() {
+    on_both(|url| {
+        sql(url, "create table inmost (x int); create type outmost as (i inmost)");
+        let table = "create table t (o outmost); insert into t values (row(row(1)))";
+        let outcome =
+            behind(url, table, "", || try_sql(url, "alter table inmost alter x type text"));
+        assert_eq!(state(outcome).as_deref(), Some("0A000"));
+        assert_eq!(sql(url, "select ((o).i).x from t"), "1");
+    });
+}
+
+#[test]
 fn a_table_is_not_published_behind_the_writer_of_a_subtable() {
     on_both(|url| {
         sql(url, ORDERS);

@@ -13,11 +13,12 @@
 | a function or a trigger that uses what Rookery lacks failed only after the switch | a dump has functions before tables | each is tried again once all is there, and a trigger's against its table |
 | an orphan failed the import after its switch, for good | keys were first checked then | they are checked after the first comparison too |
 | PostgreSQL 18 refused updates of a keyless table with a virtual column | the import gave it `REPLICA IDENTITY FULL` | a fault, before the source is touched |
+| searches missed rows whose `tsvector` a trigger keeps | PostgreSQL 18 stems otherwise, and only generated ones were computed anew | a fault |
 | an insert into a subtable got no identity | from 17 a subtable shares its table's, and a dump's text is the same | each subtable gets a default |
 | a setting in `postgresql.conf` was dropped | without `pg_file_settings` it cannot be seen | the import says that it could not look. That is no fix, and none exists for such a role |
 
 **Not done.** The two catalogs are not compared as wholes before the switch, so a difference of yet another kind would still pass.
 
-**Tests.** `imports::unwritten`. The three that need PostgreSQL 17 or 18 have none in the project, whose tests run 15.
+**Tests.** `imports::unwritten`. The four that need PostgreSQL 17 or 18 have none in the project, whose tests run 15.
 
 **Cost.** Foreign keys are checked twice.

@@ -14,6 +14,11 @@ const DIFFERENCES: &str = "
             'its search_path has $user, which is another schema here; name the schema there'
         FROM pg_proc p, unnest(proconfig) s
         WHERE s ~ '^search_path=.*[$]user' AND EXISTS (SELECT FROM pg_namespace WHERE nspname = session_user)
+    UNION ALL SELECT attname::text, format('column %I of %s', attname, attrelid::regclass),
+            'PostgreSQL 18 stems some words otherwise, so searches here would miss its rows until you compute it anew'
+        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE relkind IN ('r', 'p') AND NOT relispartition AND atttypid = 'tsvector'::regtype AND attgenerated = ''
+            AND current_setting('server_version_num')::int >= 180000
     UNION ALL SELECT subname::text, 'subscription ' || subname, 'nothing would go on receiving its changes'
         FROM pg_subscription JOIN pg_database d ON d.oid = subdbid WHERE datname = current_database()
     UNION ALL SELECT DISTINCT conname::text, format('constraint %s of %s', conname, conrelid::regclass),

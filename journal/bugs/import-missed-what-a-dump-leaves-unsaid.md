@@ -17,6 +17,9 @@
 | an insert into a subtable got no identity | from 17 a subtable shares its table's, and a dump's text is the same | each subtable gets a default |
 | a setting in `postgresql.conf` was dropped | without `pg_file_settings` it cannot be seen | the import says that it could not look. That is no fix, and none exists for such a role |
 
+**The attack.** An independent test broke the first form of these fixes three times: a row without a key was sought by a text that the source's settings had changed, a late `pg_catalog` gave an index the tenant's function,
+and a publication of all tables refused the update of the import's own. Each is mended. A trigger's body that reaches something unsupported only by the field of a `record` still passes the trial.
+
 **Not done.** The two catalogs are not compared as wholes before the switch, so a difference of yet another kind would still pass.
 
 **Tests.** `imports::unwritten`. The four that need PostgreSQL 17 or 18 have none in the project, whose tests run 15.

@@ -102,8 +102,11 @@ impl<'a> Script<'a> {
         new: Option<&[Value]>,
     ) -> Result<()> {
         self.run(target)?;
-        let columns =
-            joined(table.columns.iter().map(|it| it.name.clone()).chain(["1".into()]), ", ");
+        // What is meant comes back too, since the settings here may write it otherwise than the source's did.
+        let meant = table.columns.iter().zip(old).filter(|_| !table.has_key);
+        let meant = meant.map(|(column, value)| format!("{}::{}", literal(value), column.ty));
+        let own = table.columns.iter().map(|it| it.name.clone());
+        let columns = joined(own.chain(meant).chain(["1".into()]), ", ");
         let removal = format!(
             "DELETE FROM {} WHERE {} RETURNING {columns}",
             table.name,
@@ -113,9 +116,10 @@ impl<'a> Script<'a> {
         for message in target.simple_query(&removal)? {
             let SimpleQueryMessage::Row(row) = message else { continue };
             let mut row = Vec::from_iter(
-                (0..table.columns.len()).map(|it| row.get(it).map_or(Value::Null, Value::Text)),
+                (0..row.len() - 1).map(|it| row.get(it).map_or(Value::Null, Value::Text)),
             );
-            if (table.has_key || row == old) && std::mem::take(&mut is_missing) {
+            let meant = row.split_off(table.columns.len());
+            if (table.has_key || row == meant) && std::mem::take(&mut is_missing) {
                 let Some(new) = new else { continue };
                 row.iter_mut()
                     .zip(new)

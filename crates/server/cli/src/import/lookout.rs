@@ -25,6 +25,7 @@ impl Lookout {
             let look = |client: Option<Client>| {
                 let client = client.map_or_else(|| server.connect(), Ok)?;
                 let mut source = Source {
+                    early_schemas: Vec::new(),
                     server: &server,
                     client,
                     slot: slot.clone(),

@@ -42,7 +42,7 @@ impl Progress {
         target.batch_execute(&format!(
             "BEGIN; CREATE SCHEMA {SCHEMA};
              CREATE TABLE {SCHEMA}.copied (source bigint PRIMARY KEY, snapshot text);
-             CREATE TABLE {SCHEMA}.progress (fingerprint text, lsn bigint, indexes int, phase text);
+             CREATE TABLE {SCHEMA}.progress (fingerprint text PRIMARY KEY, lsn bigint, indexes int, phase text);
              INSERT INTO {SCHEMA}.progress VALUES ('{fingerprint}', 0, 0, '{phase}')"
         ))?;
         schema.create(Stage::BeforeRows, target)?;

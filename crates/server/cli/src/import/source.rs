@@ -27,6 +27,8 @@ pub struct Source<'a> {
     pub slot: String,
     /// It gives a transaction the search path that the source's sessions have.
     pub usual_path: String,
+    /// Those that come before `pg_catalog` in that path at the source.
+    pub early_schemas: Vec<String>,
 }
 
 /// Names are as they are written in SQL.
@@ -128,8 +130,13 @@ impl Source<'_> {
         let schemas: Vec<String> =
             reading.query_one("SELECT pg_catalog.current_schemas(false)", &[])?.get(0);
         reading.rollback()?;
-        let path = Vec::from_iter(schemas.iter().map(|it| escape_identifier(it))).join(", ");
-        Ok(Source { server, client, slot, usual_path: set_locally("search_path", &path) })
+        // A dump's text means what is built in by any name without a schema.
+        let others = schemas.iter().filter(|it| *it != "pg_catalog");
+        let path = Vec::from_iter(others.map(|it| escape_identifier(it))).join(", ");
+        let place = schemas.iter().position(|it| it == "pg_catalog").unwrap_or(0);
+        let (usual_path, early_schemas) =
+            (set_locally("search_path", &path), schemas[..place].to_vec());
+        Ok(Source { server, client, slot, usual_path, early_schemas })
     }
 
     pub fn is_wanted_by_another(&mut self) -> Result<bool> {

@@ -19,6 +19,10 @@ const DIFFERENCES: &str = "
         FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE relkind IN ('r', 'p') AND NOT relispartition AND atttypid = 'tsvector'::regtype AND attgenerated = ''
             AND current_setting('server_version_num')::int >= 180000
+    UNION ALL SELECT proname::text, 'function ' || p.oid::regprocedure,
+            'the search path lets it hide a built-in one, which it would not while rows are written and indexes built'
+        FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE nspname = ANY ($1::text[]) AND proname IN (SELECT proname FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace)
     UNION ALL SELECT subname::text, 'subscription ' || subname, 'nothing would go on receiving its changes'
         FROM pg_subscription JOIN pg_database d ON d.oid = subdbid WHERE datname = current_database()
     UNION ALL SELECT DISTINCT conname::text, format('constraint %s of %s', conname, conrelid::regclass),
@@ -29,10 +33,12 @@ const DIFFERENCES: &str = "
 const TRIGGER_VARIABLES: &str = "tg_name name, tg_when text, tg_level text, tg_op text, tg_relid oid, tg_relname name, \
     tg_table_name name, tg_table_schema name, tg_nargs int, tg_argv text[]";
 
+const TRANSITIONS: &str = "unnest(ARRAY[tgoldtable, tgnewtable]) it WHERE it IS NOT NULL";
+
 impl Source<'_> {
     pub fn differences(&mut self) -> Result<Vec<Rule>> {
         let rule = |row: postgres::Row| Rule::new(row.get(0), row.get(1), Err(row.get(2)));
-        Ok(self.client.query(DIFFERENCES, &[])?.into_iter().map(rule).collect())
+        Ok(self.client.query(DIFFERENCES, &[&self.early_schemas])?.into_iter().map(rule).collect())
     }
 
     /// From PostgreSQL 17 a subtable draws from its table's identity. Each comes as a title and a statement.
@@ -49,8 +55,11 @@ impl Source<'_> {
     pub fn trigger_trials(&mut self) -> Result<Vec<(String, String)>> {
         self.pairs(&format!(
             "SELECT DISTINCT format('function %s on %s', p.oid::regprocedure, {NAME}),
-                 format('CREATE FUNCTION pg_temp.trial(new %s, old %1$s, {TRIGGER_VARIABLES}) RETURNS %1$s LANGUAGE plpgsql AS %L;
-                     DROP FUNCTION pg_temp.trial', {NAME}, prosrc)
+                 format('%3$s CREATE FUNCTION pg_temp.trial(new %1$s, old %1$s, {TRIGGER_VARIABLES}) RETURNS %1$s %4$s LANGUAGE plpgsql AS %2$L;
+                     DROP FUNCTION pg_temp.trial; %5$s', {NAME}, prosrc,
+                     (SELECT string_agg(format('CREATE TEMP TABLE %I (LIKE %s);', it, {NAME}), '') FROM {TRANSITIONS}),
+                     (SELECT 'SET ' || it FROM unnest(proconfig) it WHERE it ~ '^search_path=' AND it <> 'search_path=\"\"'),
+                     (SELECT string_agg(format('DROP TABLE pg_temp.%I;', it), '') FROM {TRANSITIONS}))
              FROM {RELATIONS} JOIN pg_trigger ON tgrelid = c.oid JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
              WHERE lanname = 'plpgsql' AND tgenabled IN ('O', 'A') AND NOT EXISTS (
                  SELECT FROM pg_inherits JOIN pg_trigger above ON above.tgrelid = inhparent WHERE inhrelid = c.oid AND above.tgfoid = p.oid)"

@@ -6,14 +6,15 @@ use crate::harness::{sql, try_sql};
 
 #[test]
 fn replica_identities_and_publications_come_as_they_were_before_the_import() {
-    let (cluster, _postgres, old, import) = start(
+    let (cluster, postgres, old, import) = start(
         "CREATE TABLE whole (id int PRIMARY KEY); ALTER TABLE whole REPLICA IDENTITY FULL; CREATE TABLE keyless (n int);
          CREATE TABLE codes (code int NOT NULL); CREATE UNIQUE INDEX code ON codes (code); ALTER TABLE codes REPLICA IDENTITY USING INDEX code;
          CREATE TABLE silent (id int PRIMARY KEY); ALTER TABLE silent REPLICA IDENTITY NOTHING;
          CREATE PUBLICATION \"Ware house\" FOR TABLE whole, codes WITH (publish = 'insert, update')",
     );
+    sql(&postgres.url("postgres", "old"), "CREATE PUBLICATION everything FOR ALL TABLES");
     let query = "SELECT relname, relreplident FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r' ORDER BY 1;
-        SELECT pubname, tablename, pubdelete FROM pg_publication_tables JOIN pg_publication USING (pubname) ORDER BY 2";
+        SELECT pubname, tablename, pubdelete FROM pg_publication_tables JOIN pg_publication USING (pubname) ORDER BY 1, 2";
     let expected = sql(&old, query);
     follow_once(&cluster, &import);
     assert_eq!(sql(&cluster.run(&format!("{import} --finish")), query), expected);
@@ -26,10 +27,11 @@ fn indexes_and_generated_columns_are_computed_under_the_sources_settings() {
         &old,
         "CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
          CREATE TABLE closing (at timestamptz PRIMARY KEY, day date GENERATED ALWAYS AS (day_of(at)) STORED);
-         CREATE UNIQUE INDEX ON closing (day_of(at)); INSERT INTO closing VALUES ('2024-01-01 08:00')",
+         CREATE UNIQUE INDEX ON closing (day_of(at)); INSERT INTO closing VALUES ('2024-01-01 08:00');
+         CREATE TABLE keyless AS SELECT now() AS at, 1 AS n; ALTER TABLE keyless REPLICA IDENTITY FULL",
     );
     follow_once(&cluster, &import);
-    sql(&old, "INSERT INTO closing VALUES ('2024-01-03 08:00')");
+    sql(&old, "INSERT INTO closing VALUES ('2024-01-03 08:00'); UPDATE keyless SET n = 2");
     let new = cluster.run(&format!("{import} --finish"));
     for day in [1, 3] {
         let twin = try_sql(&new, &format!("INSERT INTO closing VALUES ('2024-01-0{day} 12:00')"));

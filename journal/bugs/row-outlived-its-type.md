@@ -12,7 +12,8 @@ to their types again, by position.
 storing a row. One that differs is followed by name where columns were only dropped or added. Another type gives 22P07, as in PostgreSQL. A column that may have been renamed,
 or that was added with a default, gives 0A000. A variable's own fields stay readable by their former names, as in PostgreSQL.
 
-**Left.** A last column that is dropped, and added again under its name and with its type, is taken for the same one.
+**Left.** A value has names and no ids. So a column that takes the name and the type of one that was dropped can be taken for that. An independent test showed it for `DROP price; RENAME price_new TO price`, which
+is now refused, since the table has had too few columns for any other reading. It remains for a last column that is added again, and for a composite type.
 
 **Test.** `tests/sql/outdated_rows.slt`.
 

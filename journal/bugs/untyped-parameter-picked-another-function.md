@@ -8,4 +8,6 @@
 
 **Fix.** Such a parameter of `date` or `timestamp` is a `timestamptz`. An unknown operand before a `citext` is one too. `strpos` and its kin then give 0A000, as they do for two `citext`s.
 
+**The attack.** An independent test showed that stored indexes and views changed their meaning with that. So stored text is bound as before, and a literal there still heeds case.
+
 **Test.** `tests/sql/untyped_arguments.slt`.

@@ -588,6 +588,8 @@ impl Context<'_> {
                 *value = Box::pin(self.read_names(text, ty)).await?;
             } else if ty == Type::Jsonpath {
                 rookery_function::check_json_path(value)?;
+            } else if ty == Type::Record {
+                self.catalog().update_within(value);
             } else if ty.relation().is_some() && prepared.variables.is_some() {
                 // The plan is for the fields that a variable has.
                 if self.catalog().has_present_fields(value, ty) {

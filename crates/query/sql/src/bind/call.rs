@@ -123,8 +123,8 @@ impl Binder<'_> {
             || matches!(name, "replace" | "split_part" | "strpos" | "translate");
         let is_of_citext = match types[..] {
             [Type::Citext, Type::Citext | Type::Unknown, ..] => true,
-            // What earlier releases stored goes on heeding case.
-            [Type::Unknown, Type::Citext, ..] => !self.names().is_of_stored_text(),
+            // Stored text keeps the meaning that indexes hold.
+            [Type::Unknown, Type::Citext, ..] => self.is_transient(),
             _ => false,
         };
         if minds_case && is_of_citext {

@@ -140,14 +140,8 @@ impl<'a> Binder<'a> {
         {
             return Some(fields.to_vec());
         }
-        Some(
-            self.catalog
-                .fields(row.ty)?
-                .iter()
-                .enumerate()
-                .map(|(at, it)| it.of(row, at))
-                .collect(),
-        )
+        let fields = self.catalog.fields(row.ty)?;
+        Some(fields.iter().enumerate().map(|(at, it)| it.of(row, (at, fields.len()))).collect())
     }
 
     /// Whether it is a row, or an array of rows, with a field that is not ordered as the database is.

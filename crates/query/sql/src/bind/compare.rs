@@ -169,7 +169,8 @@ impl Binder<'_> {
             return self.with_hstore_fields(row.clone(), fields.clone()).at(location);
         }
         let is_match = matches!(symbol, "~~" | "!~~" | "~" | "!~");
-        if let (true, [Type::Unknown, Type::Citext]) = (is_match, &types[..]) {
+        // Stored text keeps the meaning that indexes hold.
+        if is_match && types == [Type::Unknown, Type::Citext] && self.is_transient() {
             let tested = self.coerce(operands[0].clone(), Type::Citext, CastContext::Implicit)?;
             return self.operator(symbol, vec![tested, operands[1].clone()], location);
         }

@@ -84,8 +84,9 @@ impl<'a> Binder<'a> {
     fn checked_row(&mut self, row: &Expr) -> Result<Option<Expr>> {
         let ty = row.ty.element().unwrap_or(row.ty);
         let (whole, mut checks) = (Expr::slot(Slot(0), ty), Vec::new());
-        for (at, field) in self.catalog.fields(ty).iter().flatten().enumerate() {
-            let value = field.of(&whole, at);
+        let fields = self.catalog.fields(ty).unwrap_or_default();
+        for (at, field) in fields.iter().enumerate() {
+            let value = field.of(&whole, (at, fields.len()));
             self.rely_on(field.domain);
             checks.extend(match field.domain {
                 None if field.ty.relation().is_none() => None,

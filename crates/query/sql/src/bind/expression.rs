@@ -427,7 +427,8 @@ impl Binder<'_> {
                         name => Usage::Field(Oid(oid), name.to_owned()),
                     });
                 }
-                let of_row = |(at, it): (usize, Field)| field(&it.name, it.of(row, at));
+                let width = fields.len();
+                let of_row = |(at, it): (usize, Field)| field(&it.name, it.of(row, (at, width)));
                 Ok(fields.into_iter().enumerate().map(of_row).collect())
             }
             _ => Err(Error::unsupported("selecting a field of this row")),

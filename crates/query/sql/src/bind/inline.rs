@@ -85,7 +85,9 @@ impl Binder<'_> {
         variables.provenance = routine.provenance_of(text);
         let Binder { catalog, search_path, lookups, database, format, .. } = *self;
         let role = self.authority.current_user;
-        let names = Names { catalog, search_path, lookups, database, format, role };
+        let has_catalog_first = self.has_catalog_first;
+        let names =
+            Names { catalog, search_path, lookups, database, format, role, has_catalog_first };
         let mut binder =
             Binder::new(names, &[]).with_literals_after(0).with_variables(Some(variables.into()));
         (binder.authority.is_enforced, binder.is_inlining) = (true, true);

@@ -27,9 +27,14 @@ impl Binder<'_> {
         Binder { first_literal: Some(count), ..self }
     }
 
+    /// False for text that the catalog has kept or is about to.
+    pub(super) fn is_transient(&self) -> bool {
+        self.first_literal.is_some() && self.view.is_none()
+    }
+
     /// `None` in text that the catalog has kept or is about to, where such a literal is respelled.
     pub(super) fn as_parameter(&mut self, text: &str, ty: Type, typmod: Typmod) -> Option<Expr> {
-        let first = self.first_literal.filter(|_| self.view.is_none())?;
+        let first = self.first_literal.filter(|_| self.is_transient())?;
         // Those that are alike must be one, for GROUP BY to know them again.
         let count = self.literals.len();
         let place = self.literals.entry(Literal { text: text.into(), ty, typmod }).or_insert(count);

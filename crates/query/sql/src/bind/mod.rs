@@ -111,6 +111,7 @@ pub struct Binder<'a> {
     referents: Option<BTreeMap<i32, Referent>>,
     planner: Planner<'a>,
     /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
+    has_catalog_first: bool,
     scopes: Vec<Scope>,
     parameters: Vec<Option<Type>>,
     /// The position of the first parameter that stands for one of `literals`, if any may.
@@ -259,7 +260,8 @@ impl<'a> Binder<'a> {
 
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
-        let Names { catalog, search_path, lookups, database, format, role } = names;
+        let Names { catalog, search_path, lookups, database, format, role, has_catalog_first } =
+            names;
         // A client declares a row type by an oid that could be an enum's.
         let meant = |ty: Type| match catalog.domain_of(ty) {
             Some(domain) if ty.is_array() => domain.value.ty.array().unwrap_or(ty),
@@ -271,6 +273,7 @@ impl<'a> Binder<'a> {
             search_path,
             lookups,
             database,
+            has_catalog_first,
             view: None,
             mentions: None,
             usages: Vec::new(),
@@ -527,6 +530,7 @@ impl<'a> Binder<'a> {
             search_path,
             lookups: self.lookups,
             database,
+            has_catalog_first: self.has_catalog_first || database.is_none(),
             format: self.format,
             role: if database.is_some() {
                 self.authority.current_user

@@ -24,6 +24,14 @@ pub(super) fn is_of_syntax(name: &str) -> bool {
     name == "merge_action" || name.strip_prefix("json").is_some_and(|it| endings.contains(&it))
 }
 
+/// The grammar puts `pg_catalog` before an ordinary call of `json_object`.
+pub(super) fn as_written(mut path: Vec<&str>) -> Vec<&str> {
+    if path == ["pg_catalog", "json_object"] {
+        path.remove(0);
+    }
+    path
+}
+
 fn name_of(syntax: &NodeEnum) -> Option<&'static str> {
     match syntax {
         NodeEnum::MergeSupportFunc(_) => Some("merge_action"),

@@ -189,7 +189,7 @@ impl Binder<'_> {
                         Type::Bool,
                     ),
                 };
-                let former = column.of(model, position);
+                let former = column.of(model, (position, columns.len()));
                 let operands = vec![is_absent, former, value];
                 value = Expr::apply(Op::Case, operands, column.ty).with_typmod(column.typmod);
             }

@@ -15,7 +15,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use super::call::refuse_aggregate_syntax;
 use super::coerce::array_of;
 use super::{Binder, Clause, Located, Usage};
-use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, UNRECORDED};
+use crate::catalog::{DeclaredType, Oid, ParameterMode, Routine, RoutineParameter, UNRECORDED};
 use crate::expr::{Effect, Expr, Op};
 use crate::routine::Invocation;
 use crate::system::{Field, Names};
@@ -31,7 +31,9 @@ enum Overload {
 
 impl Overload {
     fn is_own_that_takes(&self, ty: Type) -> bool {
-        matches!(self, Overload::Own(own, _) if own.inputs().any(|it| it.ty.concrete() == Some(ty)))
+        // What a procedure gives back goes into its variable by position.
+        let takes = |it: &RoutineParameter| it.ty.concrete() == Some(ty) && !it.mode.is_output();
+        matches!(self, Overload::Own(own, _) if own.inputs().any(takes))
     }
 }
 
@@ -85,7 +87,7 @@ impl Binder<'_> {
         node: &FuncCall,
         is_procedure: bool,
     ) -> Result<Option<Expr>> {
-        let path = tree::names(&node.funcname);
+        let path = super::own_names::as_written(tree::names(&node.funcname));
         let mut overloads = self.overloads(&path, !node.func_variadic);
         let is_aggregate =
             |it: &Overload| matches!(it, Overload::Own(own, _) if own.aggregation.is_some());
@@ -109,13 +111,7 @@ impl Binder<'_> {
             arguments.iter().map(|it| self.type_for_call(&self.learnt(it.clone()), is_taken)),
         );
         let name = path.join(".");
-        let is_fixed = |it: &&Overload| !matches!(it, Overload::Own(own, _) if own.is_variadic());
-        let choose = |overloads| {
-            choose_named(&name, overloads, &types, &names).or_else(|error| {
-                choose_named(&name, <[Overload]>::iter(overloads).filter(is_fixed), &types, &names)
-                    .map_err(|_| error)
-            })
-        };
+        let choose = |overloads| self.choose_overload(&name, overloads, (&types, &names));
         let present = choose(&overloads[..]);
         let converts_defaults = present.is_err();
         let choice = match self.reconcile(present, choose(&without_defaults[..])) {
@@ -155,6 +151,29 @@ impl Binder<'_> {
         }
         self.note_running(routine);
         Ok(Some(call))
+    }
+
+    fn choose_overload<'o>(
+        &self,
+        name: &str,
+        overloads: &'o [Overload],
+        (types, names): (&[Type], &[&str]),
+    ) -> Result<Choice<'o, Overload>> {
+        let is_fixed = |it: &&Overload| !matches!(it, Overload::Own(own, _) if own.is_variadic());
+        // A built-in one with a parameter that may be left out ties with one that should hide it.
+        let is_early = |it: &&Overload| matches!(it, Overload::Own(own, _) if self.is_early(own));
+        choose_named(name, overloads, types, names).or_else(|error| {
+            choose_named(name, overloads.iter().filter(is_fixed), types, names)
+                .or_else(|_| choose_named(name, overloads.iter().filter(is_early), types, names))
+                .map_err(|_| error)
+        })
+    }
+
+    /// Whether the search path has its schema before `pg_catalog`.
+    fn is_early(&self, routine: &Routine) -> bool {
+        let names = self.all_names();
+        let mut early = names.schemas_before_catalog().iter();
+        early.any(|it| names.schema_named(it) == Some(routine.schema))
     }
 
     pub(super) fn note_running(&mut self, routine: &Routine) {
@@ -267,17 +286,16 @@ impl Binder<'_> {
         let (name, names) = (self.built_in_name(path), self.all_names());
         let built_in = prevailing_signatures(name).chain(Effect::named(name).map(AsRef::as_ref));
         let mut all = Vec::from_iter(built_in.map(Overload::BuiltIn));
-        let early = names.schemas_before_catalog();
         // A call of `lower` locks no name, unless the tenant has a `lower` too, or may hide it.
         if !all.is_empty()
-            && early.is_empty()
+            && names.schemas_before_catalog().is_empty()
             && (Names { lookups: &UNRECORDED, ..names }).routines_at(path).is_empty()
         {
             return Vec::new();
         }
         for routine in names.routines_at(path) {
             let signature = routine.signature(spread);
-            if early.iter().any(|it| names.schema_named(it) == Some(routine.schema)) {
+            if self.is_early(routine) {
                 all.retain(
                     |it| !matches!(it, Overload::BuiltIn(it) if it.takes_the_same(&signature)),
                 );

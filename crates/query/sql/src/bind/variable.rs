@@ -167,7 +167,9 @@ impl Binder<'_> {
         if ty != Type::Record {
             return Some(value);
         }
-        let like = Expr::row(fields.iter().enumerate().map(|(at, it)| it.of(&value, at)).collect());
+        let like = Expr::row(
+            fields.iter().enumerate().map(|(at, it)| it.of(&value, (at, fields.len()))).collect(),
+        );
         Some(value.collated(like.collation))
     }
 

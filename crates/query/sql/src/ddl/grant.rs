@@ -45,7 +45,10 @@ impl Editor<'_, '_> {
         }
         let grantees = self.grantees(grant)?;
         // All may use the system's schemas and what is in them, by way of PUBLIC.
-        let takes_from_all = !grant.is_grant && grantees.contains(&Roles::PUBLIC);
+        let is_held = |it: &ast::AccessPriv| it.priv_name != "create";
+        let takes_from_all = !grant.is_grant
+            && grantees.contains(&Roles::PUBLIC)
+            && (grant.privileges.is_empty() || each!(AccessPriv in grant.privileges).any(is_held));
         if takes_from_all && objects.iter().any(|&it| is_system_schema(it)) {
             return Err(Error::unsupported("revoking a privilege in a system schema from PUBLIC"));
         }

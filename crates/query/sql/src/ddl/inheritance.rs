@@ -436,10 +436,10 @@ impl Editor<'_, '_> {
             }
             None => own.oid = self.catalog.new_oid()?,
         }
-        // A table that this statement makes has no owner yet.
-        if self.context.catalog().entry(oid).is_some() {
+        if self.command == "CREATE TRIGGER" {
             self.permit(oid, crate::catalog::privilege::TRIGGER)?;
         }
+        self.permitted.insert(oid);
         self.link(oid, own.oid, theirs.oid);
         self.put_trigger_in_tree(oid, own, may_replace)
     }

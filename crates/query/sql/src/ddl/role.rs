@@ -121,11 +121,11 @@ impl Editor<'_, '_> {
         self.lookups().note_entry(&self.catalog, crate::catalog::Replication::ENTRY);
         for option in tree::distinct_options(&alter.options)? {
             match &*option.defname {
-                "password" if role == self.role && role >= Oid::FIRST_USER => {}
                 // It can read every published change.
                 _ if !self.is_owner() && self.catalog.may_replicate(role) => {
                     return Err(denied("must be the database's owner to alter replication roles"));
                 }
+                "password" if role == self.role && role >= Oid::FIRST_USER => {}
                 "rolemembers" => {}
                 _ => self.require_manageable(role)?,
             }

@@ -230,7 +230,7 @@ impl Editor<'_, '_> {
                 self,
                 oid,
                 &field.name,
-                &field.of(&row, at).declared_as(field.domain),
+                &field.of(&row, (at, fields.len())).declared_as(field.domain),
             )?;
             let comment = original.comment.filter(|_| with_comments);
             self.change_table(oid, |table| {

@@ -46,7 +46,10 @@ impl Surroundings for Context<'_> {
     }
 
     fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
-        Context::cast_names(self, value, from, to)
+        match from.element().unwrap_or(from) == Type::Record {
+            true => Context::cast_names(self, &self.catalog().in_order_of(value, to)?, from, to),
+            false => Context::cast_names(self, value, from, to),
+        }
     }
 
     fn row_types(&self) -> Result<&Catalog> {
@@ -243,8 +246,13 @@ impl Op {
             (Op::Field(position), [Value::Record(fields, _)]) => {
                 fields.get(*position).map(|(_, field)| field.clone()).unwrap_or_default()
             }
-            (Op::DeclaredField { row, position, field }, [value @ Value::Record(own, names)]) => {
-                if has_in_place((own, names.as_ref()), *position, (&field.0, field.1)) {
+            (
+                Op::DeclaredField { row, position, field, width },
+                [value @ Value::Record(own, names)],
+            ) => {
+                if own.len() == *width
+                    && has_in_place((own, names.as_ref()), *position, (&field.0, field.1))
+                {
                     return Ok(own[*position].1.clone());
                 }
                 let catalog = context.row_types()?;

@@ -116,6 +116,8 @@ pub enum Op {
         row: Type,
         position: usize,
         field: Arc<(Text, Type)>,
+        /// How many fields that type had.
+        width: usize,
     },
     /// A value of this type, with the fields that its rows would be given today (OUTDATED-1).
     #[serde(skip)]

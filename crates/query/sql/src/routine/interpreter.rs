@@ -1,6 +1,7 @@
 //! One call: its blocks, its branches and its result.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use rookery_syntax::plpgsql::{Action, Block, Depth, Mention, Program, Sql, Step, VariableId};
@@ -231,12 +232,11 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             Action::ReturnNext(sql) => Box::pin(self.return_next(sql.as_ref())).await?,
             Action::ReturnQuery(source) => {
                 let rows = Box::pin(self.start(source)).await?;
-                Box::pin(self.give(rows, None)).await?;
+                Box::pin(self.give(rows)).await?;
             }
             Action::Result(sql) if self.call.result != Type::Void => {
-                let subtable = Box::pin(self.subtable_given(sql)).await?;
                 let rows = self.query(sql).await?;
-                Box::pin(self.give(rows, subtable)).await?;
+                Box::pin(self.give(rows)).await?;
                 let is_single = !self.call.routine.returns_set;
                 return Ok(Flow::Return(self.set.pop_if(|_| is_single)));
             }
@@ -329,25 +329,43 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         })
     }
 
-    /// The row type of a query's column, if that is of a subtable of the table whose rows the function gives.
-    async fn subtable_given(&mut self, sql: &Sql) -> Result<Option<Type>> {
-        let wanted @ Type::Row(_) = self.call.result else { return Ok(None) };
-        let given = self.plan(sql).await?.first_output().map(|it| it.row_type());
-        Ok(given.filter(|&it| self.context.catalog().is_row_type_beneath(it, wanted)))
+    /// A function in SQL gives a subtable's row for its table's by the names of the columns.
+    fn in_order_of_result(&self, mut row: Datum, is_whole: bool) -> Result<Datum> {
+        let (catalog, result) = (self.context.catalog(), self.call.result);
+        let wanted = match (&row.value, is_whole) {
+            (Value::Record(own, _), false) if own.iter().any(|it| it.0.is_row()) => {
+                self.call.fields.clone().or_else(|| catalog.fields(result)).unwrap_or_default()
+            }
+            (Value::Record(..), true) if row.ty != result => {
+                let value = catalog.in_order_of(&row.value, result)?;
+                let is_beneath = catalog.is_row_type_beneath(row.ty, result);
+                return Ok(Datum {
+                    value,
+                    ty: if is_beneath { Type::Record } else { row.ty },
+                    ..row
+                });
+            }
+            _ => return Ok(row),
+        };
+        if let Value::Record(own, _) = &mut row.value {
+            for (given, field) in Arc::make_mut(own).iter_mut().zip(&wanted) {
+                if given.0 == Type::Record {
+                    given.1 = catalog.in_order_of(&given.1, field.ty)?;
+                }
+            }
+        }
+        Ok(row)
     }
 
     /// Adds a query's rows to the set, or only its first if the function gives no set.
-    async fn give(&mut self, mut rows: Rows, subtable: Option<Type>) -> Result<()> {
+    async fn give(&mut self, mut rows: Rows) -> Result<()> {
         let (call, before) = (self.call, self.set.len());
         let is_whole = call.admit_columns(self.context.catalog(), rows.columns())?;
         while let Some(row) = rows.next(self.context).await? {
             let row = rows.as_record(row)?;
             let mut row = if is_whole { row.field(0) } else { row };
-            if let Some(from) = subtable.filter(|_| is_whole && !row.value.is_null()) {
-                row = Datum::new(
-                    self.context.cast_names(&row.value, from, call.result)?,
-                    call.result,
-                );
+            if call.routine.language == Language::Sql {
+                row = self.in_order_of_result(row, is_whole)?;
             }
             let item = self.result(row)?;
             self.set.push(item);

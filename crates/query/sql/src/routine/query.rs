@@ -248,8 +248,11 @@ impl Context<'_> {
         let &[OutputColumn { ty, typmod, .. }] = plan.columns().unwrap_or_default() else {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "query must return exactly one column"));
         };
-        let values =
+        let mut values =
             SmallVec::<[Value; 4]>::from_iter(arguments.iter().map(|it| it.1.value.clone()));
+        for (value, _) in values.iter_mut().zip(arguments).filter(|it| it.1.1.ty == Type::Record) {
+            self.catalog().update_within(value);
+        }
         self.state.nesting.returned = None;
         let value = match plan.as_expression() {
             Some(expr) => expr.eval_given(self, &values)?,

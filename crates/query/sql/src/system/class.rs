@@ -49,6 +49,8 @@ pub struct Names<'a, 'p> {
     pub format: Format,
     /// It finds nothing in a schema that it may not use.
     pub role: Oid,
+    /// Built-in functions and types come first wherever the path has `pg_catalog`, as they do in stored text.
+    pub has_catalog_first: bool,
 }
 
 impl<'a> Class<'a> {
@@ -255,6 +257,7 @@ impl Context<'_> {
             database: Some(self.session.database()),
             format: self.session.format(),
             role: self.role(),
+            has_catalog_first: false,
         }
     }
 }
@@ -268,6 +271,7 @@ impl<'a, 'p> Names<'a, 'p> {
             lookups: &UNRECORDED,
             database: None,
             format: Format::NEWEST,
+            has_catalog_first: true,
             role: Roles::OWNER,
         }
     }

@@ -27,12 +27,12 @@ impl Field {
         Field { name: Text::new(name), ty, typmod: Typmod::NONE, collation: None, domain: None }
     }
 
-    /// Its value in `row`, where it is at `position`. It is not declared as its domain, since not every way to make a row checks that.
-    pub(crate) fn of(&self, row: &Expr, position: usize) -> Expr {
+    /// Its value in `row`, where it is at `position` of `width`. It is not declared as its domain, since not every way to make a row checks that.
+    pub(crate) fn of(&self, row: &Expr, (position, width): (usize, usize)) -> Expr {
         let op = match row.ty {
             Type::Row(_) => {
                 let field = Arc::new((self.name.clone(), self.ty));
-                Op::DeclaredField { row: row.ty, position, field }
+                Op::DeclaredField { row: row.ty, position, field, width }
             }
             _ => Op::Field(position),
         };

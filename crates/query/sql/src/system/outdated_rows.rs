@@ -43,9 +43,8 @@ impl Catalog {
 
     /// False only of a row that has other fields than its type has now.
     pub(crate) fn has_present_fields(&self, value: &Value, ty: Type) -> bool {
-        let (Value::Record(own, names), Some(present)) = (value, self.fields(ty)) else {
-            return true;
-        };
+        let Value::Record(own, names) = value else { return true };
+        let Some(present) = self.fields(ty) else { return true };
         let is_there =
             |(at, it): (usize, &Field)| has_in_place((own, names.as_ref()), at, (&it.name, it.ty));
         own.len() == present.len() && present.iter().enumerate().all(is_there)
@@ -62,21 +61,53 @@ impl Catalog {
         let (Value::Record(own, names), wanted) = (row, &present[position]) else {
             return Ok(Value::Null);
         };
-        if has_in_place((own, names.as_ref()), position, (&wanted.name, wanted.ty)) {
+        if own.len() == present.len()
+            && has_in_place((own, names.as_ref()), position, (&wanted.name, wanted.ty))
+        {
             return Ok(own[position].1.clone());
         }
         let Some(names) = names else { return Err(altered_type()) };
         let is_added = position >= own.len()
             || present[..position].iter().any(|it| Some(&it.name) == names.last());
         match names.iter().position(|it| *it == wanted.name) {
-            Some(at) if at >= position && own[at].0 == wanted.ty => Ok(own[at].1.clone()),
-            Some(at) if at >= position => Err(altered_type()),
+            Some(at)
+                if at >= position && self.may_have_preceded(ty, position, own.len() - 1 - at) =>
+            {
+                if own[at].0 == wanted.ty {
+                    Ok(own[at].1.clone())
+                } else {
+                    Err(altered_type())
+                }
+            }
             None if is_added && !self.has_default(ty, position) => Ok(Value::Null),
             _ => Err(Error::unsupported(format!(
                 "reading \"{}\" in a row that was made before its type had that field",
                 wanted.name
             ))
             .with_hint("Select the row again.")),
+        }
+    }
+
+    /// Whether a column can have had so many others after it. If not, it has taken the name of one that was dropped.
+    fn may_have_preceded(&self, ty: Type, position: usize, others: usize) -> bool {
+        match ty.relation().and_then(|oid| self.relation(Oid(oid))) {
+            Some(Relation::Table(it)) => {
+                usize::from(it.next_column.0 - it.columns[position].id.0) > others
+            }
+            _ => true,
+        }
+    }
+
+    /// A `record` with each row in it brought up to date, unless that fails. It then fails where it is used.
+    pub(crate) fn update_within(&self, record: &mut Value) {
+        let Value::Record(fields, _) = record else { return };
+        if fields.iter().all(|(ty, value)| self.has_present_fields(value, *ty)) {
+            return;
+        }
+        for (ty, value) in std::sync::Arc::make_mut(fields) {
+            if let Ok(present) = self.up_to_date(value, *ty) {
+                *value = present;
+            }
         }
     }
 

@@ -120,7 +120,8 @@ struct Subject<'a, 'c> {
 impl<'a> Subject<'a, '_> {
     /// One that reads a text as the session would.
     fn binder(self) -> Binder<'a> {
-        Binder::new(self.context.names(), &[]).for_form(self.form)
+        let names = super::Names { has_catalog_first: true, ..self.context.names() };
+        Binder::new(names, &[]).for_form(self.form)
     }
 
     fn stored_binder(self) -> Binder<'a> {

@@ -115,10 +115,10 @@ impl<'a> Names<'a, '_> {
         (path.len() > 1 || !self.schemas_before_catalog().iter().any(hides)).then_some(ty)
     }
 
-    /// Those whose names hide built-in ones. Stored text has none (STORED-1).
+    /// Those whose names hide built-in ones.
     pub fn schemas_before_catalog(&self) -> &[String] {
         let place = self.search_path.iter().position(|it| it == "pg_catalog");
-        &self.search_path[..place.filter(|_| !self.is_of_stored_text()).unwrap_or(0)]
+        &self.search_path[..place.filter(|_| !self.has_catalog_first).unwrap_or(0)]
     }
 
     pub fn extension_type_at(self, path: &[&str]) -> Option<Type> {

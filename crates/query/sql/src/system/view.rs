@@ -66,7 +66,8 @@ pub(super) fn restated_statement(
         edit(view, survey, &mut edits)?;
         let sql = Restater { names, view, means, mentions: &survey.mentions }.text(edits)?;
         let mut sql = with_operators(names, form, sql)?;
-        let mut binder = Binder::new(names, &[]).for_form(form);
+        let mut binder =
+            Binder::new(super::Names { has_catalog_first: true, ..names }, &[]).for_form(form);
         binder.statement(form, &sql)?;
         name_oids(context, &mut sql, binder.finish()?.relative_literals).map(|()| sql)
     };
@@ -84,7 +85,7 @@ fn surveyed(context: &Context<'_>, form: &Form<'_>) -> Result<(View, Survey)> {
 /// A query with the schema of each operator that the search path does not find.
 fn with_operators(names: Names<'_, '_>, form: &Form<'_>, sql: String) -> Result<String> {
     let find = |sql: &str| {
-        Binder::new(names, &[])
+        Binder::new(super::Names { has_catalog_first: true, ..names }, &[])
             .for_form(form)
             .extension_operators(|binder| binder.statement(form, sql))
     };
@@ -408,7 +409,7 @@ fn shifted(
 /// Checks a restated query against the catalog of today, and gives it the view's names for its columns.
 fn finished(context: &Context<'_>, view: &View, mut sql: String) -> Result<String> {
     let statement = rookery_syntax::parse(&sql)?;
-    let mut binder = Binder::new(context.names(), &[]);
+    let mut binder = Binder::new(super::Names { has_catalog_first: true, ..context.names() }, &[]);
     let outputs = binder.query(formula::select_in(&statement)?, &[])?.outputs;
     let bound = binder.finish()?;
     let has_its_sources = view.sources.iter().all(|source| {

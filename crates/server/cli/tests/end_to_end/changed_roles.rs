@@ -321,6 +321,9 @@ fn a_role_keeps_off_what_only_the_owner_gives() {
     ] {
         assert!(clerk.query(refused).contains("42501"), "{refused}");
     }
+    let by_way_of_it =
+        "GRANT other TO clerk; SET LOCAL ROLE other; ALTER ROLE other PASSWORD 'taken'";
+    assert!(clerk.query(by_way_of_it).contains("42501"));
     clerk.query("ALTER ROLE clerk RESET ALL");
     assert_eq!(sql(&url, "SELECT setconfig::text FROM pg_db_role_setting"), "{app.shop=1}");
 

@@ -139,11 +139,16 @@ pub trait Transaction: Send {
     /// If this returns false, they may not, and [`Meanwhile::claimed`] will be empty.
     fn watch(&mut self, index: IndexId, range: &KeyRange) -> bool;
 
-    /// What others have done since the watch began. `tables` are the indexes that have their rows.
+    /// What others have done since the watch began. `tables` are the indexes that were searched, and those that have their rows.
     fn meanwhile<'a>(&'a mut self, tables: &'a [IndexId]) -> BoxFuture<'a, Result<Meanwhile>>;
 
     /// Lets the watch begin where [`Transaction::meanwhile`] was last asked.
     fn renew_watch(&mut self);
+
+    /// For a writer that has all its locks, is [preceded](Meanwhile::is_preceded) by nobody, and is about to commit. Says
+    /// whether it may come before all who have committed since the watch began. If so, no reader will see those without it.
+    /// `produced` are the indexes into which it has put what a search could have found.
+    fn come_first<'a>(&'a mut self, produced: &'a [IndexId]) -> BoxFuture<'a, Result<bool>>;
 
     /// Takes the locks that have been left for the commit to take, so that it will wait for none.
     fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>>;

@@ -628,6 +628,7 @@ impl Context<'_> {
         }
         self.state.searches.has_read_on |= !prepared.sizes.is_empty();
         self.state.searches.stand_alone = !self.state.has_written
+            && !self.state.nesting.is_nested()
             && prepared.bound.shape.targets.is_empty()
             && matches!(prepared.action, Action::Query(_))
             && prepared.sizes.len() == 1;

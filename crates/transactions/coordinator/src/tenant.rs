@@ -261,6 +261,14 @@ impl TenantTransaction {
     /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
         match &mut self.kind {
+            Kind::Whole(whole) => whole.prefer_view(),
+            Kind::Split(split) => split.declare_read_only(),
+        }
+    }
+
+    /// The same, for one that cannot do with locks.
+    fn insist_on_snapshot(&mut self) {
+        match &mut self.kind {
             Kind::Whole(whole) => whole.declare_read_only(),
             Kind::Split(split) => split.declare_read_only(),
         }
@@ -280,7 +288,7 @@ impl TenantTransaction {
 
     /// Has one that is read-only, and has read nothing, read an exported snapshot. Says whether that is still there.
     pub async fn import_snapshot(&mut self, id: u128) -> kv::Result<bool> {
-        self.declare_read_only();
+        self.insist_on_snapshot();
         match &mut self.kind {
             Kind::Whole(whole) => Ok(whole.import_view(id)? && whole.read_noted_view().is_ok()),
             Kind::Split(split) => {
@@ -292,7 +300,7 @@ impl TenantTransaction {
 
     /// For one that has read nothing: from now on it reads a snapshot, which is where a change stream can begin.
     pub async fn snapshot_for_stream(&mut self) -> kv::Result<StreamSnapshot> {
-        self.declare_read_only();
+        self.insist_on_snapshot();
         match &mut self.kind {
             Kind::Whole(whole) => StreamSnapshot::of_whole(whole).await,
             Kind::Split(split) => {

@@ -39,7 +39,7 @@ use crate::contention::conditional::Conditional;
 use crate::contention::idle::{IDLE_NOTICE_INTERVAL, REFUSE_AFTER};
 use crate::contention::soft_locks::{self, SoftLockRequest};
 use crate::leader::{Hold, OnApply, RetainedSnapshot, Shared, uphold};
-use crate::locks::{GlobalTxnId, LockRequest, Position, Role, Standing};
+use crate::locks::{GlobalTxnId, LockRequest, Position, Role, Standing, Summary};
 use crate::reading::ahead::ReadAhead;
 use crate::reading::local_view::ViewVerdict;
 use crate::reading::read::{BATCH_ROWS_MAX, Reader, UnlockedRead};
@@ -119,6 +119,8 @@ pub struct LocalTransaction {
     /// See [`kv::Meanwhile::claimed`].
     pub(crate) claimed_at_watch: Vec<(KeyRange, Access)>,
     pub(crate) reservations_at_watch: Option<u64>,
+    /// FIRST-1. What it has read as one that is read-only, if that matters.
+    viewed: Option<Box<Summary>>,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
     /// Where it stood in the queue then. A reader across partitions comes straight back, unless it must give way.
@@ -213,6 +215,7 @@ impl LocalTransaction {
             waited_for_searches: Duration::ZERO,
             claimed_at_watch: Vec::new(),
             reservations_at_watch: None,
+            viewed: None,
             held_up_by: None,
             place_in_queue: None,
             was_held_up: false,
@@ -260,13 +263,25 @@ impl LocalTransaction {
 
     /// Promises, before the first read, that the transaction will not write.
     pub fn declare_read_only(&mut self) {
+        self.read_view(|_| true);
+    }
+
+    /// The same, for a tenant's queries, which can do with locks instead (FIRST-3).
+    pub fn prefer_view(&mut self) {
+        self.read_view(|shared| !shared.locks.is_sealed());
+    }
+
+    fn read_view(&mut self, may: impl FnOnce(&Shared) -> bool) {
         let leader = self.leader.clone();
         if let Ok(mut shared) = leader.lock_for(self.owner)
             && self.kept_view(&mut shared).is_none()
             && matches!(self.mode, Mode::Reading)
+            && may(&shared)
         {
             self.mode = Mode::ReadOnly(self.current_view(&mut shared));
             shared.readers.viewers.insert(self.owner);
+            leader.note_view(&mut shared, self.owner, true);
+            self.viewed = shared.locks.is_onlooker(self.owner).then(Box::default);
             shared.end_youth(self.owner);
             if let Some(anchor_guard) = &mut self.anchor_guard {
                 anchor_guard.leave_for_good(&mut shared);
@@ -285,13 +300,14 @@ impl LocalTransaction {
         let is_fresh = matches!(self.mode, Mode::Reading)
             && shared.locks.held_by(self.owner).is_empty()
             && shared.barriers.place_of(self.owner) == Some(false);
-        if !is_fresh {
+        if !is_fresh || shared.locks.is_sealed() {
             return None;
         }
         let view = self.current_view(&mut shared);
         self.mode =
             Mode::GaveWay(RetainedSnapshot { view, reads: Vec::new(), other_statement: None });
         shared.readers.viewers.insert(self.owner);
+        leader.note_view(&mut shared, self.owner, true);
         shared.locks.watch_crossers(self.owner);
         Some(self.state.schema)
     }
@@ -329,7 +345,9 @@ impl LocalTransaction {
 
     /// Notes the present view, while every gate is closed.
     pub fn open_view(&mut self) -> kv::Result<()> {
-        self.candidate = Some(self.leader.view(&mut *self.leader.lock()?));
+        let mut shared = self.leader.lock()?;
+        self.candidate = Some(self.leader.view(&mut shared));
+        self.leader.note_view(&mut shared, self.owner, false);
         Ok(())
     }
 
@@ -351,6 +369,7 @@ impl LocalTransaction {
         self.unlocked_read = None;
         self.mode = Mode::GaveWay(RetainedSnapshot { view, reads, other_statement });
         shared.readers.viewers.insert(self.owner);
+        self.leader.note_view(&mut shared, self.owner, true);
         self.leader.announce(&mut shared);
         Ok(())
     }
@@ -635,12 +654,33 @@ impl LocalTransaction {
         let Some(hold) = self.hold.take() else { return };
         let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
         self.unstage(runs.map(|run| run.id).collect());
-        let mut shared = self.leader.shared();
+        let leader = self.leader.clone();
+        let mut shared = leader.shared();
         shared.uncounted += tally;
+        if shared.locks.is_onlooker(self.owner) {
+            self.end_view(&mut shared);
+        }
         if let Some(anchor_guard) = &mut self.anchor_guard {
             anchor_guard.leave_for_good(&mut shared);
         }
         self.leader.end(&mut shared, hold);
+    }
+
+    /// FIRST-1.
+    fn end_view(&mut self, shared: &mut Shared) {
+        self.kept_view(shared);
+        let reads = match &self.mode {
+            Mode::Reading | Mode::Writing => Summary::default(),
+            Mode::ReadOnly(_) => self.viewed.take().map_or(Summary::UNKNOWN, |it| *it),
+            Mode::GaveWay(kept) if self.is_fenced_off || kept.reads.len() > UNLOCKED_READS_MAX => {
+                Summary::UNKNOWN
+            }
+            Mode::GaveWay(kept) => kept.reads.iter().collect(),
+        };
+        shared.locks.end_view(self.owner, &reads);
+        if shared.locks.is_sealed() {
+            self.leader.changed();
+        }
     }
 
     pub(crate) fn intends_to_write(&self) -> bool {
@@ -700,6 +740,7 @@ impl LocalTransaction {
         }
         let only_looks = matches!(self.mode, Mode::ReadOnly(_)) && claim.access.writes().is_empty();
         if only_looks || claim.access == Access::UNLOCKED {
+            self.viewed.iter_mut().for_each(|it| it.add(&claim));
             return self.look().await;
         }
         if !claim.access.writes().is_empty() {
@@ -1024,6 +1065,8 @@ impl LocalTransaction {
                 return Err(kv::Error::StaleRead(kept.other_statement));
             }
         }
+        // Its locks now stand for all that it has read.
+        self.leader.shared().locks.end_view(self.owner, &Summary::default());
         Ok(())
     }
 
@@ -1108,6 +1151,7 @@ impl LocalTransaction {
         delay: Duration,
     ) -> kv::Result<Vec<(KeyRange, Access)>> {
         let mut shared = self.leader.lock()?;
+        shared.locks.note_search(Some(self.owner), index);
         if !delay.is_zero() {
             shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
         }
@@ -1378,11 +1422,15 @@ impl Transaction for LocalTransaction {
         &'a mut self,
         tables: &'a [IndexId],
     ) -> BoxFuture<'a, kv::Result<kv::Meanwhile>> {
-        Box::pin(async move { Ok(self.since_watch(tables)) })
+        Box::pin(self.since_watch(tables))
     }
 
     fn renew_watch(&mut self) {
-        self.leader.shared().locks.renew_watch(self.owner);
+        self.renew_own_watch();
+    }
+
+    fn come_first<'a>(&'a mut self, produced: &'a [IndexId]) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(self.seal(produced))
     }
 
     fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {

@@ -465,6 +465,10 @@ impl Transaction for Traced {
         self.inner.kv().renew_watch();
     }
 
+    fn come_first<'a>(&'a mut self, produced: &'a [IndexId]) -> BoxFuture<'a, Result<bool>> {
+        self.inner.kv().come_first(produced)
+    }
+
     fn complete_locks(&mut self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move { self.inner.kv().complete_locks().await })
     }

@@ -12,7 +12,8 @@
 //!          would put this worker after that commit, and so after the producers that it means to come before.
 //! CLAIM-5. Workers that search at the same time see the same rows, and only one would win each round. So one that has
 //!          rivals first has the table's *arbiter* reserve some for it, and then claims all of those. A reservation counts
-//!          as a claim for the statements that were under way when it was made, and for no later one.
+//!          only for the statements that were under way when it was made, and is no claim. In the same round they lock such a
+//!          row for its owner, if that has yet to, and skip it only once it is locked.
 //!
 //! Whatever this leaves open is tried row by row, with all the rules of [`kv::Transaction::lock`]. `model` checks these.
 
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, cells};
 use rookery_layout::{Destination, PartitionId, Placement};
+use rookery_runtime::format::{self, Format};
 use rookery_transaction::{GlobalTxnId, LocalTransaction};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -100,19 +102,20 @@ impl Router {
         keys: &[&[u8]],
         wanted: usize,
     ) -> kv::Result<usize> {
-        let count = match self.arbiter(branches, (index, access), keys) {
-            Some(arbiter) => {
-                let rows = keys.iter().map(|key| xxh3_64_with_seed(key, index.0.into())).collect();
-                let answer = branches.call(arbiter, Op::Reserve(rows, wanted as u32)).await?;
-                let Answer::Reserved(are_own) = answer else { unreachable!("it was asked for") };
-                for (key, _) in keys.iter().zip(&are_own).filter(|it| !it.1) {
-                    self.claims.note_taken(index, key, access);
-                }
-                are_own.len()
-            }
-            None => keys.len().min(wanted),
+        let Some(arbiter) = self.arbiter(branches, (index, access), keys) else {
+            let keys = &keys[..keys.len().min(wanted)];
+            return self
+                .claim_each(branches, (index, access), keys, None)
+                .await
+                .map(|()| keys.len());
         };
-        self.claim_each(branches, index, &keys[..count], access).await.map(|()| count)
+        let rows = keys.iter().map(|key| digest(index, key, access)).collect();
+        let answer = branches.call(arbiter, Op::ReserveOrName(rows, wanted as u32)).await?;
+        let Answer::Reservers(reservers) = answer else { unreachable!("it was asked for") };
+        let keys = &keys[..reservers.len()];
+        self.claim_each(branches, (index, access), keys, Some(&reservers))
+            .await
+            .map(|()| keys.len())
     }
 
     /// CLAIM-5, if one is worth asking about these rows.
@@ -129,6 +132,7 @@ impl Router {
         };
         let is_contested = offers.is_watched && (*has_rivals || *has_lost_a_race);
         if !(is_contested
+            && branches.terms.coordinator.format() >= Format::FIFTEEN
             && access.conflicts_with(access)
             && !keys.is_empty()
             && keys.iter().all(is_open))
@@ -142,18 +146,23 @@ impl Router {
     async fn claim_each(
         &mut self,
         branches: &mut Branches,
-        index: IndexId,
+        (index, access): (IndexId, Access),
         keys: &[&[u8]],
-        access: Access,
+        reservers: Option<&[Option<GlobalTxnId>]>,
     ) -> kv::Result<()> {
         let mut asked = BTreeMap::<PartitionId, Vec<ByteBuf>>::new();
-        for &key in keys {
+        let mut reserved = BTreeMap::<PartitionId, Vec<_>>::new();
+        for (place, &key) in keys.iter().enumerate() {
             let claim = lookup(index, key, access, Sees::EarlierStatements);
             if let Some(&at) = self.claims.seen.get(&(index, key.into()))
                 && self.prefetch.get(&claim).is_none()
                 && !self.claims.is_taken(index, key, access)
             {
-                asked.entry(at).or_default().push(claim.key);
+                let own = asked.entry(at).or_default();
+                match reservers.and_then(|it| it[place]) {
+                    Some(worker) => reserved.entry(at).or_default().push((claim.key, worker)),
+                    None => own.push(claim.key),
+                }
             }
         }
         if asked.is_empty() {
@@ -166,10 +175,14 @@ impl Router {
         self.route(&[self.anchor])?;
         self.prefetch.make_room();
         branches.intend_to_write().await?;
-        let op = if self.claims.offers.is_watched { Op::ClaimWatched } else { Op::ClaimRows };
+        let mut op = |at, claims| match (reservers, self.claims.offers.is_watched) {
+            (Some(_), _) => Op::ClaimReserved(claims, reserved.remove(&at).unwrap_or_default()),
+            (None, true) => Op::ClaimWatched(claims),
+            (None, false) => Op::ClaimRows(claims),
+        };
         let ops = asked
             .iter()
-            .map(|(&it, keys)| (it, op(RowClaims { index, keys: keys.clone(), access })));
+            .map(|(&it, keys)| (it, op(it, RowClaims { index, keys: keys.clone(), access })));
         let are_all_open = self.claims.offers.is_watched && !self.claims.has_met_an_ended_holder;
         let (answers, mut held) = (branches.call_each(ops.collect()).await?, Vec::new());
         for ((partition, keys), answer) in asked.into_iter().zip(answers) {
@@ -269,7 +282,35 @@ pub(crate) struct RowClaims {
     access: Access,
 }
 
+/// Those who want a row in different ways reserve it apart.
+fn digest(index: IndexId, key: &[u8], access: Access) -> u64 {
+    xxh3_64_with_seed(&[&format::encode(&access), key].concat(), index.0.into())
+}
+
 impl RowClaims {
+    /// CLAIM-5. The answer also says who holds the rows that `others` have reserved.
+    pub async fn answer_beside(
+        self,
+        at: &mut LocalTransaction,
+        ceilings: &Ceilings,
+        others: Vec<(ByteBuf, GlobalTxnId)>,
+    ) -> kv::Result<Answer> {
+        let RowClaims { index, access, .. } = self;
+        at.note_tried(self.keys.iter().map(|key| digest(index, key, access)));
+        let done = at.claimed_by_commits(index, access);
+        let (done, open): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|it| done.contains(&it.0));
+        for (key, worker) in &open {
+            at.claim_for(*worker, (index, key, digest(index, key, access)), access);
+        }
+        let mut held = at.claimants_of(index, open.iter().map(|it| &it.0[..]), access)?;
+        held.extend(done.into_iter().map(|it| (it.0, Vec::new())));
+        let Answer::Claimed(sightings, more) = self.answer(at, ceilings, true).await? else {
+            unreachable!("it was asked for")
+        };
+        Ok(Answer::Claimed(sightings, [held, more].concat()))
+    }
+
     pub async fn answer(
         self,
         at: &mut LocalTransaction,

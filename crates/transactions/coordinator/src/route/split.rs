@@ -791,6 +791,18 @@ impl Transaction for SplitTransaction {
             .extend((self.coordinator.format() >= Format::TWELVE).then_some(Unsent::RenewWatch));
     }
 
+    fn come_first<'a>(&'a mut self, produced: &'a [IndexId]) -> BoxFuture<'a, kv::Result<bool>> {
+        Box::pin(async move {
+            if self.coordinator.format() < Format::FIFTEEN {
+                return Ok(false);
+            }
+            let mut branches = self.branches().await?;
+            let written = branches.members_that(|_, it| it.wrote);
+            let answers = branches.broadcast(&written, Op::ComeFirst(produced.to_vec())).await?;
+            Ok(answers.iter().all(Answer::is_true))
+        })
+    }
+
     fn complete_locks(&mut self) -> BoxFuture<'_, kv::Result<()>> {
         Box::pin(async move {
             let session_has_waited = self.session_has_waited;

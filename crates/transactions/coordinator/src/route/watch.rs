@@ -5,6 +5,7 @@
 //!          answer that may have taken one, and mostly need not be asked.
 //! WATCH-2. A watch is renewed from its last report. So there is none between a question about tables and the renewal:
 //!          the search is validated meanwhile, and what is freed after that must stay listed.
+//! WATCH-3. The members answer at different moments, and a commit may fall between two. So it is renewed only after a validation.
 
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Meanwhile, Transaction};
 use rookery_runtime::format::Format;
@@ -75,6 +76,9 @@ impl Branches {
         {
             all.is_preceded |= *is_preceded;
             all.claimed.append(claimed);
+        }
+        if !tables.is_empty() && !all.has_changed {
+            self.ask_for_reports();
         }
         Ok(all)
     }

@@ -127,8 +127,13 @@ pub(crate) enum Op {
     ClaimWatched(claims::RowClaims),
     /// From format 13, and only among the queued: the answer is to be [`Answer::Watched`].
     ReportWatch,
-    /// From format 13 (CLAIM-5): digests of rows, and how many of them are wanted.
+    /// From 0.3.0, which would skip what others have reserved. So it is told that they have none.
     Reserve(Vec<u64>, u32),
+    /// From format 15, like the next two (CLAIM-5): digests of rows, and how many of them are wanted.
+    ReserveOrName(Vec<u64>, u32),
+    /// `ClaimWatched`, with the rows that others have reserved.
+    ClaimReserved(claims::RowClaims, Vec<(ByteBuf, GlobalTxnId)>),
+    ComeFirst(Vec<IndexId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,6 +172,8 @@ pub(crate) enum Answer {
     /// With what an `Op::Meanwhile` about no table would have said next.
     Watched(Box<(Answer, kv::Meanwhile)>),
     Reserved(Vec<bool>),
+    /// For each row, the other who has reserved it.
+    Reservers(Vec<Option<GlobalTxnId>>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -266,7 +273,8 @@ impl Op {
 
     /// Whether it locks only the rows that turn out to be there.
     pub fn finds(&self) -> bool {
-        matches!(self, Op::Find(_) | Op::Look { .. } | Op::ClaimRows(..) | Op::ClaimWatched(..))
+        use Op::*;
+        matches!(self, Find(_) | Look { .. } | ClaimRows(..) | ClaimWatched(..) | ClaimReserved(..))
     }
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
@@ -392,7 +400,16 @@ impl Op {
             Op::Meanwhile(tables) => at.meanwhile(&tables).await.map(Answer::Meanwhile),
             Op::Supersede(_) => Err(kv::Error::LeaderLost),
             Op::StreamedBytes => Ok(Answer::Growth(at.viewed_state()?.streamed_bytes() as i64)),
-            Op::Reserve(rows, wanted) => Ok(Answer::Reserved(at.reserve(&rows, wanted as usize))),
+            Op::Reserve(rows, wanted) => {
+                Ok(Answer::Reserved(vec![true; rows.len().min(wanted as usize)]))
+            }
+            Op::ReserveOrName(rows, wanted) => {
+                Ok(Answer::Reservers(at.reserve(&rows, wanted as usize)))
+            }
+            Op::ClaimReserved(claim, others) => {
+                Box::pin(claim.answer_beside(at, ceilings, others)).await
+            }
+            Op::ComeFirst(produced) => at.come_first(&produced).await.map(Answer::Flag),
             Op::ReportWatch => Ok(Answer::Done),
             Op::RenewWatch => {
                 at.renew_watch();

@@ -230,9 +230,11 @@ impl Leader {
         }
         shared.barriers.leave(owner);
         if self.note_wound(shared, owner, kv::Error::StaleLayout) {
-            if only_reads && nudge.is_none() && shared.locks.has_advisory(owner) {
+            let may_view = only_reads && nudge.is_none() && !shared.locks.has_logged_seal();
+            if may_view && shared.locks.has_advisory(owner) {
                 let view = self.view(shared);
                 shared.readers.fenced_off.insert(owner, view);
+                self.note_view(shared, owner, true);
             }
             shared.locks.release_all_but_advisory(owner);
             self.announce(shared);

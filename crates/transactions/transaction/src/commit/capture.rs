@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::prepared::STUCK_AFTER;
 use crate::leader::Shared;
+use crate::locks::Summary;
 use crate::reading::read::disk_error;
 use crate::transfer::venue::{HANDED_OVER, Venue};
 use crate::{GlobalTxnId, Leader, LocalTransaction, WaitKind};
@@ -191,9 +192,13 @@ impl LocalTransaction {
     pub fn begin_capture(&mut self, at: Timestamp, limit: Duration) -> kv::Result<bool> {
         let leader = &self.leader;
         let mut shared = leader.lock()?;
-        if shared.state.timestamp.max(shared.captures.latest_untimed) > at {
+        // FIRST-4. The clock has reached the timestamp of each commit in the log.
+        if shared.state.timestamp.max(shared.captures.latest_untimed) > at
+            || shared.locks.has_logged_seal() && leader.clock() > at
+        {
             return Ok(false);
         }
+        leader.note_view(&mut shared, self.owner(), false);
         leader.clock.advance(at);
         for owner in shared.barriers.committing() {
             shared.transactions.open.entry(owner).and_modify(|it| it.may_be_captured = true);
@@ -234,7 +239,9 @@ impl LocalTransaction {
     }
 
     pub fn abandon_capture(&mut self) -> kv::Result<()> {
-        self.leader.lock()?.captures.end(self.owner());
+        let mut shared = self.leader.lock()?;
+        shared.captures.end(self.owner());
+        shared.locks.end_view(self.owner(), &Summary::default());
         self.leader.changed();
         Ok(())
     }

@@ -61,6 +61,7 @@ impl Leader {
                         .viewers
                         .extend(shared.transactions.open.contains_key(&owner).then_some(owner));
                     shared.barriers.leave(owner);
+                    self.note_view(shared, owner, true);
                     Ok(())
                 }
                 Verdict::Nudged => {

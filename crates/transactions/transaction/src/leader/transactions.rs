@@ -66,6 +66,7 @@ impl Leader {
         let (among_writers, is_upgrade, other_statement) = (false, false, None);
         let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
         shared.locks.bar_overtaking(owner).map_err(|_| deadlock)?;
+        shared.locks.note_logged(owner);
         Ok(shared)
     }
 

@@ -204,7 +204,7 @@ impl LockTable {
     }
 
     pub fn export(&self, owner: GlobalTxnId) -> ExportedLocks {
-        // Its waits are made again, and the rest follows from its holdings.
+        // Its waits are made again, its watch is exported apart, and the rest follows from its holdings.
         let LockTable {
             holdings,
             claimed,
@@ -217,6 +217,7 @@ impl LockTable {
             freed: _,
             freed_by_commits: _,
             freed_by_crossers: _,
+            onlookers: _,
         } = self;
         let unused = unused_table_locks.iter().filter(|it| it.0 == owner);
         ExportedLocks {

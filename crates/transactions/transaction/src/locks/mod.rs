@@ -13,6 +13,7 @@ mod claimed;
 mod freed;
 mod holders;
 mod listing;
+mod onlookers;
 mod overtaking;
 mod queue;
 mod ranges;
@@ -20,6 +21,7 @@ mod savepoints;
 mod searches;
 mod stale;
 mod standing;
+mod summary;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +37,8 @@ use claimed::{Claimed, may_be_skipped};
 use freed::Freed;
 use holders::Holders;
 pub use listing::ListedLock;
+pub(crate) use onlookers::CarriedWatch;
+use onlookers::Onlookers;
 use overtaking::Overtaking;
 pub(crate) use queue::{Position, Rank};
 use queue::{Queue, Waiter};
@@ -42,6 +46,7 @@ use ranges::Ranges;
 use savepoints::{Replaced, Serial};
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 pub(crate) use standing::Standing;
+pub(crate) use summary::Summary;
 
 use crate::transaction::UNLOCKED_READS_MAX;
 
@@ -160,6 +165,7 @@ pub(crate) struct LockTable {
     freed: Freed,
     freed_by_commits: Freed,
     freed_by_crossers: Freed,
+    onlookers: Onlookers,
     /// Of those that have had a span.
     claimed: BTreeMap<GlobalTxnId, Claimed>,
     serial: Serial,
@@ -550,7 +556,9 @@ impl LockTable {
         self.freed_by_crossers.end_watch(owner);
         self.list_as_freed(owner);
         self.remove_all(owner);
-        self.cancel_wait(owner);
+        let mut unblocked = self.dequeue(owner);
+        unblocked.extend(self.end_as_onlooker_or_worker(owner));
+        self.reconsider(unblocked);
     }
 
     pub fn release_all_but_advisory(&mut self, owner: GlobalTxnId) {
@@ -943,6 +951,9 @@ impl LockTable {
         assert!(!self.is_writer(reader), "a writer keeps its locks");
         if self.role(reader) == Role::Enlisted {
             self.verdicts.push((reader, Verdict::Nudged));
+            return Vec::new();
+        }
+        if self.onlookers.puts_off(reader) {
             return Vec::new();
         }
         let (other_statement, claims) = (self.opposing_statement(reader), self.take_claims(reader));

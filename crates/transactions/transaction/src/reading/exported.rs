@@ -67,6 +67,7 @@ impl Leader {
             shared.transactions.open.remove(&owner);
         }
         shared.readers.viewers.insert(owner);
+        self.note_view(&mut shared, owner, true);
         transaction.read_exported_view(view);
         Ok(Some((transaction, AnchorGuard::new(self, owner, layout))))
     }
@@ -76,6 +77,10 @@ impl LocalTransaction {
     /// For one that has only read. A part of a larger transaction must have given way.
     pub async fn export_view(&mut self) -> kv::Result<()> {
         self.try_here(|shared| self.leader.ask_to_give_way(shared, self.owner()))?;
+        // FIRST-4.
+        let has_given_way =
+            |it: &mut Shared| (!it.locks.is_to_give_way(self.owner())).then_some(());
+        _ = self.leader.until(has_given_way).await;
         let view = self.peek()?;
         if let Venue::StandIn(stand_in) = self.venue_of(&view) {
             return stand_in.export_view().await;

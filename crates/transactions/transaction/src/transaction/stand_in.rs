@@ -330,6 +330,8 @@ impl StandIn {
             Call::Claims(index, range, delay) => {
                 at.claims(*index, range, *delay).await.map(Answer::Ranges)
             }
+            Call::Meanwhile(tables) => at.meanwhile(tables).await.map(Answer::Meanwhile),
+            Call::ComeFirst(produced) => at.come_first(produced).await.map(Answer::Flag),
             Call::IntendToWrite => at.intend_to_write().await.map(done),
             Call::UniqueIds => at.fetch_ids().await.map(Answer::UniqueIds),
             Call::Id => at.id().await.map(Answer::Id),
@@ -383,6 +385,8 @@ impl StandIn {
                 }
             }
             Call::SetStanding(index, key, standing) => at.set_standing(*index, key, *standing),
+            Call::Watch(index, range) => _ = at.watch(*index, range),
+            Call::RenewWatch => at.renew_watch(),
             Call::Idle => at.leader.note_idle(at.owner),
             Call::Unstage(runs) => {
                 at.unstage(runs.iter().copied().filter(|run| self.runs.remove(run)).collect());

@@ -82,6 +82,11 @@ pub(crate) enum ForwardedCall {
     ExportView,
     /// A `Look` that brings the state in any case, for its sizes.
     CatchUp,
+    /// From format 15, like the next three.
+    Watch(IndexId, KeyRange),
+    RenewWatch,
+    Meanwhile(Vec<IndexId>),
+    ComeFirst(Vec<IndexId>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -132,6 +137,7 @@ pub(crate) enum ForwardedAnswer {
     UniqueIds(std::ops::Range<u64>),
     /// With the catalog's version in the view that is noted.
     Snapshot(bool, Option<SchemaVersion>),
+    Meanwhile(kv::Meanwhile),
 }
 
 /// What the former leader would know if it still led.

@@ -52,7 +52,7 @@ impl StandInProxy {
         async { Ok(matches!(answer.await?, Answer::Flag(true))) }
     }
 
-    fn post(&self, call: Call) {
+    pub fn post(&self, call: Call) {
         self.leader.shared().post(self.owner, call);
     }
 
@@ -120,6 +120,16 @@ impl StandInProxy {
         let answer = self.ask(Call::Claims(index, range.clone(), delay)).await?;
         let Answer::Ranges(claims) = answer else { unreachable!("{UNASKED}") };
         Ok(claims)
+    }
+
+    pub async fn meanwhile(&self, tables: &[IndexId]) -> kv::Result<kv::Meanwhile> {
+        let answer = self.ask(Call::Meanwhile(tables.to_vec())).await?;
+        let Answer::Meanwhile(meanwhile) = answer else { unreachable!("{UNASKED}") };
+        Ok(meanwhile)
+    }
+
+    pub async fn come_first(&self, produced: &[IndexId]) -> kv::Result<bool> {
+        self.ask_whether(Call::ComeFirst(produced.to_vec())).await
     }
 
     pub fn set_standing(&self, index: IndexId, key: &[u8], standing: Standing) {

@@ -16,6 +16,8 @@ pub enum ServiceKind {
     Notifications = 1,
     Predictions = 2,
     LockHistories = 3,
+    /// From format 15.
+    Watches = 4,
 }
 
 pub trait ServiceState: Send + Sync {

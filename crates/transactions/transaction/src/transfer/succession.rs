@@ -23,13 +23,13 @@ use rookery_kv::{self as kv, TransactionId, cells};
 use rookery_layout::{Account, LayoutVersion};
 use rookery_multiraft::{Change, Commit, Position, RunId, Write};
 use rookery_runtime::Moment;
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::outcome::decode;
 use crate::contention::soft_locks::CarriedSoftLocks;
 use crate::leader::{OnApply, Shared};
-use crate::locks::{CarriedLocks, LockHistory};
+use crate::locks::{CarriedLocks, CarriedWatch, LockHistory};
 use crate::reading::read::Reader;
 use crate::tenancy::TENANT;
 use crate::transfer::forwarding::Forwarder;
@@ -116,6 +116,7 @@ pub(crate) struct CarriedTransaction {
 pub(crate) struct Inheritance {
     pub list: CarriedList,
     histories: BTreeMap<GlobalTxnId, LockHistory>,
+    watches: BTreeMap<GlobalTxnId, CarriedWatch>,
     services: ServiceStates,
 }
 
@@ -215,6 +216,8 @@ impl Leader {
                 self.ask_to_give_way(shared, *owner);
             }
         }
+        // FIRST-3. The successor would know of no seal.
+        self.break_seals(shared);
         parts.sort_by_key(|(owner, _)| shared.locks.count(*owner));
         let (mut transactions, mut forwarders, mut locks) = (Vec::new(), BTreeMap::new(), 0);
         let view = crate::transfer::forwarding::remote_view(&shared.state, self.partition());
@@ -236,6 +239,11 @@ impl Leader {
         }
         if !histories.is_empty() {
             shared.services.put(ServiceKind::LockHistories, format::encode(&histories));
+        }
+        let watches =
+            shared.locks.export_watches(&transactions.iter().map(|it| it.owner).collect());
+        if !watches.is_empty() && self.format() >= Format::FIFTEEN {
+            shared.services.put(ServiceKind::Watches, format::encode(&watches));
         }
         self.flush_forgotten(shared);
         let services = std::mem::take(&mut shared.services).into_cells();
@@ -290,7 +298,9 @@ impl Leader {
         let histories =
             services.take(ServiceKind::LockHistories).map(|it| decode(&cells::single(&it)));
         let histories = histories.transpose()?.unwrap_or_default();
-        Ok(Some(Inheritance { list: decode(&row)?, histories, services }))
+        let watches = services.take(ServiceKind::Watches).map(|it| decode(&cells::single(&it)));
+        let watches = watches.transpose()?.unwrap_or_default();
+        Ok(Some(Inheritance { list: decode(&row)?, histories, watches, services }))
     }
 
     /// CARRY-2 and CARRY-3. Call it once the prepared transactions are known, with their runs.
@@ -302,7 +312,7 @@ impl Leader {
     ) {
         let Some(leader) = self.this.upgrade() else { return };
         let has_list = inheritance.is_some();
-        if let Some(Inheritance { list, mut histories, services }) =
+        if let Some(Inheritance { list, mut histories, watches, services }) =
             inheritance.filter(|it| it.list.is_for(self))
         {
             shared.services = services;
@@ -310,6 +320,7 @@ impl Leader {
                 let history = histories.remove(&carried.owner);
                 leader.admit_carried(shared, carried, history);
             }
+            watches.into_iter().for_each(|(owner, it)| shared.locks.import_watch(owner, it));
             shared.update_locks.import(list.update_locks, self.env.now());
             shared.serial_lock.import(list.serial_locks, self.env.now());
         }

@@ -12,11 +12,13 @@
 //!
 //! Mostly the range need not be read again. The transaction [watches](rookery_kv::Transaction::watch) the locks that others free:
 //!
-//! SEARCH-1. If nobody has written the table since the search or its last validation, it still holds.
+//! SEARCH-1. If nobody has written the table or the index since the search or its last validation, it still holds.
 //! SEARCH-2. If none of those locks conflicts with one of its own, the transaction comes before all who freed them.
-//!           The rows that they added were locked while it ran, and count as skipped. That is allowed for a *batch*, which has a
-//!           LIMIT and has taken a row, for any search that its transaction ends with, and while that has written nothing.
+//!           That is allowed for a *batch*, which has a LIMIT and has taken a row, and while the transaction has written nothing.
 //!           Others say that no more such rows exist, and two that each acted on that would both have to come first.
+//! SEARCH-3. A writer commits that way only if nobody can see the others' commits without its own, which
+//!           [its partitions must grant](rookery_kv::Transaction::come_first). It asks only for a phantom that it has found.
+//!           A subscriber of the change stream would see just that.
 //!
 //! Where neither is likely, inserts wait a little, to make phantoms rare (`wariness`, `transaction::searched`).
 
@@ -93,8 +95,6 @@ struct Progress {
     claimed: FxHashSet<u64>,
     /// It may rely on SEARCH-2, and so has no insert wait.
     is_trusting: bool,
-    /// Its transaction goes on after its statement.
-    is_followed: bool,
     /// It has asked inserts to wait, if need be, as it does before its client is first answered.
     is_guarded: bool,
     /// A cursor or a portal has gone on with it since, and it has yet to be validated.
@@ -232,15 +232,20 @@ impl Search {
 
     /// SEARCH-2.
     fn may_come_first(&self, has_writes: bool) -> bool {
-        !has_writes || self.is_batch() || !self.progress.lock().is_followed
+        !has_writes || self.is_batch()
     }
 
     /// For a phantom. An empty search that is run again unnoticed finds that row, and is then a batch.
-    fn alarm(&self, rows: IndexId, wariness: &Wariness) {
-        let was_answered = self.progress.lock().is_guarded;
+    fn fail(&self, look: &Look, wariness: &Wariness) -> Error {
+        let (table, was_answered) = (&look.plan.row.table, self.progress.lock().is_guarded);
         if was_answered || self.is_batch() {
-            wariness.raise(rows, Worker::Any, was_answered);
+            wariness.raise(table.rows, Worker::Any, was_answered);
         }
+        let message = format!(
+            "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
+            table.name
+        );
+        Error::aborted(AbortCause::StaleRead, message)
     }
 
     /// A sort by one ascending key is taken for the order of arrival.
@@ -270,6 +275,10 @@ impl Search {
     /// Such a row is excused whatever it holds, so it need not be fetched or decoded.
     fn has_skipped(&self, key: &[u8]) -> bool {
         self.progress.lock().skipped.contains(&digest(key))
+    }
+
+    fn has_given(&self, key: &[u8]) -> bool {
+        self.progress.lock().claimed.contains(&digest(key))
     }
 
     /// Without an order, any rows will do if there are enough.
@@ -330,26 +339,21 @@ impl Search {
         Ok(())
     }
 
-    async fn validate(&self, context: &mut Context<'_>) -> Result<()> {
+    /// Returns the first of its looks that has a phantom.
+    async fn validate(&self, context: &mut Context<'_>) -> Result<Option<Arc<Look>>> {
         for look in self.looks_at_risk(context) {
-            let rows = look.plan.row.table.rows;
             if let Some(spread) = context.kv.spread() {
                 spread.set_validating(true);
-                spread.expect_claims(look.plan.index(), rows, None);
+                spread.expect_claims(look.plan.index(), look.plan.row.table.rows, None);
             }
             if self.has_pinned_phantom(&look, context)?
                 || self.finds_phantom(&look, context).await?
             {
-                self.alarm(rows, &context.cache.wariness);
-                let message = format!(
-                    "could not serialize access: SKIP LOCKED missed a row of \"{}\" that was written meanwhile",
-                    look.plan.row.table.name
-                );
-                return Err(Error::aborted(AbortCause::StaleRead, message));
+                return Ok(Some(look));
             }
         }
         context.kv.spread().into_iter().for_each(|it| it.set_validating(false));
-        Ok(())
+        Ok(None)
     }
 
     fn has_pinned_phantom(&self, look: &Look, context: &Context<'_>) -> Result<bool> {
@@ -579,46 +583,57 @@ impl Context<'_> {
     }
 
     async fn validate_searches_of(&mut self, uses: impl Fn(Oid) -> bool) -> Result<()> {
+        match self.find_phantom(uses).await? {
+            Some((search, look)) => Err(search.fail(&look, &self.cache.wariness)),
+            None => Ok(()),
+        }
+    }
+
+    async fn find_phantom(
+        &mut self,
+        uses: impl Fn(Oid) -> bool,
+    ) -> Result<Option<(Arc<Search>, Arc<Look>)>> {
         let used = self.state.searches.all.iter().filter(|search| uses(search.table));
         for search in Vec::from_iter(used.cloned()) {
-            search.validate(self).await?;
+            if let Some(look) = search.validate(self).await? {
+                return Ok(Some((search, look)));
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     async fn validate_all_searches(&mut self) -> Result<()> {
         if !self.do_searches_stand().await? {
             self.validate_searches_of(|_| true).await?;
-            self.settle_searches();
+            self.kv.renew_watch();
+            self.state.searches.is_settled = true;
         }
         Ok(())
     }
 
-    /// For when all are known to have held when the watch was last asked, or later.
-    fn settle_searches(&mut self) {
-        self.kv.renew_watch();
-        self.state.searches.is_settled = true;
+    fn searches_at_risk(&self) -> Vec<Arc<Search>> {
+        let all = self.state.searches.all.iter();
+        all.filter(|it| !it.looks_at_risk(self).is_empty()).cloned().collect()
     }
 
     /// Whether SEARCH-1 or SEARCH-2 holds for all of them.
     async fn do_searches_stand(&mut self) -> Result<bool> {
-        let Searches { all, is_settled, .. } = &self.state.searches;
-        let at_risk =
-            Vec::from_iter(all.iter().filter(|it| !it.looks_at_risk(self).is_empty()).cloned());
-        if at_risk.is_empty() {
-            return Ok(true);
-        }
-        let has_writes = self.kv.has_writes();
-        let may_come_first = *is_settled && at_risk.iter().all(|it| it.may_come_first(has_writes));
+        let at_risk = self.searches_at_risk();
+        Ok(at_risk.is_empty()
+            || self.is_unpreceded(&at_risk).await?
+            || self.are_tables_unchanged(&at_risk).await?)
+    }
+
+    /// SEARCH-2. If it does not hold, inserts had better wait next time.
+    async fn is_unpreceded(&mut self, at_risk: &[Arc<Search>]) -> Result<bool> {
+        let (is_settled, has_writes) = (self.state.searches.is_settled, self.kv.has_writes());
+        let may_come_first = is_settled && at_risk.iter().all(|it| it.may_come_first(has_writes));
         if may_come_first && !self.meanwhile(&[]).await?.is_preceded {
             return Ok(true);
         }
-        let mut tables = Vec::new();
-        for search in &at_risk {
-            let looks = search.looks_at_risk(self);
-            tables.extend(looks.iter().map(|it| it.plan.row.table.rows));
+        for search in at_risk {
             if !search.new_rows_come_later() && search.progress.lock().is_guarded {
-                let rows = looks[0].plan.row.table.rows;
+                let rows = search.looks_at_risk(self)[0].plan.row.table.rows;
                 match search.is_batch() {
                     true if may_come_first => self.cache.wariness.raise(rows, Worker::Any, true),
                     true => {}
@@ -626,13 +641,23 @@ impl Context<'_> {
                 }
             }
         }
-        tables.sort_unstable();
-        tables.dedup();
-        let stand = !self.meanwhile(&tables).await?.has_changed;
-        if stand {
-            self.settle_searches();
+        Ok(false)
+    }
+
+    /// SEARCH-1. An entry can lie apart from its row, at a partition that hears of no change of the table.
+    async fn are_tables_unchanged(&mut self, at_risk: &[Arc<Search>]) -> Result<bool> {
+        let looks = at_risk.iter().flat_map(|it| it.looks_at_risk(self));
+        let mut read =
+            Vec::from_iter(looks.flat_map(|it| [it.plan.row.table.rows, it.plan.index()]));
+        read.sort_unstable();
+        read.dedup();
+        let are_unchanged = !self.meanwhile(&read).await?.has_changed;
+        // Only one partition's answer is of one moment.
+        if are_unchanged && self.kv.spread().is_none() {
+            self.kv.renew_watch();
         }
-        Ok(stand)
+        self.state.searches.is_settled |= are_unchanged;
+        Ok(are_unchanged)
     }
 
     async fn meanwhile(&mut self, tables: &[IndexId]) -> Result<Meanwhile> {
@@ -658,7 +683,6 @@ impl Context<'_> {
         let is_new = |search: &&Arc<Search>| !search.progress.lock().is_guarded;
         let new = Vec::from_iter(self.state.searches.all.iter().filter(is_new).cloned());
         for search in &new {
-            search.progress.lock().is_followed = true;
             search.guard(self).await?;
         }
         let is_due = std::mem::take(&mut self.state.searches.has_read_on)
@@ -677,11 +701,26 @@ impl Context<'_> {
     /// The last thing before a commit.
     pub(crate) async fn validate_searches(&mut self) -> Result<()> {
         self.validate_resumed_searches().await?;
-        if !self.state.searches.stand_alone {
-            self.kv.complete_locks().await.sql()?;
-            self.validate_all_searches().await?;
+        if self.state.searches.stand_alone {
+            return Ok(());
         }
-        Ok(())
+        self.kv.complete_locks().await.sql()?;
+        let at_risk = self.searches_at_risk();
+        if at_risk.is_empty() || !self.kv.has_writes() {
+            return self.validate_all_searches().await;
+        }
+        let is_unpreceded = self.is_unpreceded(&at_risk).await?;
+        if self.are_tables_unchanged(&at_risk).await? {
+            return Ok(());
+        }
+        let Some((search, look)) = self.find_phantom(|_| true).await? else { return Ok(()) };
+        // SEARCH-3.
+        let produced = Vec::from_iter(self.state.searches.own.produced.iter().copied());
+        let may_ask = is_unpreceded && !self.state.has_recorded_changes();
+        if may_ask && self.kv.come_first(&produced).await.sql()? {
+            return Ok(());
+        }
+        Err(search.fail(&look, &self.cache.wariness))
     }
 
     /// What a search gives now must agree with what it gave before, even if it stands alone.

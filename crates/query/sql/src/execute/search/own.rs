@@ -9,12 +9,14 @@
 //! OWN-3. A row that was written earlier is validated like any other, as each search saw that write.
 //!        But if a rollback to a savepoint could undo the write, the row is pinned before any search.
 
+use std::collections::BTreeSet;
+
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange, Sees, Wait};
 use rookery_value::{Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Look, digest, pick};
-use crate::catalog::row;
+use super::{Look, Searches, digest, pick};
+use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::write::TableWriter;
@@ -32,6 +34,8 @@ pub struct OwnWrites {
     searched: FxHashMap<IndexId, Pinned>,
     /// How many looks have begun.
     pub(super) looks: usize,
+    /// SEARCH-3. The indexes of the tables in which it has since written a row that no search had given it.
+    pub(super) produced: BTreeSet<IndexId>,
 }
 
 #[derive(Default)]
@@ -54,9 +58,16 @@ pub(super) struct Former {
 
 impl OwnWrites {
     /// An insert locks all of its key, where there is no row to have missed.
-    pub fn note_insert(&mut self, rows: IndexId, key: &[u8]) {
-        if let Some(pinned) = self.searched.get_mut(&rows) {
+    pub fn note_insert(&mut self, table: &Table, key: &[u8]) {
+        self.note_produced(table);
+        if let Some(pinned) = self.searched.get_mut(&table.rows) {
             pinned.keys.insert(digest(key));
+        }
+    }
+
+    fn note_produced(&mut self, table: &Table) {
+        if self.looks > 0 && self.produced.insert(table.rows) {
+            self.produced.extend(table.indexes.iter().map(|it| it.entries));
         }
     }
 
@@ -94,7 +105,10 @@ impl Context<'_> {
 
     /// Before a row is updated or deleted.
     pub(crate) async fn before_change(&mut self, writer: &TableWriter, key: &[u8]) -> Result<()> {
-        let (own, rows) = (&mut self.state.searches.own, writer.table.rows);
+        let (Searches { all, own, .. }, rows) = (&mut self.state.searches, writer.table.rows);
+        if !all.iter().any(|it| it.table == writer.table.oid && it.has_given(key)) {
+            own.note_produced(&writer.table);
+        }
         if own.searched.contains_key(&rows) {
             if !own.is_pinned(rows, key) {
                 Box::pin(self.pin(writer, key)).await?;

@@ -13,7 +13,6 @@ const ALL_ROWS: Set = (1 << ROWS) - 1;
 const WORKERS: usize = 3;
 const ARBITER: usize = 0;
 
-const SKIPS_ONLY_CLAIMED: &str = "a skipped row was locked or reserved during the statement";
 const SKIPS_ONLY_LOCKED: &str = "a skipped row was locked during the statement";
 const LEAVES_NO_ROW: &str = "no job is left while a worker gets too few, unless one fails";
 const FOLLOWS_NO_COMMIT: &str = "no worker locks what a commit has freed since its watch began";
@@ -21,16 +20,14 @@ const FOLLOWS_NO_COMMIT: &str = "no worker locks what a commit has freed since i
 #[derive(Clone, Copy, PartialEq)]
 enum Rules {
     All,
-    WithoutArbiter,
     /// Against CLAIM-2.
     TrustsOfferedHolders,
     /// Against CLAIM-3.
     TrustsAllLaterHolders,
     /// Against CLAIM-4.
     LocksWhatCommitsFreed,
-    /// These two are against CLAIM-5.
-    HeedsOldReservations,
-    ReservesMoreThanItClaims,
+    /// Against CLAIM-5.
+    TrustsReservations,
 }
 
 struct Queue {
@@ -45,7 +42,6 @@ struct State {
     given: Set,
     has_failed: bool,
     has_fallen_short: bool,
-    has_skipped_unclaimed: bool,
     has_skipped_unlocked: bool,
     has_followed_a_commit: bool,
 }
@@ -68,12 +64,13 @@ struct Worker {
     holders: [Option<usize>; ROWS],
     has_met_an_ended_holder: bool,
     claiming: Set,
+    /// The rows that it is about to lock for those who have reserved them.
+    helping: [Option<usize>; ROWS],
     got: Set,
     skipped: Set,
     freed_by_commits: Set,
     /// By others, while its statement ran.
     were_locked: Set,
-    were_reserved: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -93,6 +90,7 @@ enum Step {
     AskAfter(usize),
     Choose { asks_arbiter: bool },
     Claim(usize),
+    Help(usize),
     Answer,
     Commit,
     RollBack,
@@ -109,7 +107,9 @@ impl Worker {
     }
 
     fn is_between_rounds(&self) -> bool {
-        self.watched == ALL_ROWS && self.holders == [None; ROWS] && self.claiming == 0
+        self.watched == ALL_ROWS
+            && [self.holders, self.helping] == [[None; ROWS]; 2]
+            && self.claiming == 0
     }
 
     fn skip(&mut self, row: usize) {
@@ -139,32 +139,48 @@ impl State {
 impl Queue {
     fn choose(&self, state: &mut State, me: usize, asks_arbiter: bool) {
         let watchers = (0..WORKERS).filter(|&it| state.workers[it].watched >> ARBITER & 1 == 1);
-        let audience = match self.rules {
-            Rules::HeedsOldReservations => Set::MAX,
-            _ => watchers.fold(0, |all, it| all | 1 << it),
-        };
+        let audience = watchers.fold(0, |all, it| all | 1 << it);
         for row in members(state.workers[me].open) {
             let worker = &mut state.workers[me];
-            let is_wanted = (worker.got | worker.claiming).count_ones() < self.limits[me];
-            if !is_wanted && self.rules != Rules::ReservesMoreThanItClaims {
+            if (worker.got | worker.claiming).count_ones() >= self.limits[me] {
                 break;
             }
-            let counts = |(owner, audience): (usize, Set)| owner != me && audience >> me & 1 == 1;
-            if asks_arbiter && state.rows[row].reservation.is_some_and(counts) {
-                worker.skip(row);
+            let counts = |&(owner, audience): &(usize, Set)| owner != me && audience >> me & 1 == 1;
+            if let Some((owner, _)) =
+                state.rows[row].reservation.filter(|it| asks_arbiter && counts(it))
+            {
+                match self.rules {
+                    Rules::TrustsReservations => worker.skip(row),
+                    _ => worker.helping[row] = Some(owner),
+                }
                 continue;
             }
-            worker.claiming |= Set::from(is_wanted) << row;
+            worker.claiming |= 1 << row;
             if asks_arbiter {
                 state.rows[row].reservation = Some((me, audience));
-                state.searchers(me).for_each(|it| it.were_reserved |= 1 << row);
             }
         }
     }
 
+    fn help(&self, state: &mut State, me: usize, row: usize) -> Option<()> {
+        let owner = state.workers[me].helping[row].take()?;
+        let is_freed = state.workers[me].freed_by_commits >> row & 1 == 1;
+        if !is_freed && state.workers[owner].claiming >> row & 1 == 1 {
+            state.rows[row].holder.get_or_insert(owner);
+        }
+        let holder =
+            state.rows[row].holder.filter(|&it| it != me).map(|it| state.workers[it].phase);
+        let worker = &mut state.workers[me];
+        let asks = worker.has_met_an_ended_holder && self.rules != Rules::TrustsAllLaterHolders;
+        if is_freed || holder.is_some_and(|it| !(asks && it == Phase::RolledBack)) {
+            worker.skip(row);
+        }
+        Some(())
+    }
+
     fn claim(&self, state: &mut State, me: usize, row: usize) {
         let Row { is_done, holder, .. } = state.rows[row];
-        let holder = holder.map(|it| state.workers[it].phase);
+        let holder = holder.filter(|&it| it != me).map(|it| state.workers[it].phase);
         let worker = &mut state.workers[me];
         let is_freed = worker.freed_by_commits >> row & 1 == 1;
         let asks = worker.has_met_an_ended_holder && self.rules != Rules::TrustsAllLaterHolders;
@@ -205,18 +221,16 @@ impl Queue {
                 is_open.then(|| worker.skip(row));
             }
             Step::Choose { asks_arbiter } => {
-                let may = !asks_arbiter || self.rules != Rules::WithoutArbiter;
-                (may && worker.is_between_rounds() && is_short && worker.open != 0).then_some(())?;
+                (worker.is_between_rounds() && is_short && worker.open != 0).then_some(())?;
                 self.choose(state, me, asks_arbiter);
             }
             Step::Claim(row) => {
                 (worker.claiming >> row & 1 == 1).then(|| self.claim(state, me, row))?;
             }
+            Step::Help(row) => self.help(state, me, row)?,
             Step::Answer => {
                 (worker.is_between_rounds() && (!is_short || worker.open == 0)).then_some(())?;
-                let unlocked = worker.skipped & !worker.were_locked;
-                state.has_skipped_unlocked |= unlocked != 0;
-                state.has_skipped_unclaimed |= unlocked & !worker.were_reserved != 0;
+                state.has_skipped_unlocked |= worker.skipped & !worker.were_locked != 0;
                 state.has_fallen_short |= is_short;
                 state.given |= worker.got;
                 state.enter(me, Phase::Answered);
@@ -236,8 +250,9 @@ impl Model for Queue {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
-        let at_rows =
-            |row| [Step::Offer, Step::AskAfter, Step::Claim, Step::Free].map(|it| it(row));
+        let at_rows = |row| {
+            [Step::Offer, Step::AskAfter, Step::Claim, Step::Help, Step::Free].map(|it| it(row))
+        };
         let choices = [false, true].map(|asks_arbiter| Step::Choose { asks_arbiter });
         let steps = [Step::Begin, Step::Answer, Step::Commit, Step::RollBack].into_iter();
         let steps = steps.chain(choices).chain((0..ROWS).flat_map(at_rows));
@@ -273,7 +288,6 @@ impl Model for Queue {
 
     fn properties(&self) -> Vec<Property<Queue>> {
         vec![
-            Property::always(SKIPS_ONLY_CLAIMED, |_, it: &State| !it.has_skipped_unclaimed),
             Property::always(SKIPS_ONLY_LOCKED, |_, it: &State| !it.has_skipped_unlocked),
             Property::always(FOLLOWS_NO_COMMIT, |_, it: &State| !it.has_followed_a_commit),
             Property::always(LEAVES_NO_ROW, |_, state: &State| {
@@ -290,26 +304,19 @@ fn broken(rules: Rules, limits: [u32; WORKERS]) -> Vec<&'static str> {
 }
 
 #[test]
-fn without_an_arbiter_only_locked_rows_are_skipped() {
-    assert_eq!(broken(Rules::WithoutArbiter, [1, 2, 1]), [""; 0]);
-}
-
-/// One worker reserves a row, a second skips it and is answered, and a third then locks it before the first has.
-#[test]
-fn with_an_arbiter_a_row_may_be_skipped_just_before_it_is_locked_and_none_is_left() {
-    for limits in [[1, 1, 1], [2, 1, 2]] {
-        assert_eq!(broken(Rules::All, limits), [SKIPS_ONLY_LOCKED]);
+fn only_locked_rows_are_skipped_and_none_is_left() {
+    for limits in [[1, 1, 1], [1, 2, 1], [2, 1, 2]] {
+        assert_eq!(broken(Rules::All, limits), [""; 0]);
     }
 }
 
 #[test]
 fn each_rule_is_needed() {
     for (rules, property) in [
-        (Rules::TrustsOfferedHolders, SKIPS_ONLY_CLAIMED),
-        (Rules::TrustsAllLaterHolders, SKIPS_ONLY_CLAIMED),
+        (Rules::TrustsOfferedHolders, SKIPS_ONLY_LOCKED),
+        (Rules::TrustsAllLaterHolders, SKIPS_ONLY_LOCKED),
         (Rules::LocksWhatCommitsFreed, FOLLOWS_NO_COMMIT),
-        (Rules::HeedsOldReservations, SKIPS_ONLY_CLAIMED),
-        (Rules::ReservesMoreThanItClaims, LEAVES_NO_ROW),
+        (Rules::TrustsReservations, SKIPS_ONLY_LOCKED),
     ] {
         assert!(broken(rules, [1, 1, 1]).contains(&property), "{property}");
     }

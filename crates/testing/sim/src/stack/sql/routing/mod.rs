@@ -12,6 +12,7 @@ mod local_views;
 mod made_rows;
 mod migrations;
 mod queues;
+mod queues_in_order;
 mod restless;
 mod revocations;
 mod sequences;

@@ -14,7 +14,7 @@ use super::{PARTITIONS, Story, ask, number, play, seeds};
 const SCRIPT: &str = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
     INSERT INTO t (bank) SELECT generate_series(1, 600)";
 
-fn take(count: usize) -> String {
+pub(super) fn take(count: usize) -> String {
     format!("SELECT id FROM t ORDER BY id LIMIT {count} FOR UPDATE SKIP LOCKED")
 }
 
@@ -109,7 +109,7 @@ fn rows_that_are_found_by_an_index_come_along_with_its_entries() {
 }
 
 /// A worker and a producer, once the worker is known to keep to itself.
-async fn batches(it: &Story, is_split: bool) -> (Client, Client) {
+pub(super) async fn batches(it: &Story, is_split: bool) -> (Client, Client) {
     let script = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
         CREATE TABLE flag (id int PRIMARY KEY, n int); INSERT INTO flag SELECT generate_series(1, 40), 0";
     let worker = if is_split { it.float(script).await } else { it.connect().await };

@@ -16,11 +16,13 @@ use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, c_int, c_void, sig
 
 const SIGNALS: [c_int; 6] = [SIGSEGV, SIGBUS, SIGABRT, SIGILL, SIGFPE, SIGTRAP];
 /// A peer may be away, and the thread may hold a lock that the warning needs.
-const WARNING_MAX: Duration = Duration::from_secs(2);
+pub(crate) const WARNING_MAX: Duration = Duration::from_secs(2);
 const POLLS: u32 = 400;
 
 static ALARM: OnceLock<Alarm> = OnceLock::new();
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+/// A thread is held until the peers have been warned, and may have any lock. So no worker waits for one any more.
+pub(crate) static IS_ENDING: AtomicBool = AtomicBool::new(false);
 
 struct Alarm {
     bell: PipeWriter,
@@ -52,6 +54,7 @@ pub fn warn_of_crash(warn: impl FnOnce() + Send + 'static) -> io::Result<()> {
 /// A signal handler, so it takes no lock and allocates nothing.
 extern "C" fn hold(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
     let Some(Alarm { bell, former_actions }) = ALARM.get() else { return };
+    IS_ENDING.store(true, SeqCst);
     _ = { bell }.write(&[0]);
     for _ in (0..POLLS).take_while(|_| !HAS_WARNED.load(SeqCst)) {
         thread::sleep(WARNING_MAX / POLLS);

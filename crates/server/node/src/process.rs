@@ -3,16 +3,15 @@
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 use std::{env, fs, io, panic, thread};
 
 use anyhow::{Context, Result};
 use rookery_runtime::panic::{is_changing_shared_state, is_contained};
 use rustix::fs::Mode;
 
-/// How long a node that must end goes on, so that its links can send what they have queued.
-const WARNING_TIME: Duration = Duration::from_millis(200);
+use crate::crash::{IS_ENDING, WARNING_MAX};
 
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {
@@ -68,18 +67,20 @@ pub fn exit_at_once(status: i32) -> ! {
 }
 
 /// Has a panic under a lock on shared state end the process without unwinding, so that the lock is
-/// never freed and nobody sees what is broken. `warn` runs first, on a thread of its own, since it
-/// may need that very lock. Any other panic that is not contained ends the process at once.
+/// never freed and nobody sees what is broken. So does any other panic that is not contained.
+/// `warn` is waited for first, for a while. It runs on a thread of its own, since it may need that very lock.
 pub fn exit_at_fatal_panic(warn: impl Fn() + Send + Sync + 'static) {
     let (report, warn) = (panic::take_hook(), Arc::new(warn));
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if is_changing_shared_state() {
-            let warn = warn.clone();
-            _ = thread::Builder::new().spawn(move || warn());
-            thread::sleep(WARNING_TIME);
-            exit_at_once(101);
-        } else if !is_contained() {
+        if is_changing_shared_state() || !is_contained() {
+            IS_ENDING.store(true, SeqCst);
+            let (warn, (warned, wait)) = (warn.clone(), mpsc::channel());
+            _ = thread::Builder::new().spawn(move || {
+                warn();
+                warned.send(())
+            });
+            _ = wait.recv_timeout(WARNING_MAX);
             exit_at_once(101);
         }
     }));
@@ -96,6 +97,7 @@ mod tests {
     use rookery_runtime::panic::{Mutex, contain_call};
 
     use super::*;
+    use crate::threads::scheduler::Scheduler;
 
     struct Unwound;
 
@@ -129,15 +131,39 @@ mod tests {
         assert_eq!(output.status.code(), Some(101));
     }
 
+    /// The warning needs a worker, as a link does, and the only one first meets tasks that want the lock.
+    #[test]
+    fn peers_are_warned_of_a_panic_though_other_tasks_wait_for_its_lock() {
+        static SHARED: Mutex<()> = Mutex::new(());
+        if env::var_os("PLANTED_PANIC").is_some() {
+            let scheduler = Scheduler::start(1).unwrap();
+            exit_at_fatal_panic(|| {
+                let (sent, wait) = mpsc::channel();
+                (0..3).for_each(|_| scheduler.spawn(async { drop(SHARED.lock()) }));
+                scheduler.spawn(async move { sent.send(()).unwrap() });
+                wait.recv().inspect(|()| println!("peers were warned")).unwrap();
+            });
+            let _guard = SHARED.lock();
+            panic!("in the middle of a change");
+        }
+        let _alone = CHILDREN.write();
+        let mut again = Command::new(env::current_exe().unwrap());
+        again.args(["peers_are_warned_of_a_panic", "--nocapture"]).env("PLANTED_PANIC", "1");
+        let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
+        assert!(said.contains("peers were warned"), "{said}");
+    }
+
     #[test]
     fn a_panic_on_a_thread_that_nobody_watches_ends_the_process() {
         if env::var_os("PLANTED_PANIC").is_some() {
-            exit_at_fatal_panic(|| ());
+            exit_at_fatal_panic(|| println!("peers were warned"));
             return drop(thread::spawn(|| panic!("in some upkeep")).join());
         }
         let _alone = CHILDREN.write();
         let mut again = Command::new(env::current_exe().unwrap());
-        again.arg("a_panic_on_a_thread_that_nobody_watches").env("PLANTED_PANIC", "1");
-        assert_eq!(again.output().unwrap().status.code(), Some(101));
+        again.args(["a_panic_on_a_thread_that_nobody", "--nocapture"]).env("PLANTED_PANIC", "1");
+        let output = again.output().unwrap();
+        assert!(String::from_utf8(output.stdout).unwrap().contains("peers were warned"));
+        assert_eq!(output.status.code(), Some(101));
     }
 }

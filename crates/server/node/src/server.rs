@@ -253,11 +253,9 @@ fn start_network(
         latency.clone(),
     );
     let links = network.clone();
-    process::exit_at_fatal_panic(move || links.broadcast(ServiceId::Gateway, &FATAL_PANIC));
-    let links = network.clone();
-    crate::crash::warn_of_crash(move || {
-        links.broadcast_and_wait(ServiceId::Gateway, &FATAL_PANIC)
-    })?;
+    let warn = move || links.broadcast_and_wait(ServiceId::Gateway, &FATAL_PANIC);
+    process::exit_at_fatal_panic(warn.clone());
+    crate::crash::warn_of_crash(warn)?;
     Ok(network)
 }
 

@@ -16,7 +16,8 @@
 //! do the tasks that they wake. They wait for that look so that they serve a whole round's sessions at once.
 //! A task that is in a *hurry* has those that it wakes run next too. Or a busy row's lock would pass on only once in a backlog.
 //!
-//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
+//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread. In a node that
+//! is ending of a panic or a crash, any task does. Or the links might never get to warn its peers.
 //!
 //! A task that is likely to be heavy *defers* itself, and runs again when no other is ready. So a
 //! small transaction never queues behind them, and some workers are kept from them altogether. When
@@ -44,6 +45,7 @@ use rookery_budget::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
+use crate::crash::IS_ENDING;
 use crate::memory::heap;
 use crate::threads::batching::{Batching, LoadMeter};
 use crate::threads::priority;
@@ -328,7 +330,10 @@ impl Scheduler {
             if seat.round % 2 == 1 && !self.is_within(desk, WATCH_INTERVAL) {
                 let thread = desk.thread.lock().clone().expect("it has begun a round");
                 let replace = || seat.end_round().map(|seat| spares.give(seat)).is_some();
-                watchdog.inspect((number, seat.round), thread, self.now(), replace);
+                match IS_ENDING.load(SeqCst) {
+                    true => drop(replace()),
+                    false => watchdog.inspect((number, seat.round), thread, self.now(), replace),
+                }
             }
         }
         watchdog.attend(self.now());

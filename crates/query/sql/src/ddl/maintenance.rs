@@ -1,5 +1,6 @@
 //! Statements that name objects and change none: LOCK, VACUUM and SET CONSTRAINTS.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, KeyRange, Wait};
@@ -15,6 +16,7 @@ use crate::system::{Class, Names};
 use crate::tree::{self, each};
 
 // PostgreSQL's lock modes, by number.
+const ACCESS_SHARE: i32 = 1;
 const ROW_SHARE: i32 = 2;
 const ROW_EXCLUSIVE: i32 = 3;
 const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
@@ -34,7 +36,7 @@ const ROW_EXCLUSIVE_COLUMNS: Range<u16> = 3..ColumnSet::COLUMNS;
 const VACUUM_WORKERS_MAX: u32 = 1024;
 
 /// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
-/// also writes a column of the table's entry, which statements do not read.
+/// also writes a column of the table's entry, which statements do not read. A view stands for all that it reads.
 pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()> {
     if !context.in_block() {
         let message = "LOCK TABLE can only be used in transaction blocks";
@@ -52,6 +54,12 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     }
     // A reader waits only for a moment, and then reads around whoever is in its way.
     let wait = if lock.nowait && !is_read_only { Wait::No } else { Wait::Yes };
+    // Any one of them will do.
+    let privileges = match lock.mode {
+        ACCESS_SHARE => SELECT,
+        ROW_EXCLUSIVE => INSERT | UPDATE | DELETE | TRUNCATE,
+        _ => UPDATE | DELETE | TRUNCATE,
+    };
     for name in each!(RangeVar in lock.relations) {
         let refusal = || {
             let message = format!("could not obtain lock on relation \"{}\"", name.relname);
@@ -61,20 +69,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         let oid = loop {
             let names = Names { lookups: &UNRECORDED, ..context.names() };
             let guess = find(context, names, name).ok().map(Relation::entry);
-            let weakest = if lock.mode < ROW_SHARE {
-                SELECT
-            } else if lock.mode == ROW_EXCLUSIVE {
-                INSERT
-            } else {
-                0
-            };
-            let may_lock = |it: &Context<'_>, oid| {
-                it.catalog().require(
-                    it.role(),
-                    oid,
-                    weakest | if weakest == SELECT { 0 } else { UPDATE | DELETE | TRUNCATE },
-                )
-            };
+            let may_lock = |it: &Context<'_>, oid| it.catalog().require(it.role(), oid, privileges);
             guess.iter().try_for_each(|&it| may_lock(context, it))?;
             if let Some(oid) = guess
                 && !lock_entry(context, oid, held_mode, wait).await?
@@ -87,16 +82,43 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
                 break oid;
             }
         };
-        let tree = if name.inh { context.catalog().tree_of(oid) } else { vec![oid] };
-        for &table in &tree {
-            if table != oid && !lock_entry(context, table, held_mode, wait).await?
-                || !lock_rows(context, table, lock.mode, wait).await?
-            {
-                return Err(refusal());
+        let (mut beneath, mut seen) = (vec![(oid, name.inh)], BTreeSet::from([oid]));
+        while let Some((oid, has_subtables)) = beneath.pop() {
+            let tree = if has_subtables { context.catalog().tree_of(oid) } else { vec![oid] };
+            for &table in &tree {
+                if table != oid && !lock_entry(context, table, held_mode, wait).await?
+                    || !lock_rows(context, table, lock.mode, wait).await?
+                {
+                    return Err(refusal());
+                }
+            }
+            for (role, source) in read_by_view(context, oid)? {
+                context.catalog().require(role, source, privileges)?;
+                if seen.insert(source) {
+                    if !lock_entry(context, source, held_mode, wait).await? {
+                        return Err(refusal());
+                    }
+                    context.rely_on(&[source]).await?;
+                    beneath.push((source, true));
+                }
             }
         }
     }
     Ok(())
+}
+
+/// The tables and views that a view's query reads, each with the role that does so.
+fn read_by_view(context: &Context<'_>, oid: Oid) -> Result<Vec<(Oid, Oid)>> {
+    let catalog = context.catalog();
+    let Some(Entry::View(view)) = catalog.entry(oid) else { return Ok(Vec::new()) };
+    let security = catalog.security(oid);
+    let role =
+        if security.has_option("security_invoker") { context.role() } else { security.owner };
+    // Its other sources are only named, by a `regclass`.
+    let read = super::formula::relation_names(&rookery_syntax::parse(&view.sql)?.tree)?;
+    let sources = view.sources.iter().filter(|source| read.iter().any(|it| it.1 == source.name));
+    let relations = sources.filter_map(|it| lockable(catalog.relation(it.oid)?).ok());
+    Ok(relations.map(|it| (role, it)).collect())
 }
 
 async fn lock_rows(context: &mut Context<'_>, oid: Oid, mode: i32, wait: Wait) -> Result<bool> {
@@ -196,7 +218,7 @@ pub async fn vacuum(context: &mut Context<'_>, vacuum: &ast::VacuumStmt) -> Resu
         if !columns.is_empty() && vacuum.is_vacuumcmd && flag("analyze") != Some(true) {
             return Err(Error::unsupported("a list of columns without ANALYZE"));
         }
-        if std::collections::BTreeSet::from_iter(&columns).len() < columns.len() {
+        if BTreeSet::from_iter(&columns).len() < columns.len() {
             let message =
                 format!("a column of relation \"{}\" appears more than once", name.relname);
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));

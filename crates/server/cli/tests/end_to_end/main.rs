@@ -73,6 +73,7 @@ mod surrogates;
 mod temporary;
 mod tools;
 mod triggers;
+mod view_locks;
 mod waits;
 mod wire;
 mod writing;

@@ -162,6 +162,7 @@ pub struct Savepoint {
     private: Option<Private>,
     duties: Arc<DeferredChecks>,
     advisory_locks: usize,
+    tid_writes: usize,
     notifications: usize,
     era: Era,
     nesting: Nesting,
@@ -217,6 +218,7 @@ impl Context<'_> {
             private: private.clone(),
             duties: duties.clone(),
             advisory_locks: self.state.advisory.len(),
+            tid_writes: self.state.tids.writes(),
             notifications: self.state.notifications.len(),
             era: self.state.snapshots.begin_era(),
             nesting: self.state.nesting.clone(),
@@ -230,6 +232,7 @@ impl Context<'_> {
         if self.state.advisory.len() > savepoint.advisory_locks {
             self.state.advisory.retain(|_, earlier| *earlier < savepoint.advisory_locks);
         }
+        self.state.tids.roll_back(savepoint.tid_writes);
         self.state.notifications.truncate(savepoint.notifications);
         self.state.described.forget();
         self.state.snapshots.undo_since(savepoint.era);

@@ -106,7 +106,7 @@ impl Action {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 let mut query = binder.query(select, &[])?;
                 if !is_nested && !select.locking_clause.is_empty() {
-                    crate::bind::show_tids(&mut query.outputs);
+                    binder.show_tids(&mut query.outputs);
                 }
                 binder.order_writes(select.larg.is_some());
                 Action::Query(Arc::new(query))

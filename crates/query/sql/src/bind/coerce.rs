@@ -246,14 +246,22 @@ impl Binder<'_> {
         let expr = self.learnt(expr);
         let (from, location) = (expr.ty, expr.location);
         let collation = Collation::of_result(std::slice::from_ref(&expr), to);
+        let may_meet_ctid = to == Type::Bytea && !self.ctids.is_empty();
         let converted = match &expr.kind {
             _ if from == to => return Ok(expr),
             Kind::Parameter(position) if from == Type::Unknown => {
                 self.parameters[*position] = Some(to);
-                Expr::new(expr.kind, to)
+                let parameter = Expr::new(expr.kind, to);
+                match may_meet_ctid {
+                    true => crate::expr::Effect::call("_pg_unless_tid", vec![parameter], to),
+                    false => parameter,
+                }
             }
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
+                if may_meet_ctid {
+                    crate::tid::refuse_tid(text.as_bytes()).at(location)?;
+                }
                 let literal = self.literal(text, to).at(location)?;
                 if let Some(value) = literal.as_apply().and_then(|_| self.month_first(text, to)) {
                     let literal = Expr::constant(value, to);

@@ -431,10 +431,10 @@ impl Binder<'_> {
         let [low, high] = bounds else { return tree::given(None) };
         if let (Some(first), Some(end), false) =
             (start_of_page(low), start_of_page(high), symmetric)
-            && super::output::name_of(tested) == "ctid"
             && matches!(tested.node, Some(NodeEnum::ColumnRef(_)))
+            && let row = self.bind(tested)?
+            && self.table_of_ctid(&row).is_some()
         {
-            let row = self.bind(tested)?;
             return self.operator(
                 if first == 0 && end > 0 { "=" } else { "<>" },
                 vec![row.clone(), row],

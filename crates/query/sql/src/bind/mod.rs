@@ -66,7 +66,6 @@ pub use mention::{Mention, Spread, Taken};
 pub use returning::Returning;
 pub use scope::{Clause, is_star};
 pub use stored::{Provenance, Referred, Survey, Usage};
-pub use table::show_tids;
 pub use target::Target;
 pub use variable::{Variable, Variables};
 
@@ -130,6 +129,8 @@ pub struct Binder<'a> {
     writes_read: Vec<CacheId>,
     /// The fields of the rows that set-returning functions leave in slots.
     fields: BTreeMap<Slot, Vec<Field>>,
+    /// The slots that hold a `ctid` which the statement names, each with its table.
+    ctids: BTreeMap<Slot, Oid>,
     variables: Option<Arc<Variables>>,
     /// If the aggregate being bound picks among sort keys: a NULL like what they stand for.
     tagged: Option<Expr>,
@@ -300,6 +301,7 @@ impl<'a> Binder<'a> {
             relative_literals: Vec::new(),
             writes_read: Vec::new(),
             fields: BTreeMap::new(),
+            ctids: BTreeMap::new(),
             variables: None,
             nests: Nests::default(),
             tagged: None,

@@ -313,7 +313,9 @@ impl Binder<'_> {
             && let Some(item) = items.find(|it| it.hidden.iter().any(is_hidden))
             && let Some(row) = &item.table
         {
-            self.require_select(row.table.oid, None);
+            let (slot, table) = (row.key(), row.table.oid);
+            self.ctids.insert(slot, table);
+            self.require_select(table, None);
         }
         self.note_use(column.origin);
         self.note_referent(location, &column);
@@ -451,12 +453,7 @@ impl Binder<'_> {
             Kind::Parameter(_) => matches!(other.ty, Type::Unknown | Type::Text),
             _ => false,
         };
-        // A subquery may have passed it on.
-        let items = self.scopes.iter().flat_map(|scope| &scope.items);
-        let mut columns = items.flat_map(|item| item.hidden.iter().chain(&item.columns));
-        tested.ty == Type::Bytea
-            && is_spelled
-            && columns.any(|it| it.name == "ctid" && it.expr == *tested)
+        is_spelled && self.table_of_ctid(tested).is_some()
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {

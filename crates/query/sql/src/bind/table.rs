@@ -76,7 +76,22 @@ impl<'a> Binder<'a> {
         self.scope_mut().items.last_mut().into_iter().for_each(|item| item.hidden.push(ctid(row)));
     }
 
-    /// The same for the `xmax` of an INSERT's rows, which is zero unless ON CONFLICT has updated the row.
+    /// The table whose `ctid` this is, under whatever name.
+    pub(super) fn table_of_ctid(&self, expr: &Expr) -> Option<Oid> {
+        self.ctids.get(&expr.as_slot()?).copied()
+    }
+
+    /// For a client that may come back with each `ctid`.
+    pub fn show_tids(&self, outputs: &mut [Output]) {
+        for Output { expr, .. } in outputs {
+            if let Some(table) = self.table_of_ctid(expr) {
+                let arguments = vec![Expr::constant(table.into(), Type::Oid), expr.clone()];
+                *expr = crate::expr::Effect::call("_pg_tid", arguments, Type::Text);
+            }
+        }
+    }
+
+    /// Like [`Binder::show_ctid`], for the `xmax` of an INSERT's rows, which is zero unless ON CONFLICT has updated the row.
     /// That is all that clients want of it. An INSERT has no other use for the slot.
     pub fn show_xmax(&mut self, row: &TableRow) {
         let xmax = Output {
@@ -354,13 +369,6 @@ impl<'a> Binder<'a> {
 /// A row's key tells it from the others within a statement, which is all that clients want of `ctid`.
 fn ctid(row: &TableRow) -> Output {
     Output { name: "ctid".to_owned(), expr: Expr::slot(row.key(), Type::Bytea), origin: None }
-}
-
-/// For a client that may come back with each `ctid`.
-pub fn show_tids(outputs: &mut [Output]) {
-    for output in outputs.iter_mut().filter(|it| it.name == "ctid" && it.expr.ty == Type::Bytea) {
-        output.expr = crate::expr::Effect::call("_pg_tid", vec![output.expr.clone()], Type::Text);
-    }
 }
 
 /// A row that a query reads may be the padding of an outer join.

@@ -87,7 +87,7 @@ impl Bulk {
         let together = context.kv.insert_together(table.rows, &self.rows).await;
         let together = together.sql().map_err(|error| (error, first_line))?;
         for (row_key, _) in self.rows.iter().take_while(|_| together) {
-            context.state.searches.own.note_insert(table, row_key);
+            context.note_new_row(table, row_key);
             context.state.snapshots.note_insert(table.rows, row_key);
         }
         context.spill_images().await;

@@ -346,7 +346,7 @@ impl TableWriter {
         if let Some(clustered) = &self.clustered {
             self.claim(context, clustered, row_key, values).await?;
         }
-        context.state.searches.own.note_insert(&self.table, row_key);
+        context.note_new_row(&self.table, row_key);
         context.insert(self.table.rows, row_key, row).await
     }
 
@@ -486,7 +486,7 @@ impl TableWriter {
         let row_key = if moved { row_key } else { old.key };
         if let Some(clustered) = self.clustered.as_ref().filter(|_| moved) {
             self.claim(context, clustered, row_key, new).await?;
-            context.state.searches.own.note_insert(&self.table, row_key);
+            context.note_new_row(&self.table, row_key);
             context.delete(rows, old.key, old.stored).await?;
             context.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await?;
         } else {

@@ -18,6 +18,7 @@ mod commands;
 mod commits;
 mod contention;
 mod crashes;
+mod ctids;
 mod cursors;
 mod cuts;
 mod damage;

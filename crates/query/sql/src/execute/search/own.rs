@@ -58,7 +58,7 @@ pub(super) struct Former {
 
 impl OwnWrites {
     /// An insert locks all of its key, where there is no row to have missed.
-    pub fn note_insert(&mut self, table: &Table, key: &[u8]) {
+    fn note_insert(&mut self, table: &Table, key: &[u8]) {
         self.note_produced(table);
         if let Some(pinned) = self.searched.get_mut(&table.rows) {
             pinned.keys.insert(digest(key));
@@ -103,8 +103,14 @@ impl Context<'_> {
         Ok(())
     }
 
+    pub(crate) fn note_new_row(&mut self, table: &Table, key: &[u8]) {
+        self.retire_tid(table, key);
+        self.state.searches.own.note_insert(table, key);
+    }
+
     /// Before a row is updated or deleted.
     pub(crate) async fn before_change(&mut self, writer: &TableWriter, key: &[u8]) -> Result<()> {
+        self.retire_tid(&writer.table, key);
         let (Searches { all, own, .. }, rows) = (&mut self.state.searches, writer.table.rows);
         if !all.iter().any(|it| it.table == writer.table.oid && it.has_given(key)) {
             own.note_produced(&writer.table);

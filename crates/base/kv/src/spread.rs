@@ -95,6 +95,9 @@ pub trait Spread: Send {
     /// Whether that has shown another transaction to have claimed the row during this statement.
     fn is_taken(&self, index: IndexId, key: &[u8], access: Access) -> bool;
 
+    /// The same, for the last time that the search asks.
+    fn pass_if_taken(&mut self, index: IndexId, key: &[u8], access: Access) -> bool;
+
     /// Says whether its scans without locks only look for phantoms of an earlier search. A new statement's do not.
     fn set_validating(&mut self, is_validating: bool);
 

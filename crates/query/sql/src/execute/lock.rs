@@ -205,7 +205,7 @@ async fn attainable(
     let (table, access) = (&lock.row.table, lock.access);
     if let Some(spread) = context.kv.spread().filter(|_| lock.contention == Contention::Skip) {
         spread.claim_rows(table.rows, &[key], access, 1).await.sql()?;
-        if spread.is_taken(table.rows, key, access) {
+        if spread.pass_if_taken(table.rows, key, access) {
             return Ok(None);
         }
     }

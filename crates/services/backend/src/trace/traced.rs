@@ -206,6 +206,10 @@ impl Spread for Traced {
         self.inner.spread_ref().is_some_and(|spread| spread.is_taken(index, key, access))
     }
 
+    fn pass_if_taken(&mut self, index: IndexId, key: &[u8], access: Access) -> bool {
+        self.inner_spread().pass_if_taken(index, key, access)
+    }
+
     fn set_validating(&mut self, is_validating: bool) {
         self.inner_spread().set_validating(is_validating);
     }

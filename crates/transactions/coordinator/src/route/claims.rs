@@ -40,7 +40,9 @@ use crate::two_phase::branches::Branches;
 use crate::two_phase::op::{Answer, Op};
 use crate::two_phase::participant::Request;
 
-const ROWS_MAX: usize = 1 << 16;
+const ROWS_MAX: usize = if cfg!(test) { 8 } else { 1 << 16 };
+/// The partitions may offer far more at once than a search has yet come to.
+const TAKEN_MAX: usize = 16 * ROWS_MAX;
 
 /// What one statement has learned without locks.
 #[derive(Default)]
@@ -73,11 +75,19 @@ impl Claims {
         self.taken.get(&(index, key.into())) == Some(&access)
     }
 
-    fn note_taken(&mut self, index: IndexId, key: &[u8], access: Access) {
+    /// [`Claims::is_taken`], for a row that the search then leaves behind. Of very many, those are forgotten.
+    pub fn pass_if_taken(&mut self, index: IndexId, key: &[u8], access: Access) -> bool {
+        let is_taken = self.is_taken(index, key, access);
         if self.taken.len() >= ROWS_MAX {
-            self.taken.clear();
+            self.taken.remove(&(index, key.into()));
         }
-        self.taken.insert((index, key.into()), access);
+        is_taken
+    }
+
+    fn note_taken(&mut self, index: IndexId, key: &[u8], access: Access) {
+        if self.taken.len() < TAKEN_MAX {
+            self.taken.insert((index, key.into()), access);
+        }
     }
 }
 
@@ -336,5 +346,15 @@ impl RowClaims {
         held.extend(at.claimants(index, access)?);
         held.extend(done.into_iter().map(|key| (key, Vec::new())));
         Ok(Answer::Claimed(sightings, held))
+    }
+}
+
+#[test]
+fn no_held_row_is_forgotten_before_the_search_has_come_to_it() {
+    let (mut claims, index, access) = (Claims::default(), IndexId::FIRST_USER, Access::EXCLUSIVE);
+    let keys = Vec::from_iter((0..4 * TAKEN_MAX).map(usize::to_be_bytes));
+    for offered in keys.chunks(3 * ROWS_MAX) {
+        offered.iter().for_each(|key| claims.note_taken(index, key, access));
+        assert!(offered.iter().all(|key| claims.pass_if_taken(index, key, access)));
     }
 }

@@ -1201,6 +1201,10 @@ impl Spread for SplitTransaction {
         self.router.claims.is_taken(index, key, access)
     }
 
+    fn pass_if_taken(&mut self, index: IndexId, key: &[u8], access: Access) -> bool {
+        self.router.claims.pass_if_taken(index, key, access)
+    }
+
     fn set_validating(&mut self, is_validating: bool) {
         self.router.claims.is_validating = is_validating;
     }

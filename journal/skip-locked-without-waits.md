@@ -13,6 +13,7 @@ The range was also read again around each later statement, so a batch took time 
 - The claimed rows stay at the anchor until they are written, since nobody else can change them. Marking 30 as done took 80 round trips, and takes 7.
 
 **Cost.** A read-only transaction may see a producer's row, and not yet the commit of a worker that passed over that row. PostgreSQL allows the same.
+That, and the reservation below that was no lock, [have been mended since](skip-locked-with-proof.md).
 
 **Wrong guess.** That the watch should begin as early as possible. Begun before the search had waited for earlier commits, it saw those as rivals, and most workers fell back to waiting. It begins with the first offer.
 

@@ -130,6 +130,15 @@ impl Scheme {
         self.placements.iter().filter(move |it| it.1.parent() == Some(parent)).map(|it| *it.0)
     }
 
+    /// The table of an index each of whose entries is sure to lie where its row's key says. One that others follow stays
+    /// with those, also when its key passes to another row.
+    pub fn keyed_table_of(&self, index: IndexId) -> Option<IndexId> {
+        let Placement::WithRow { table } = *self.placement(index) else { return None };
+        let rows = self.placement(table);
+        let is_followed = || self.placements.values().any(|it| it.follows() == Some(index));
+        (!rows.floats() && *rows != Placement::Copied && !is_followed()).then_some(table)
+    }
+
     pub fn destination(&self, index: IndexId, key: &[u8], row: &[u8]) -> Destination {
         let slot = match self.placement(index) {
             Placement::Copied => return Destination::Everywhere,

@@ -5,6 +5,7 @@
 //! PLACE-2. An entry under a parent goes by the parent's key alone, whether or not that has a row.
 //! PLACE-3. Any other floating entry goes with the row that it points to. It may have pointed to another
 //!          before, so a put is a delete everywhere else. Its other changes go everywhere, and are taken where it is.
+//! PLACE-4. An entry that is [sure to be beside its row](rookery_layout::Scheme::keyed_table_of) is never left elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -95,10 +96,18 @@ impl Placer {
             _ if is_remembered => orphan(),
             _ => return Ok(Place::Everywhere),
         };
-        match is_remembered {
-            true => self.settle((index, key), wanted).map(Place::At),
-            false => Ok(Place::NowAt(wanted)),
+        if !is_remembered {
+            return Ok(Place::NowAt(wanted));
         }
+        let place = self.settle((index, key), wanted)?;
+        // PLACE-4. The next attempt finds the key with the row that has it now.
+        if place != wanted
+            && matches!(change, Change::Put(_))
+            && scheme.keyed_table_of(index).is_some()
+        {
+            return Err(kv::Error::Interrupted);
+        }
+        Ok(Place::At(place))
     }
 
     /// The places that decide for a floating key: its parent's if it is under one, or else its own.

@@ -347,7 +347,8 @@ impl Router {
         }
         let (mut wanted, mut listed) = (Vec::new(), FxHashSet::default());
         for &Read { index, ref key, access, sees, expects_row } in &reads {
-            let is_found_by_its_row = access == Access::EXISTS && self.has_keyed_rows(index);
+            let is_found_by_its_row =
+                access == Access::EXISTS && self.layout.scheme.keyed_table_of(index).is_some();
             if self.reads_copy(index, access)
                 || key.len() > kv::KEY_BYTES_MAX
                 || is_found_by_its_row
@@ -528,19 +529,10 @@ impl Router {
         self.insert(branches, index, key, row).await.map(|()| true)
     }
 
-    /// Whether [`Router::owner_of_entry`] answers for all of an index.
-    fn has_keyed_rows(&self, index: IndexId) -> bool {
-        let placement = |it| self.layout.scheme.placement(it);
-        matches!(*placement(index), Placement::WithRow { table }
-            if !placement(table).floats() && !self.layout.is_copied(table))
-    }
-
     /// An entry that lies with its row need not be looked for, if that row's key says where it is.
     fn owner_of_entry(&self, index: IndexId, entry: &[u8]) -> Option<PartitionId> {
-        let Placement::WithRow { table } = *self.layout.scheme.placement(index) else {
-            return None;
-        };
-        self.layout.scheme.owner_of_key(table, cells::first(entry))
+        let scheme = &self.layout.scheme;
+        scheme.owner_of_key(scheme.keyed_table_of(index)?, cells::first(entry))
     }
 
     pub async fn delete(

@@ -11,6 +11,7 @@ mod keys;
 mod local_views;
 mod made_rows;
 mod migrations;
+mod passed_keys;
 mod queues;
 mod queues_in_order;
 mod restless;

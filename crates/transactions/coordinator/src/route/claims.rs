@@ -37,7 +37,7 @@ use crate::route::offers::{Held, Offers, Wanted};
 use crate::route::prefetch::{self, Sighting};
 use crate::route::router::{Key, Router, lookup};
 use crate::two_phase::branches::Branches;
-use crate::two_phase::op::{Answer, Op};
+use crate::two_phase::op::{Answer, Lookup, Op};
 use crate::two_phase::participant::Request;
 
 const ROWS_MAX: usize = if cfg!(test) { 8 } else { 1 << 16 };
@@ -213,16 +213,7 @@ impl Router {
                 match sighting {
                     Sighting::Locked(Some(row)) => {
                         let claim = lookup(index, &key, access, Sees::EarlierStatements);
-                        self.place(&claim, Some(partition));
-                        if let Destination::Beside(parent, key) =
-                            self.layout.scheme.destination(index, &key, &row)
-                        {
-                            self.parents.note_likely((parent, &key), partition);
-                        }
-                        if !self.wrote && partition != self.anchor {
-                            self.prefetch.keep(&claim, partition, &row);
-                        }
-                        self.prefetch.note(claim, Some((partition, row.into_vec())));
+                        self.note_won(claim, partition, row.into_vec());
                     }
                     Sighting::Locked(None) | Sighting::Missed => {
                         self.claims.note_taken(index, &key, access)
@@ -233,6 +224,19 @@ impl Router {
         }
         self.note_held(branches, (index, access), held).await;
         Ok(())
+    }
+
+    fn note_won(&mut self, claim: Lookup, partition: PartitionId, row: Vec<u8>) {
+        self.place(&claim, Some(partition));
+        if let Destination::Beside(parent, key) =
+            self.layout.scheme.destination(claim.index, &claim.key, &row)
+        {
+            self.parents.note_likely((parent, &key), partition);
+        }
+        if !self.wrote && partition != self.anchor {
+            self.prefetch.keep(&claim, partition, &row);
+        }
+        self.prefetch.note(claim, Some((partition, row)));
     }
 
     /// For the rows that partitions have offered as held.

@@ -68,3 +68,6 @@ packed, and 89 to 98% entered at the leader. So pinning buys the hop back and fr
 ## Together
 `rookery-bench fleet run --tenants 600 --shops 2000 --load-percent 20 --seconds 900`, by name, on six nodes at `--rtt 1ms`, on a machine so busy that the autopilot never settled.
 It made 4,668 moves, and 1,941 connections were retired. 98.0% of 367,000 transactions entered at their leader, and none was refused or lost. That is a quarter of an hour at 400 tps, on one machine.
+
+## Since
+The false status for pgx was not harmless, and has been [removed](bugs/false-status.md). No way now closes a connection [between a write and its pool's reset](bugs/retirement-failed-a-committed-write.md).

@@ -87,7 +87,7 @@ pub struct TransactionState {
     /// The same, and its parameters were read as types that it no longer gives them. For the caller to take, and then bind it again.
     pub must_bind_again: bool,
     /// The latest catalog in which this role was found to have lost nothing.
-    pub(crate) upheld: Option<(kv::SchemaVersion, Oid)>,
+    pub(crate) upheld: Option<(crate::CatalogVersion, Oid)>,
     /// It may have waited for an advisory lock of its session's.
     pub session_has_waited: bool,
     /// The name of a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
@@ -109,6 +109,14 @@ struct Private {
     edits: Arc<BTreeSet<Oid>>,
     /// For the head to record.
     has_narrowed: bool,
+}
+
+impl TransactionState {
+    /// Whether its commit would end sessions, by dropping their role or taking its REPLICATION.
+    pub fn demotes_roles(&self) -> bool {
+        let both = self.committed.as_ref().zip(self.private.as_ref());
+        both.is_some_and(|(old, new)| old.catalog.has_roles_demoted_in(&new.generation.catalog))
+    }
 }
 
 impl Private {

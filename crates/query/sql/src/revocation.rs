@@ -16,6 +16,13 @@ use crate::Context;
 use crate::catalog::privilege::{SELECT, USAGE};
 use crate::catalog::{Catalog, Entry, Oid, Roles, RowPolicy, Table, named_in};
 
+/// Each partition counts its own, so those of two say nothing of each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CatalogVersion {
+    AtAnchor(SchemaVersion),
+    AtHome(SchemaVersion),
+}
+
 /// Something in the snapshot's catalog, and the same in the present one.
 type Both<T> = [T; 2];
 
@@ -152,18 +159,24 @@ impl Comparison<'_> {
 
 impl Context<'_> {
     /// The latest version of the catalog that its roles have been held against.
-    pub fn privileges_upheld_at(&self) -> SchemaVersion {
-        let upheld = self.state.upheld.filter(|it| it.1 == self.role());
-        upheld.map(|it| it.0).unwrap_or_default().max(self.generation().version)
+    pub fn privileges_upheld_at(&self) -> CatalogVersion {
+        let own = self.generation().version;
+        match self.state.upheld.filter(|it| it.1 == self.role()) {
+            Some((CatalogVersion::AtAnchor(version), _)) => {
+                CatalogVersion::AtAnchor(version.max(own))
+            }
+            Some((at_home, _)) => at_home,
+            None => CatalogVersion::AtAnchor(own),
+        }
     }
 
     /// `present` is a transaction that has just begun.
     pub async fn confirm_privileges(&mut self, present: &mut dyn Transaction) -> Result<()> {
         let present = self.cache.current(present).await?;
-        self.uphold_privileges(present.version, &present.catalog)
+        self.uphold_privileges(CatalogVersion::AtAnchor(present.version), &present.catalog)
     }
 
-    pub fn uphold_privileges(&mut self, version: SchemaVersion, now: &Catalog) -> Result<()> {
+    pub fn uphold_privileges(&mut self, version: CatalogVersion, now: &Catalog) -> Result<()> {
         let then = self.catalog();
         let (own, current) = (self.session_role()?, self.role());
         // A statement can take on another role, and put that off again. The owner has nothing to gain by it.

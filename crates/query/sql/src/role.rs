@@ -51,7 +51,7 @@ impl Cache {
         &self,
         kv: &mut dyn Transaction,
         name: &str,
-        owner: &str,
+        (owner, realm): (&str, &str),
         now: Timestamp,
     ) -> Result<Option<RoleLogin>> {
         let catalog = &self.current(kv).await?.catalog;
@@ -64,7 +64,11 @@ impl Cache {
             catalog.require(oid, Oid::DATABASE, privilege::CONNECT).err()
         };
         let has_expired = role.valid_until.is_some_and(|it| it < now.0);
-        let password = role.password.clone().filter(|it| it.set_under == owner && !has_expired);
+        // Before format 15 the realm was the owner's name, which another cluster may give too.
+        let password = role
+            .password
+            .clone()
+            .filter(|it| [realm, owner].contains(&&*it.set_under) && !has_expired);
         // As in PostgreSQL, a session does without a role that it may no longer become.
         let may_become = |name: &str| {
             catalog.roles().named(name, owner).is_some_and(|it| catalog.roles().may_become(oid, it))

@@ -94,6 +94,9 @@ pub trait Session:
     /// The one in force in the cluster. Nothing that needs a later one may be stored.
     fn format(&self) -> Format;
 
+    /// What a role's password is bound to, so that it opens no copy of the database.
+    fn password_realm(&self) -> String;
+
     /// Whether the statement stands between BEGIN and COMMIT, or among others in one query.
     fn in_block(&self) -> bool;
 

@@ -69,7 +69,10 @@ pub fn as_logged_ddl(text: &str) -> Option<String> {
     VERBS.iter().any(|it| first.is_word(it)).then_some(())?;
     let (mut logged, mut end) = (String::new(), first.start);
     let tokens = Lexer::new(text.trim_end_matches(';'));
-    for token in tokens.take_while(|it| it.start < first.start + COMPARED_BYTES_MAX) {
+    for token in tokens {
+        if logged.len() >= COMPARED_BYTES_MAX {
+            break;
+        }
         logged.extend((token.start > end).then_some(' '));
         let is_string = token.kind != Kind::Number && is_constant(token);
         logged.push_str(if is_string { "'...'" } else { token.text });
@@ -94,6 +97,8 @@ mod tests {
         let expected = "ALTER ROLE \"r\" PASSWORD '...' '...' U&'...' '...' LIMIT 5";
         assert_eq!(as_logged_ddl(text).unwrap(), expected);
         assert_eq!(as_logged_ddl("SELECT 'create'"), None);
+        let padded = format!("DROP /* {} */ TABLE orders", "x".repeat(2 * COMPARED_BYTES_MAX));
+        assert_eq!(as_logged_ddl(&padded).unwrap(), "DROP TABLE orders");
     }
 
     #[test]

@@ -15,6 +15,8 @@ use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, NodeId, Service, UnixMicros, format};
 use rookery_transaction::CommitToken;
 
+use crate::WasReset;
+
 /// A lane that its last commit may still have locked rests until this many more have joined it.
 const RESTING_MAX: usize = 64;
 /// With one of these, even a statement that begins with SELECT writes.
@@ -35,7 +37,7 @@ struct State {
     opened: u32,
     sequence: u64,
     /// By lane. At most one for each connection.
-    unsettled: BTreeMap<u32, (CommitToken, Consent)>,
+    unsettled: BTreeMap<u32, (CommitToken, Consent, Option<WasReset>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,8 +53,9 @@ impl State {
     /// Says whether the ticket is unsettled, and its consent was one of `from`.
     fn change_consent(&mut self, ticket: CommitToken, from: &[Consent], to: Consent) -> bool {
         let entry = self.unsettled.get_mut(&ticket.lane);
-        let entry = entry.filter(|(issued, consent)| *issued == ticket && from.contains(consent));
-        entry.map(|(_, consent)| *consent = to).is_some()
+        let entry =
+            entry.filter(|(issued, consent, _)| *issued == ticket && from.contains(consent));
+        entry.map(|(_, consent, _)| *consent = to).is_some()
     }
 }
 
@@ -61,7 +64,12 @@ impl Lanes {
         Lanes { gateway, state: Mutex::default() }
     }
 
-    pub fn issue(&self, now: UnixMicros, needs_consent: bool) -> CommitToken {
+    pub fn issue(
+        &self,
+        now: UnixMicros,
+        needs_consent: bool,
+        was_reset: Option<WasReset>,
+    ) -> CommitToken {
         let mut state = self.state.lock();
         let lane = state.free.pop().unwrap_or_else(|| {
             state.opened = state.opened.wrapping_add(1);
@@ -71,7 +79,9 @@ impl Lanes {
         let ticket =
             CommitToken { gateway: self.gateway, lane, sequence: state.sequence, issued: now };
         let consent = if needs_consent { Consent::Needed } else { Consent::Needless };
-        let rival = rookery_budget::uncharged(|| state.unsettled.insert(lane, (ticket, consent)));
+        let rival = rookery_budget::uncharged(|| {
+            state.unsettled.insert(lane, (ticket, consent, was_reset))
+        });
         // Under the lock, a breach would end the node.
         drop(state);
         assert!(rival.is_none(), "O3: a lane is used while its last outcome is open");
@@ -105,7 +115,11 @@ impl Service for Lanes {
     fn answer(&self, _caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
             let open = [Consent::Needless, Consent::Needed];
-            let give = |ticket| self.state.lock().change_consent(ticket, &open, Consent::Given);
+            let give = |ticket: CommitToken| {
+                let entry = self.state.lock().unsettled.get(&ticket.lane).cloned();
+                !entry.and_then(|it| it.2).is_some_and(|was_reset| was_reset())
+                    && self.state.lock().change_consent(ticket, &open, Consent::Given)
+            };
             format::encode(&format::decode(&request).is_ok_and(give)).into()
         })
     }
@@ -193,7 +207,7 @@ mod tests {
             let answer = lanes.answer(caller, format::encode(&ticket).into());
             format::decode::<bool>(&answer.now_or_never().unwrap()).unwrap()
         };
-        let [unheard, overtaken, late] = [(); 3].map(|()| lanes.issue(UnixMicros(0), false));
+        let [unheard, overtaken, late] = [(); 3].map(|()| lanes.issue(UnixMicros(0), false, None));
         assert!(!lanes.refuse_consent(unheard));
         assert!(ask(overtaken));
         notify(overtaken);
@@ -202,9 +216,12 @@ mod tests {
         assert!(lanes.refuse_consent(late) && !ask(late));
 
         lanes.settle(late, &Reply::failure(rookery_value::Error::internal("")));
-        let next = lanes.issue(UnixMicros(0), false);
+        let next = lanes.issue(UnixMicros(0), false, None);
         notify(late);
         assert!(next.lane == late.lane && !ask(late) && !lanes.refuse_consent(next));
+
+        let reset = lanes.issue(UnixMicros(0), true, Some(std::sync::Arc::new(|| true)));
+        assert!(!ask(reset) && lanes.refuse_consent(reset));
     }
 
     #[test]

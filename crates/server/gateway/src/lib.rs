@@ -75,8 +75,8 @@ const CLOSING_TURNS_MAX: usize = 500;
 /// How long a shutdown waits for open transactions.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 
-/// Completes "terminating connection".
-const SUSPENDED: &str = "because its database has been suspended";
+/// Says whether a connection has been reset on this node's behalf, while it stood still.
+pub type WasReset = Arc<dyn Fn() -> bool + Send + Sync>;
 
 pub struct Gateway {
     env: SharedEnv,
@@ -124,7 +124,7 @@ impl Gateway {
         );
         let registry = Arc::new(registry);
         cluster.network().serve(ServiceId::Gateway, registry.clone());
-        env.spawn(enforce_suspensions(tenants.clone(), registry.clone()));
+        env.spawn(authentication::login::follow_mirror(tenants.clone(), registry.clone()));
         let statistics_bytes_max = shares.resources().memory_bytes / MEMORY_PER_STATISTICS;
         let statistics = Statistics::new(env.clone(), statistics_bytes_max as usize);
         let surveys = Surveys {
@@ -168,6 +168,7 @@ impl Gateway {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         origin: Origin,
         tune: impl Fn(TcpSettings) + Send + Sync + 'static,
+        was_reset: Option<WasReset>,
     ) {
         let client = Client::new(Box::new(stream));
         let admission = Box::pin(authentication::startup::host(&self, client, origin));
@@ -175,6 +176,7 @@ impl Gateway {
             return;
         };
         let mut session = Session::new(self.clone(), client, TcpTuner::new(tune), admission);
+        session.remote.was_reset = was_reset;
         let (share, blocks) = (session.share.clone(), PrefetchList::default());
         let ending = {
             let conversation = pin!(session.converse(&blocks));
@@ -225,10 +227,4 @@ impl Gateway {
 fn shutting_down() -> Error {
     let message = "terminating connection because this node is shutting down";
     Error::new(SqlState::ADMIN_SHUTDOWN, message)
-}
-
-async fn enforce_suspensions(tenants: Arc<Tenants>, registry: Arc<SessionRegistry>) {
-    loop {
-        registry.terminate_all_of(&tenants.await_suspension().await, SUSPENDED);
-    }
 }

@@ -7,9 +7,11 @@ use std::task::{Context, Poll};
 
 use pgwire::messages::response::NotificationResponse;
 use rookery_backend::channels::{ChannelAction, Delivery, HubRoute};
+use rookery_backend::rights::withdrawn;
 use rookery_value::{AbortCause, Error, Result, SqlState};
 use tokio::sync::mpsc;
 
+use crate::authentication::login::ask_home;
 use crate::session::Session;
 use crate::wire::message::Output;
 
@@ -104,6 +106,7 @@ async fn fetch(route: HubRoute, listener: u64, session: mpsc::Sender<Vec<Deliver
 impl Session {
     pub async fn listen(&mut self, channel: &str) -> Result<&'static str> {
         let (sender, deliveries) = mpsc::channel(1);
+        let login = self.seat.credentials.login;
         let (is_new, tenant) = (self.listening.is_none(), self.remote.tenant().await);
         let listening = self.listening.get_or_insert_with(|| {
             let hints = tenant.replicas.get(&tenant.home).cloned().unwrap_or_default();
@@ -112,6 +115,7 @@ impl Session {
                 account: tenant.account,
                 home: tenant.home,
                 hints,
+                login: Some(login),
             };
             let (channels, subscribed, changes) = Default::default();
             Box::new(Listening {
@@ -132,6 +136,17 @@ impl Session {
         if is_new {
             self.gateway.env.spawn(fetch(listening.route.clone(), listening.id, sender));
             self.listening.take_if(|_| outcome.is_err());
+        }
+        // The hub does not say why it has refused.
+        if outcome.is_err()
+            && let Some([Some(withdrawal)]) =
+                ask_home(&self.gateway.cluster, self.remote.last_tenant(), vec![login])
+                    .await
+                    .as_deref()
+        {
+            let error = withdrawn(*withdrawal);
+            self.seat.credentials.heed(&self.gateway, &self.seat.signal, &error);
+            return Err(error);
         }
         outcome.map(|()| "LISTEN")
     }

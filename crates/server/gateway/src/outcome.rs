@@ -19,6 +19,8 @@
 //!     no longer lead, and its answer is awaited. One that has yet to leave this node is taken back.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
+//! O8. Once a connection has been reset for this node, no step of it is sent, and none gets consent.
+//!     Its client may have sent the same elsewhere since.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -32,6 +34,7 @@ use rookery_backend::protocol::{
 };
 use rookery_backend::replay_log::ReplayedStep;
 use rookery_backend::resend::seems_lasting;
+use rookery_backend::rights::Login;
 use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
@@ -41,11 +44,11 @@ use rookery_transaction::RoundMark;
 use rookery_transaction::{CommitToken, GlobalTxnId, Timestamp};
 use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState};
 
-use crate::Gateway;
 use crate::lanes::{WritingQueries, seems_to_write};
 use crate::route_cache::Route;
 use crate::watch::Watch;
-use crate::wire::client::Client;
+use crate::wire::client::{Client, gone};
+use crate::{Gateway, WasReset};
 
 /// How long a first step is tried again, from its first failure.
 pub const RETRY_LIMIT: Duration = Duration::from_secs(10);
@@ -110,6 +113,10 @@ pub struct RemoteTransaction {
     answered_step: u64,
     /// By `transaction_timeout`.
     pub transaction_deadline: Option<Moment>,
+    /// O8.
+    pub was_reset: Option<WasReset>,
+    /// `None` once its client has gone, and only tidying is left.
+    pub login: Option<Login>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -133,7 +140,7 @@ pub enum Ending {
 }
 
 impl RemoteTransaction {
-    pub fn new(gateway: Arc<Gateway>, tenant: Tenant) -> RemoteTransaction {
+    pub fn new(gateway: Arc<Gateway>, tenant: Tenant, login: Login) -> RemoteTransaction {
         let last_step = StepId { session: gateway.env.random_u64(), number: 0 };
         let (state, backlog) = (State::Unbegun, Backlog::default());
         RemoteTransaction {
@@ -160,6 +167,8 @@ impl RemoteTransaction {
             may_owe_outcome: false,
             answered_step: 0,
             transaction_deadline: None,
+            was_reset: None,
+            login: Some(login),
         }
     }
 
@@ -193,6 +202,14 @@ impl RemoteTransaction {
 
     pub fn holds_locks(&self) -> bool {
         self.locks_at.is_some()
+    }
+
+    pub fn may_owe_outcome(&self) -> bool {
+        self.may_owe_outcome
+    }
+
+    fn is_reset(&self) -> bool {
+        self.was_reset.as_ref().is_some_and(|it| it())
     }
 
     pub fn note_ready(&mut self) {
@@ -319,6 +336,9 @@ impl RemoteTransaction {
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
                 self.extend_prelude(step, &reply);
                 return Ok(reply);
+            }
+            if self.is_reset() {
+                return Err(gone());
             }
             assert_repeatable(step, &reply);
             // After any other failure the home is the one partition that is sure to exist.
@@ -470,7 +490,9 @@ impl RemoteTransaction {
             let must_not_wait = watch.deadline.is_some() || step.is_resent;
             let must_ask = if is_bare { !self.may_write } else { has_ticket && must_not_wait };
             step.needs_consent = if must_ask { Need::Always } else { Need::IfLong };
-            ticket = has_ticket.then(|| self.gateway.lanes.issue(watch.env.wall_clock(), must_ask));
+            let (lanes, was_reset) = (&self.gateway.lanes, &self.was_reset);
+            ticket = has_ticket
+                .then(|| lanes.issue(watch.env.wall_clock(), must_ask, was_reset.clone()));
             step.then = Then::Commit(ticket);
         }
 
@@ -712,6 +734,7 @@ impl RemoteTransaction {
 
     /// Adds what precedes and follows a step's work.
     fn frame(&mut self, step: &mut Step<'_>, ending: Ending, client: Option<&Client>) {
+        step.address = self.login.map(|it| it.address);
         step.backlog.clone_from(&self.backlog);
         let is_open = matches!(self.state, State::Open { .. });
         let leaves = ending == Ending::AsFound && !is_open && self.backlog.savepoints == 0;
@@ -737,6 +760,9 @@ impl RemoteTransaction {
         is_too_large: &mut bool,
     ) -> Result<(NodeId, Reply), RouteError> {
         let Gateway { cluster, backend, .. } = &*self.gateway;
+        if self.is_reset() {
+            return Err(RouteError::Unavailable);
+        }
         let me = cluster.network().me();
         let leader = match self.node() {
             Some(node) if node != me => None,
@@ -784,7 +810,7 @@ impl RemoteTransaction {
         *self.asked.lock() = None;
         let may_ask = |node| {
             let is_first = self.asked.lock().replace(node).is_none();
-            is_first || watch.check_alarm().is_ok()
+            (is_first || watch.check_alarm().is_ok()) && !self.is_reset()
         };
         self.call_leader(request, may_ask).await
     }
@@ -814,6 +840,7 @@ impl RemoteTransaction {
 
     fn encode(&self, action: Action<&Step<'_>>) -> Bytes {
         let mut bytes = Vec::with_capacity(REQUEST_BYTES);
+        let action = action.on_behalf_of(self.login, self.gateway.cluster.format());
         format::append(&mut bytes, &Request { account: self.tenant.account, action });
         bytes.into()
     }

@@ -4,8 +4,7 @@
 //! a session's process id are those of its cell and its node's id, so the request is passed to few others.
 //! Nodes that have the same bits share out the serial numbers, so that process ids differ across nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,6 +21,7 @@ use rookery_runtime::{
 use rookery_value::{Error, Result, SqlState};
 use tokio::sync::Notify;
 
+use crate::authentication::login::Credentials;
 use crate::monitoring::status::Status;
 use crate::watch::Signal;
 
@@ -47,6 +47,7 @@ pub struct SessionRegistry {
 struct Entry {
     tenant: TenantId,
     secret: i32,
+    credentials: Arc<Credentials>,
     signal: Arc<Signal>,
     status: Arc<Status>,
 }
@@ -63,6 +64,7 @@ struct State {
 pub struct Registration {
     pub pid: i32,
     pub secret: i32,
+    pub credentials: Arc<Credentials>,
     pub signal: Arc<Signal>,
     pub status: Arc<Status>,
     tenant: TenantId,
@@ -138,12 +140,13 @@ impl SessionRegistry {
 
     pub fn seat(
         self: &Arc<Self>,
-        tenant: TenantId,
+        credentials: Credentials,
         secret: i32,
         budget: Budget,
-        client: IpAddr,
         now: UnixMicros,
     ) -> Result<Registration> {
+        let (tenant, client) = (credentials.tenant, credentials.login.address);
+        let credentials = Arc::new(credentials);
         let range = PidRange::of(self.network.cell(), self.network.me(), &self.network.linked());
         let mut state = self.state.lock();
         if state.closed {
@@ -162,10 +165,24 @@ impl SessionRegistry {
         let pid = state.next_pid(range);
         let signal = Arc::new(Signal::new(budget));
         let status = Arc::new(Status::new(pid, client, now));
-        let entry = Entry { tenant, secret, signal: signal.clone(), status: status.clone() };
+        let entry = Entry {
+            tenant,
+            secret,
+            credentials: credentials.clone(),
+            signal: signal.clone(),
+            status: status.clone(),
+        };
         state.signals.insert(pid, entry);
         self.connections.set_sessions(state.signals.len());
-        Ok(Registration { pid, secret, signal, status, tenant, registry: self.clone() })
+        Ok(Registration {
+            pid,
+            secret,
+            credentials,
+            signal,
+            status,
+            tenant,
+            registry: self.clone(),
+        })
     }
 
     pub fn sessions(&self) -> usize {
@@ -209,10 +226,12 @@ impl SessionRegistry {
         state.signals.values().map(|entry| entry.signal.clone()).collect()
     }
 
-    pub fn terminate_all_of(&self, tenants: &BTreeSet<TenantId>, cause: &'static str) {
+    /// Of the sessions of one tenant, or of all.
+    pub fn logins(&self, tenant: Option<TenantId>) -> Vec<(Arc<Credentials>, Arc<Signal>)> {
         let state = self.state.lock();
-        let sessions = state.signals.values().filter(|entry| tenants.contains(&entry.tenant));
-        sessions.for_each(|entry| entry.signal.terminate(cause));
+        let sessions =
+            state.signals.values().filter(|entry| tenant.is_none_or(|it| it == entry.tenant));
+        sessions.map(|entry| (entry.credentials.clone(), entry.signal.clone())).collect()
     }
 
     pub async fn emptied(&self) {
@@ -299,6 +318,8 @@ impl Drop for Registration {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]

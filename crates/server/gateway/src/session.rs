@@ -12,6 +12,7 @@ use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use rookery_admission::SessionShare;
 use rookery_backend::pipeline::latest_start;
 use rookery_backend::protocol::{DdlContinuation, Drawn, Reading};
+use rookery_backend::rights::explain_withdrawal;
 use rookery_budget::prefetch::{Lines, PrefetchList};
 use rookery_runtime::{Moment, UnixMicros, Waiter};
 use rookery_syntax::{Class, Piece, parse_script};
@@ -23,7 +24,7 @@ use crate::authentication::startup::Admission;
 use crate::monitoring::statistics::Recorder;
 use crate::outcome::RemoteTransaction;
 use crate::registry::Registration;
-use crate::retirement::Retirement;
+use crate::retirement::{Checkout, Retirement};
 use crate::settings::Layers;
 use crate::statements::block::Block;
 use crate::statements::command::{Wanted, lifted};
@@ -56,12 +57,10 @@ pub struct Session {
     pub database: String,
     /// The database's owner, whoever has logged in.
     pub user: String,
-    /// That of the password with which it logged in, if that is one of the owner's.
-    pub verifier: Option<String>,
-    pub password: rookery_transaction::PasswordId,
     pub remote: RemoteTransaction,
     /// Only if it came by the name.
     pub retirement: Option<Box<Retirement>>,
+    pub checkout: Checkout,
     pub block: Block,
     pub settings: Layers,
     /// What the client asked for, until those of its database have been put beneath that.
@@ -75,6 +74,8 @@ pub struct Session {
     pub has_parted: bool,
     /// What the last step left to be done in another transaction.
     pub sequel: Option<Box<DdlContinuation>>,
+    /// The running statement is many transactions, and one of them has committed.
+    pub has_applied_part: bool,
     pub statements: Statements,
     /// How the last statement's literals were read, if that is to be kept with it.
     pub reading: Option<Box<Reading>>,
@@ -106,38 +107,27 @@ impl Session {
         tcp: TcpTuner,
         admission: Admission,
     ) -> Session {
-        let Admission {
-            tenant,
-            settings,
-            unsettled,
-            seat,
-            share,
-            verifier,
-            pool,
-            replicates,
-            visitor,
-        } = admission;
+        let Admission { tenant, settings, unsettled, seat, share, pool, visitor } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
-            password: rookery_control::password_id(&verifier),
-            verifier: Some(verifier)
-                .filter(|_| settings.explicit(rookery_backend::settings::LOGIN).is_none()),
             recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
             rows: 0,
             tag: None,
-            remote: RemoteTransaction::new(gateway.clone(), tenant),
+            remote: RemoteTransaction::new(gateway.clone(), tenant, seat.credentials.login),
             retirement: pool.map(Retirement::new),
+            checkout: Checkout::default(),
             block: Block::default(),
             settings: Layers::new(settings),
             unsettled,
             drawn: Drawn::default(),
             temporary_schema: None,
             listening: None,
-            replication: replicates.then(Box::default),
+            replication: seat.credentials.login.replicates.then(Box::default),
             has_parted: false,
             withholds_rows: false,
             sequel: None,
+            has_applied_part: false,
             reading: None,
             statements: Statements::default(),
             portals: Portals::default(),
@@ -159,7 +149,8 @@ impl Session {
     /// Returns when the client says goodbye, or with the error that ends the connection.
     /// It keeps `blocks` filled with what each of its polls will touch.
     pub async fn converse(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
-        self.follow_settings();
+        self.client.encoding = self.settings.encoding();
+        self.tcp.follow(self.settings.current());
         self.show_idle();
         self.settings.report(&mut self.client.output);
         let secret = SecretKey::I32(self.seat.secret);
@@ -189,6 +180,7 @@ impl Session {
                 }
             };
             self.is_extended = tag != b'Q';
+            self.checkout.note_message();
             let mut result = match tag {
                 b'X' => return Ok(()),
                 // COPY data may still be on its way when the COPY fails.
@@ -253,17 +245,13 @@ impl Session {
     }
 
     /// Whatever the session has kept of earlier messages is held against the next that may add to it.
-    fn admit_message(&self, tag: u8, body: Result<BytesMut>) -> Result<BytesMut> {
+    fn admit_message(&mut self, tag: u8, body: Result<BytesMut>) -> Result<BytesMut> {
         self.share.budget().resume();
         if matches!(tag, b'Q' | b'P' | b'B' | b'E') {
             rookery_budget::check()?;
         }
         // A change holds from the next message, though the client is told of it later.
-        match if self.settings.are_reported() {
-            self.client.encoding
-        } else {
-            self.settings.encoding()
-        } {
+        match self.settings.encoding() {
             Encoding::Utf8 => body,
             other => crate::wire::transcoding::incoming(other, tag, body?),
         }
@@ -274,9 +262,11 @@ impl Session {
         reason.iter().for_each(|error| self.gateway.note_error(&self.database, error));
         let free = || (self.statements, self.portals) = Default::default();
         self.gateway.shares.free(self.share.budget(), free).await;
+        (self.remote.was_reset, self.remote.login) = (None, None);
         self.remote.reset().await;
         self.remote.unlock().await;
         self.seat.status.withdraw();
+        let reason = reason.filter(|_| !self.checkout.wants_silence());
         self.client.part(&*self.gateway.env, reason).await;
         if self.temporary_schema.is_some() {
             Box::pin(self.clean_up()).await;
@@ -298,14 +288,9 @@ impl Session {
         if self.remote.is_login_checked {
             return Ok(());
         }
-        let tenant = self.remote.last_tenant();
-        if tenant.is_suspended {
-            self.seat.signal.terminate(crate::SUSPENDED);
+        if let Some(withdrawal) = self.seat.credentials.withdrawal(self.remote.last_tenant()) {
+            self.seat.signal.terminate(explain_withdrawal(withdrawal));
             return Err(rookery_budget::Stop::Evicted.into());
-        }
-        if self.verifier.as_ref().is_some_and(|it| !tenant.verifiers.contains(it)) {
-            let message = "terminating connection because its password has been retired";
-            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }
         self.remote.is_login_checked = true;
         Ok(())
@@ -365,6 +350,7 @@ impl Session {
             if is_ready
                 && !self.block.is_under_way()
                 && self.seat.signal.poll_closed(context).is_ready()
+                && self.checkout.poll_over(&*self.gateway.env, context).is_ready()
             {
                 return Err(crate::shutting_down()).into();
             }
@@ -390,12 +376,15 @@ impl Session {
 
     async fn ready(&mut self, blocks: &PrefetchList<PREFETCHED_BLOCKS_MAX>) -> Result<()> {
         self.show_idle();
+        if self.client.encoding != self.settings.encoding() {
+            Box::pin(self.follow_encoding()).await?;
+        }
         if !self.settings.are_reported() {
-            self.follow_settings();
+            self.tcp.follow(self.settings.current());
         }
         self.settings.report(&mut self.client.output);
-        let status = self.reported_status();
-        self.client.output.send(ReadyForQuery::new(status));
+        self.client.output.send(ReadyForQuery::new(self.block.status()));
+        self.checkout.note_answer(self.remote.may_owe_outcome());
         self.retire_when_ready()?;
         self.client.flush().await?;
         self.remote.note_ready();
@@ -408,9 +397,11 @@ impl Session {
         Ok(())
     }
 
-    fn follow_settings(&mut self) {
+    /// What was said before the change goes out in the former one.
+    async fn follow_encoding(&mut self) -> Result<()> {
+        self.client.flush().await?;
         self.client.encoding = self.settings.encoding();
-        self.tcp.follow(self.settings.current());
+        Ok(())
     }
 
     fn lines(&self) -> impl Iterator<Item = Lines> {
@@ -426,10 +417,11 @@ impl Session {
 
     pub async fn flush_if_full(&mut self) -> Result<()> {
         let is_tentative = self.unvouched_parse.is_some() || !self.queued.is_empty();
-        if self.client.output.len() < OUTPUT_BYTES_MAX || is_tentative {
+        let is_recoded = self.client.encoding != self.settings.encoding();
+        if self.client.output.len() < OUTPUT_BYTES_MAX && !is_recoded || is_tentative {
             return Ok(());
         }
-        self.client.flush().await
+        self.follow_encoding().await
     }
 
     /// Reports an error and fails the transaction, or passes on one that ends the connection.
@@ -456,7 +448,7 @@ impl Session {
         self.gateway.note_error(&self.database, &error);
         self.recorder.record_abort(&mut error, "");
         self.unvouched_parse = None;
-        self.client.output.error("ERROR", &error.unmasked());
+        self.client.output.error("ERROR", &self.block.truthful(error).unmasked());
         self.abort().await;
         Ok(())
     }
@@ -510,6 +502,7 @@ impl Session {
             return Err(violation("invalid message format"));
         };
         self.show_running(script);
+        self.checkout.note_query(script);
         self.statements.remove("");
         self.close_portal("");
         let pieces = self.parse_new(script, parse_script).await?;

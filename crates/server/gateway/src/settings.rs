@@ -8,7 +8,7 @@ use rookery_backend::protocol::{Change, Work};
 use rookery_backend::settings::{self, IDEMPOTENCY_KEY, PINNED_ROLES, REPORTED, Settings, Summary};
 use rookery_backend::wire::Column;
 use rookery_syntax::{Setting, TransactionModes};
-use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod};
+use rookery_value::{Encoding, Error, Notice, Result, SqlState, Type, Typmod};
 
 use crate::outcome::Ending;
 use crate::session::Session;
@@ -27,7 +27,7 @@ pub struct Layers {
     /// What the client was last told.
     reported: Option<Settings>,
     /// The last that was asked for, and what it is of.
-    summary: (Summary, Settings),
+    summary: (Summary, Encoding, Settings),
 }
 
 #[derive(Clone)]
@@ -38,10 +38,15 @@ pub struct Snapshot {
     current: Settings,
 }
 
+fn summarize(settings: &Settings) -> (Summary, Encoding, Settings) {
+    let encoding = Encoding::of_setting(settings.explicit("client_encoding").unwrap_or_default());
+    (settings.summary(), encoding, settings.clone())
+}
+
 impl Layers {
     pub fn new(initial: Settings) -> Layers {
         let now = Snapshot { lasting: initial.clone(), current: initial.clone() };
-        let summary = (initial.summary(), initial.clone());
+        let summary = summarize(&initial);
         Layers { committed: initial.clone(), initial, now, reported: None, summary }
     }
 
@@ -53,16 +58,15 @@ impl Layers {
     /// Of the current settings.
     pub fn summary(&mut self) -> &Summary {
         let current = &self.now.current;
-        if !self.summary.1.is_same(current) {
-            self.summary = (current.summary(), current.clone());
+        if !self.summary.2.is_same(current) {
+            self.summary = summarize(current);
         }
         &self.summary.0
     }
 
-    pub fn encoding(&self) -> rookery_value::Encoding {
-        rookery_value::Encoding::of_setting(
-            self.current().explicit("client_encoding").unwrap_or_default(),
-        )
+    pub fn encoding(&mut self) -> Encoding {
+        self.summary();
+        self.summary.1
     }
 
     pub fn current(&self) -> &Settings {

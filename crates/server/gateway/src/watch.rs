@@ -75,6 +75,10 @@ impl Signal {
         self.waker.wake();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::Acquire)
+    }
+
     /// Has a session that waits for its client look at its situation again.
     pub fn wake(&self) {
         self.waker.wake();

@@ -79,6 +79,7 @@ fn receive(socket: &mut UnixStream) -> io::Result<Frames> {
 
 /// The whole life of the child.
 pub fn serve_cut() -> Result<Infallible> {
+    crate::process::close_inherited_files();
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let request = {
         let [request, summary] = receive(&mut socket)?;

@@ -1,5 +1,6 @@
 //! The process as a whole: its limits and its end.
 
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -54,8 +55,33 @@ pub fn own_program() -> io::Result<PathBuf> {
     if running.exists() { Ok(running) } else { env::current_exe() }
 }
 
+/// The descriptors that outlive an `exec`, beyond the standard three. The log's library opens its files so.
+#[allow(unsafe_code)]
+fn heritable_files() -> Vec<RawFd> {
+    let listed = fs::read_dir("/proc/self/fd").map(|entries| {
+        Vec::from_iter(entries.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok()))
+    });
+    let limit = || rlimit::Resource::NOFILE.get_soft().map_or(1 << 20, |it| it.min(1 << 20));
+    let all = listed.unwrap_or_else(|_| Vec::from_iter(0..limit() as RawFd));
+    // SAFETY: it only reads the flags, and gives -1 for one that has been closed since.
+    let is_heritable = |&it: &RawFd| it > 2 && unsafe { libc::fcntl(it, libc::F_GETFD) } == 0;
+    all.into_iter().filter(is_heritable).collect()
+}
+
+/// A child of the node calls this first. A file that it kept open would keep its room, and its rows, once it is deleted.
+#[allow(unsafe_code)]
+pub fn close_inherited_files() {
+    // SAFETY: nothing in this process owns them, since all that it opens is closed by an `exec`.
+    heritable_files().into_iter().for_each(|it| drop(unsafe { OwnedFd::from_raw_fd(it) }));
+}
+
 /// Runs the same command afresh in this process, which whoever started it goes on watching.
+#[allow(unsafe_code)]
 pub fn start_over() -> ! {
+    for file in heritable_files() {
+        // SAFETY: it only sets a flag.
+        unsafe { libc::fcntl(file, libc::F_SETFD, libc::FD_CLOEXEC) };
+    }
     let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
     tracing::error!("cannot start over: {}", env::current_exe().map_or_else(|error| error, exec));
     exit_at_once(1)

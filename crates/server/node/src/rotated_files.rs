@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Callers take turns.
@@ -25,12 +25,19 @@ impl RotatedFiles {
         if fs::metadata(&self.newer).is_ok_and(|file| file.len() >= self.bytes_max) {
             fs::rename(&self.newer, &self.older)?;
         }
-        let mut file = File::options().append(true).create(true).mode(0o600).open(&self.newer)?;
+        let mut file =
+            File::options().read(true).append(true).create(true).mode(0o600).open(&self.newer)?;
         if flushes_name && file.metadata()?.len() == 0 {
             folders()
                 .take(2)
                 .filter(|it| it.is_dir())
                 .try_for_each(|it| File::open(it)?.sync_all())?;
+        }
+        // A crash or a full disk may have torn the last line, which must not take the next along.
+        if let (Some(at), mut last) = (file.metadata()?.len().checked_sub(1), [0])
+            && file.read_exact_at(&mut last, at).map(|()| last != *b"\n")?
+        {
+            file.write_all(b"\n")?;
         }
         file.write_all(lines.as_bytes()).map(|()| file)
     }
@@ -38,10 +45,29 @@ impl RotatedFiles {
     /// The oldest line first.
     pub fn read(&self) -> String {
         let files = [&self.older, &self.newer].map(|it| fs::read(it).unwrap_or_default());
-        String::from_utf8_lossy(&files.concat()).into_owned()
+        let ended = files.map(|mut file| {
+            file.extend(file.last().is_some_and(|it| *it != b'\n').then_some(b'\n'));
+            file
+        });
+        String::from_utf8_lossy(&ended.concat()).into_owned()
     }
 
     pub fn remove(&self) {
         _ = [&self.older, &self.newer].map(fs::remove_file);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_line_takes_no_other_along() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = RotatedFiles::new(folder.path(), "log", 12);
+        for lines in ["one\ntw", "three\nfo", "five\n"] {
+            files.append(lines, false).unwrap();
+        }
+        assert_eq!(files.read(), "one\ntw\nthree\nfo\nfive\n");
     }
 }

@@ -37,7 +37,7 @@ use crate::memory::memory_limit;
 use crate::network::{Addresses, TcpNetwork};
 use crate::sockets::api::Api;
 use crate::sockets::dns::{self, NameServer, Readers};
-use crate::sockets::listeners::{Acceptor, Listeners};
+use crate::sockets::listeners::{Acceptor, Door, Listeners};
 use crate::sockets::port::{self, Port};
 use crate::sockets::shared_ports::Sharing;
 use crate::{Config, Node, Parts, SharedPorts, gauges, process};
@@ -203,7 +203,7 @@ impl Server {
             if let Some((server, sockets)) = name_server.as_ref().zip(dns_sockets) {
                 server.serve(sockets, Readers::AllNodes);
             }
-            tokio::spawn(reception.clone().serve(sql, api, true));
+            tokio::spawn(reception.clone().serve(sql, api, Door::Shared));
             pending::<Result<Infallible>>().await
         };
         tokio::select! {

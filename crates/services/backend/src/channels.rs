@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
 use crate::protocol::{Action, Request, Step, StepId, TxnOutcome};
+use crate::rights::Login;
 
 /// Of a hub's notifications that some listener has yet to fetch.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
@@ -86,11 +87,14 @@ pub struct HubRoute {
     pub account: Account,
     pub home: PartitionId,
     pub hints: Vec<NodeId>,
+    /// A listener's.
+    pub login: Option<Login>,
 }
 
 impl HubRoute {
     pub async fn ask(&self, action: ChannelAction) -> Option<Vec<Delivery>> {
-        let action = Action::<Step>::Channels(action);
+        let action =
+            Action::<Step>::Channels(action).on_behalf_of(self.login, self.cluster.format());
         let request = Bytes::from(format::encode(&Request { account: self.account, action }));
         for request in std::iter::repeat_n(request, SUCCESSORS_MAX) {
             let call =
@@ -474,8 +478,13 @@ impl Hubs {
             )
         };
         let (home, transaction) = (anchor.layout().home(), step.id);
-        let route =
-            HubRoute { cluster: self.cluster.clone(), account, home, hints: anchor.voters() };
+        let route = HubRoute {
+            cluster: self.cluster.clone(),
+            account,
+            home,
+            hints: anchor.voters(),
+            login: None,
+        };
         let is_at_home = anchor.partition() == home;
         let mut place = Box::new(Announcement {
             route,
@@ -517,9 +526,14 @@ impl Hubs {
 
     pub async fn answer(&self, leader: &Arc<Leader>, link: Link, action: ChannelAction) -> Vec<u8> {
         match self.carry_out(leader, link, action).await {
-            None if leader.has_begun_to_move() => Vec::new(),
+            None => Hubs::failure(leader),
             answer => format::encode(&answer),
         }
+    }
+
+    /// The answer to a request that was not carried out (N4).
+    pub fn failure(leader: &Leader) -> Vec<u8> {
+        if leader.has_begun_to_move() { Vec::new() } else { format::encode(&None::<()>) }
     }
 
     async fn carry_out(

@@ -28,7 +28,7 @@ const LONG_STEP: Duration = Duration::from_millis(250);
 pub(crate) struct Consent {
     gateway: NodeId,
     ticket: Option<CommitToken>,
-    pub need: Need,
+    need: Need,
 }
 
 impl Consent {
@@ -45,6 +45,11 @@ impl Consent {
             backend.network.send(self.gateway, ServiceId::Consent, format::encode(&ticket).into());
         }
         pending().await
+    }
+
+    /// For a step that `took` so long. If this node has stood still, its work can end before its timer is heard.
+    pub fn is_needed(&self, took: Duration) -> bool {
+        self.need == Need::Always || self.need == Need::IfLong && took >= LONG_STEP
     }
 
     pub async fn obtain(&self, backend: &Backend) -> Result<()> {

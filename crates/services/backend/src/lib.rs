@@ -16,7 +16,9 @@
 //! B5. A step runs on its transaction's budget, and can be interrupted wherever it waits, until
 //!     it commits writes (R14).
 //! B6. A step neither begins, answers nor commits if the partition has recorded the end of its session's login.
+//!     Nor is anything else done for such a session, but to free what it holds (`rights`).
 //! B7. A step whose gateway may take it to need its `consent` does not commit without that.
+//! B8. A procedure's ROLLBACK ends the whole transaction, before the step is answered with what is to follow.
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
 //! its `advisory` locks and the `channels` that it listens to.
@@ -39,6 +41,7 @@ pub mod pipeline;
 pub mod protocol;
 pub mod replay_log;
 pub mod resend;
+pub mod rights;
 mod roles;
 mod rows;
 mod scans;
@@ -212,72 +215,87 @@ impl Backend {
 impl LeaderService for Backend {
     fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(async move {
-            let take = |step, account| self.remote_step(&leader, &caller, account, step, &request);
-            let mut reply = Vec::new();
-            match format::decode::<Request<Action<Step>>>(&request) {
-                Ok(Request { account, action }) => match action {
-                    Action::Step(step) => return take(step, account).await.encode(),
-                    Action::StepAfter(clock, step) => {
-                        leader.hear_clock(clock);
-                        return take(step, account).await.encode_at(leader.clock());
-                    }
-                    Action::StepApart(waiter, step) => {
-                        return self.answer_apart(&leader, &caller, account, &step, waiter).await;
-                    }
-                    Action::Cancel(step) => self.stop(account, step, Budget::cancel),
-                    Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
-                    Action::Unlock { session } => Box::pin(self.unlock(session)).await,
-                    Action::ListMovedLocks { session } => {
-                        reply = format::encode(&self.open_txns.moved_locks(session))
-                    }
-                    Action::AdoptLocks { session, pid, locks } => {
-                        let adopt =
-                            self.adopt_locks(&leader, &caller, account, (session, pid), locks);
-                        reply = format::encode(&Box::pin(adopt).await.is_some());
-                    }
-                    Action::Rollback(transaction) => self.end(transaction).await,
-                    Action::Undo { transaction, last_step, depth } => {
-                        let mut undo = Box::pin(self.undo(transaction, last_step, depth));
-                        _ = self.env.contain(undo.as_mut()).await;
-                    }
-                    Action::ResolveLayout(declaration, partitions) => {
-                        let scheme = declared::answer(&leader, account, &declaration, partitions);
-                        let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
-                        reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
-                    }
-                    Action::Cut(goal) => {
-                        let mut cut = Box::pin(self.cut(&leader, account, goal));
-                        reply =
-                            format::encode(&self.examine(account, cut.as_mut()).await.flatten());
-                    }
-                    Action::DiscardLeftovers => {
-                        let discard = Box::pin(self.discard_leftovers(&leader, &caller, account));
-                        reply = format::encode(&discard.await);
-                    }
-                    Action::Channels(action) => {
-                        reply = Box::pin(self.hubs.answer(&leader, caller.link, action)).await;
-                    }
-                    Action::FindLogin { role, owner } => {
-                        let now = self.env.wall_clock();
-                        let mut found =
-                            Box::pin(logins::answer(&leader, account, &role, &owner, now));
-                        reply = format::encode(
-                            &self.examine(account, found.as_mut()).await.ok().flatten(),
-                        );
-                    }
-                    Action::Stream(ask) => {
-                        reply = Box::pin(self.answer_for_stream(&leader, account, ask)).await;
-                    }
-                    Action::Wake => {}
-                    Action::Resolve(ticket) => {
-                        self.coordinator.attend(&leader);
-                        reply = format::encode(&leader.resolve(ticket).await.map(verdict));
-                    }
-                },
-                Err(_) => self.network.sever(caller.node),
-            }
-            reply.into()
+            let Ok(decoded) = format::decode::<Request<Action<Step>>>(&request) else {
+                self.network.sever(caller.node);
+                return Bytes::new();
+            };
+            let account = decoded.account;
+            let act = |action| self.act(&leader, &caller, account, action, &request);
+            self.answer_if_entitled(&leader, decoded, act).await
         })
+    }
+}
+
+impl Backend {
+    async fn act(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        action: Action<Step<'_>>,
+        request: &[u8],
+    ) -> Bytes {
+        let take = |step| self.remote_step(leader, caller, account, step, request);
+        let mut reply = Vec::new();
+        match action {
+            Action::Step(step) => return take(step).await.encode(),
+            Action::StepAfter(clock, step) => {
+                leader.hear_clock(clock);
+                return take(step).await.encode_at(leader.clock());
+            }
+            Action::StepApart(waiter, step) => {
+                return self.answer_apart(leader, caller, account, &step, waiter).await;
+            }
+            Action::Cancel(step) => self.stop(account, step, Budget::cancel),
+            Action::TimeOut(step) => self.stop(account, step, Budget::time_out),
+            Action::Unlock { session } => Box::pin(self.unlock(session)).await,
+            Action::ListMovedLocks { session } => {
+                reply = format::encode(&self.open_txns.moved_locks(session))
+            }
+            Action::AdoptLocks { session, pid, locks } => {
+                let adopt = self.adopt_locks(leader, caller, account, (session, pid), locks);
+                reply = format::encode(&Box::pin(adopt).await.is_some());
+            }
+            Action::Rollback(transaction) => self.end(transaction).await,
+            Action::Undo { transaction, last_step, depth } => {
+                let mut undo = Box::pin(self.undo(transaction, last_step, depth));
+                _ = self.env.contain(undo.as_mut()).await;
+            }
+            Action::ResolveLayout(declaration, partitions) => {
+                let scheme = declared::answer(leader, account, &declaration, partitions);
+                let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
+                reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
+            }
+            Action::Cut(goal) => {
+                let mut cut = Box::pin(self.cut(leader, account, goal));
+                reply = format::encode(&self.examine(account, cut.as_mut()).await.flatten());
+            }
+            Action::DiscardLeftovers => {
+                let discard = Box::pin(self.discard_leftovers(leader, caller, account));
+                reply = format::encode(&discard.await);
+            }
+            Action::Channels(action) => {
+                reply = Box::pin(self.hubs.answer(leader, caller.link.clone(), action)).await;
+            }
+            Action::FindLogin { role, owner } => {
+                let now = self.env.wall_clock();
+                let mut found = Box::pin(logins::answer(leader, account, &role, &owner, now));
+                reply = format::encode(&self.examine(account, found.as_mut()).await.ok().flatten());
+            }
+            Action::Stream(ask) => {
+                reply = Box::pin(self.answer_for_stream(leader, account, ask)).await;
+            }
+            Action::Review(logins) => {
+                reply =
+                    format::encode(&Box::pin(self.review_logins(leader, account, logins)).await);
+            }
+            Action::Wake | Action::For(..) => {}
+            Action::Resolve(ticket) => {
+                self.coordinator.attend(leader);
+                reply = format::encode(&leader.resolve(ticket).await.map(verdict));
+            }
+        }
+        reply.into()
     }
 }
 

@@ -32,6 +32,11 @@ pub async fn find(
     .ok()?
 }
 
+/// It lasts as long as the database's URL, through rewinds and `fleet restore`.
+pub(crate) fn realm(owner: &str, account: Account) -> String {
+    format!("{owner} {:x}", u64::from_be_bytes(account.nonce.0))
+}
+
 /// The leader is confirmed, so a password that was changed is refused at once, at every node.
 pub(crate) async fn answer(
     leader: &Arc<Leader>,
@@ -43,7 +48,9 @@ pub(crate) async fn answer(
     leader.await_schema().await.ok()?;
     let mut transaction = leader.begin(Some(account)).ok()?;
     let (attachment, now) = (leader.attachment::<Attachment>(), Timestamp::from_unix_micros(now.0));
-    let found = attachment.cache.find_login(&mut transaction, role, owner, now).await.ok()?;
+    let realm = realm(owner, account);
+    let found =
+        attachment.cache.find_login(&mut transaction, role, (owner, &realm), now).await.ok()?;
     transaction.confirm().await.ok()?;
     Some(found)
 }

@@ -12,14 +12,15 @@ use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::{DdlContinuation, Drawn};
-use rookery_transaction::{CommitToken, GlobalTxnId, PasswordId, Revocation, Timestamp};
-use rookery_value::{Error, ErrorKind, Notice, Result, SqlState, Text, Type};
+use rookery_transaction::{CommitToken, GlobalTxnId, PasswordId, Timestamp};
+use rookery_value::{Error, ErrorKind, Notice, Result, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use crate::advisory::HeldLock;
 use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
+use crate::rights::Login;
 use crate::settings::Settings;
 use crate::wire::{Column, Formats, Preface};
 use rookery_coordinator::{Draws, MadeRows};
@@ -86,6 +87,10 @@ pub enum Action<S> {
     Stream(crate::stream::StreamAsk),
     /// From format 15: a step of the backend's own, which this transaction waits for. It is answered as any step.
     StepApart(GlobalTxnId, S),
+    /// From format 15: any other, for a session. See [`crate::rights`].
+    For(Login, Box<Action<S>>),
+    /// From format 15, to a tenant's home: see [`crate::rights::review`].
+    Review(Vec<Login>),
 }
 
 /// A transaction goes by the id of its first step.
@@ -121,6 +126,9 @@ pub struct Step<'a> {
     /// When its message had arrived, if that is known of a leader on the gateway's own node.
     #[serde(skip)]
     pub arrived_by: Option<rookery_transaction::RoundMark>,
+    /// Its client's, which comes in [`Action::For`].
+    #[serde(skip)]
+    pub address: Option<std::net::IpAddr>,
     /// It was running at a leader that was lost, and may have been the cause.
     pub is_resent: bool,
     /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
@@ -160,6 +168,7 @@ impl<'a> Step<'a> {
             layout: None,
             witness: None,
             arrived_by: None,
+            address: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::IfLong,
@@ -331,6 +340,11 @@ impl Effects {
         self.settings.push(Change { name: pin.to_owned(), value: Some(value), local: false });
     }
 
+    /// B8.
+    pub(crate) fn rolls_back(&self) -> bool {
+        matches!(self.sequel.as_deref(), Some(DdlContinuation::Resume(it)) if it.rolls_back)
+    }
+
     pub(crate) fn changes_settings(&self) -> bool {
         self.settings.iter().any(|change| change.name != LITERALS_READ)
     }
@@ -441,7 +455,7 @@ pub struct Effects {
     pub drawn: Option<Drawn>,
     /// Whether the session now holds advisory locks, if it does or did.
     pub holds_locks: Option<bool>,
-    /// To be sent back once the transaction has committed.
+    /// To be sent back once the transaction has committed, or at once if it was rolled back (B8).
     pub sequel: Option<Box<DdlContinuation>>,
     /// The statements of the step that came before this one.
     pub finished: Vec<Finished>,
@@ -535,26 +549,6 @@ pub(crate) const IN_PARAMETER: &str = "parameter $";
 pub fn is_fault_of_bind(error: &Error) -> bool {
     error.is(ErrorKind::ChangeOfShape)
         || error.context.as_ref().is_some_and(|it| it.starts_with(IN_PARAMETER))
-}
-
-/// Completes "terminating connection".
-pub fn explain_withdrawal(withdrawal: Revocation) -> &'static str {
-    match withdrawal {
-        Revocation::Retirement => "because its password has been retired",
-        Revocation::Suspension => "because its database has been suspended",
-    }
-}
-
-/// B6.
-pub(crate) fn withdrawn(withdrawal: Revocation) -> Error {
-    let message = format!("terminating connection {}", explain_withdrawal(withdrawal));
-    Error::new(SqlState::ADMIN_SHUTDOWN, message).with_kind(ErrorKind::LoginWithdrawn)
-}
-
-pub fn withdrawal_in(error: &Error) -> Option<Revocation> {
-    error.is(ErrorKind::LoginWithdrawn).then_some(())?;
-    let mut all = [Revocation::Retirement, Revocation::Suspension].into_iter();
-    all.find(|&it| error.message.ends_with(explain_withdrawal(it)))
 }
 
 /// A digest of a result's columns, to tell whether a change of schema has changed them.

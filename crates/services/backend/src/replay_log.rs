@@ -109,6 +109,7 @@ async fn agrees(
         let (mut session, mut wire) =
             (Session::new(env, &step.session, advisory_locks).ok()?, Vec::new());
         let mut worker = Worker {
+            is_leader_confirmed: true,
             open,
             session: &mut session,
             wire: &mut wire,

@@ -380,6 +380,13 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.advisory_locks.backend.coordinator.format()
     }
 
+    fn password_realm(&self) -> String {
+        match self.format() >= format::Format::FIFTEEN {
+            true => crate::logins::realm(self.view.user, self.advisory_locks.account),
+            false => self.view.user.to_owned(),
+        }
+    }
+
     fn in_block(&self) -> bool {
         self.view.in_block
     }

@@ -1,4 +1,4 @@
-//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B7 are kept here.
+//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B8 are kept here.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -11,7 +11,7 @@ use rookery_budget::prefetch::Lines;
 use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
-use rookery_layout::{Account, PartitionId};
+use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
@@ -25,9 +25,10 @@ use crate::contention::Predictor;
 use crate::local_views::{LocalViews, views_allowed};
 use crate::owners::Listed;
 use crate::protocol::{
-    Effects, Need, PortalId, Progress, Reply, Step, StepId, Then, TxnOutcome, Work, withdrawn,
+    Effects, Need, PortalId, Progress, Reply, Step, StepId, Then, TxnOutcome, Work,
 };
 use crate::resend::{self, Repetition, Resent};
+use crate::rights::{announce_loss, withdrawn};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::sizes::LatestSize;
@@ -81,6 +82,16 @@ impl Draft {
             freed: None.into(),
             freeing: Freeing::default(),
             views_left: views_allowed(step),
+        }
+    }
+
+    /// What is to become of the transaction, now that the step's work is over.
+    fn then(&self, step: &Step<'_>) -> Then {
+        let Reply { result, effects, .. } = &self.reply;
+        match effects.finished.len() == step.following.len() {
+            _ if result.is_ok() && effects.rolls_back() => Then::Leave,
+            true => step.then,
+            false => Then::Stay,
         }
     }
 
@@ -341,7 +352,7 @@ impl Backend {
             }
         };
         let (budget, writes, is_local) = (open.budget.clone(), open.kv.has_writes(), open.is_local);
-        if consent.need == Need::Always && draft.reply.result.is_ok() && writes {
+        if writes && draft.reply.result.is_ok() && consent.is_needed(self.env.now() - draft.began) {
             let asking = Box::pin(consent.obtain(self));
             permission = self.unless_stopped(id, &budget, Duration::ZERO, asking).await.flatten();
         }
@@ -349,8 +360,7 @@ impl Backend {
             return Err(Box::pin(self.abort(Some(open), error)).await);
         }
 
-        let is_whole = draft.reply.effects.finished.len() == step.following.len();
-        let then = if is_whole { step.then } else { Then::Stay };
+        let then = draft.then(step);
         if let Some(receipt) = self.decide_to_commit(then, step, &mut open, advisory_locks, draft) {
             let (mut open, ready) = self.get_ready(id, open, receipt).await?;
             let mut announcement = None;
@@ -361,7 +371,7 @@ impl Backend {
             }
             self.note_backlog(&open, advisory_locks.account);
             draft.is_committing = true;
-            let commit = pin!(self.commit(open, ready));
+            let commit = pin!(self.commit(open, ready, advisory_locks.account.tenant));
             let commit = budget.charge_polls(commit);
             let outcome = match writes {
                 true => commit.await,
@@ -393,7 +403,7 @@ impl Backend {
         reply.fate = if stays { TxnOutcome::Open } else { TxnOutcome::RolledBack };
         if stays {
             self.open_txns.put(step.transaction.unwrap_or(id), open);
-        } else if reply.result.is_err() {
+        } else if reply.result.is_err() || reply.effects.rolls_back() {
             Box::pin(self.roll_back(open)).await;
         }
         Ok(())
@@ -413,6 +423,7 @@ impl Backend {
         else {
             return None;
         };
+        assert!(!draft.reply.effects.rolls_back(), "B8: a ROLLBACK is committed");
         draft.reply.fate = TxnOutcome::Committed;
         if !open.kv.has_writes() {
             // The gateway may have no room for a large reply, and must not fail after a COMMIT.
@@ -490,9 +501,7 @@ impl Backend {
         let mut permit = open.permit.take_if(|_| !matches!(step.work, Work::Nothing));
         let (mut resent, mut listed) = (open.resent.take(), open.listed.take());
         let list = || self.owners.list(owner, step.session.pid, ());
-        let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
-        let mut worker =
-            Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
+        let mut worker = Worker::new(&mut open, &mut session, wire, step, caller.node);
         budget.charge(|| worker.catch_up(&step.backlog))?;
         let work = async {
             let work = pin!(worker.work_through(&step.work, &step.following, step.then));
@@ -656,12 +665,20 @@ impl Backend {
         Ok(permit)
     }
 
-    async fn commit(&self, mut open: Box<Open>, ready: Option<ReadyCommit>) -> Result<(), Failure> {
+    async fn commit(
+        &self,
+        mut open: Box<Open>,
+        ready: Option<ReadyCommit>,
+        tenant: TenantId,
+    ) -> Result<(), Failure> {
         let open = &mut *open;
         let may_prepare = ready.is_some() && open.kv.is_split();
         let (permit, writes, began) =
             (open.permit.take().filter(Permit::is_small), ready.is_some(), self.env.now());
         let outcome = open.kv.commit(ready, &open.state).await;
+        if open.state.demotes_roles() {
+            announce_loss(&self.cluster, tenant);
+        }
         Lines::of(&*open).prefetch_to_write();
         let now = self.env.now();
         if let Some(permit) = permit {
@@ -733,7 +750,9 @@ async fn await_loss(
 /// B6.
 fn check_login(leader: &Leader, step: &Step<'_>) -> Result<()> {
     let password = step.session.password;
-    password.and_then(|it| leader.withdrawal(it)).map_or(Ok(()), |it| Err(withdrawn(it)))
+    password
+        .and_then(|it| leader.withdrawal(it, step.address))
+        .map_or(Ok(()), |it| Err(withdrawn(it)))
 }
 
 fn failure(error: Error, refused: bool) -> Failure {

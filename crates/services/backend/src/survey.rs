@@ -45,6 +45,8 @@ pub enum SurveyQuestion {
     Aborts,
     /// `BTreeMap<Oid, u64>`. Since format 14.
     Scans,
+    /// `()`, once the node has set out to end the sessions whose login has ended. Since format 15.
+    ReviewLogins,
 }
 
 /// How often clients were told to retry, for one reason and at one statement.
@@ -208,6 +210,11 @@ impl Survey<'_> {
         let answers = self.ask(SurveyQuestion::Interrupt(pid, how)).await?;
         let found = answers.decode().any(|(_, was_found)| was_found);
         Ok(Surveyed { found, is_partial: answers.is_partial && !found })
+    }
+
+    /// Says whether all nodes have heard.
+    pub(crate) async fn review_logins(self) -> bool {
+        self.ask(SurveyQuestion::ReviewLogins).await.is_ok_and(|it| !it.is_partial)
     }
 
     async fn ask(self, question: SurveyQuestion) -> Result<Answers> {

@@ -25,12 +25,34 @@ pub(crate) struct Worker<'a, 's, 'k> {
     pub wire: &'a mut Vec<u8>,
     /// This is the transaction's first statement.
     pub begins: bool,
+    /// Since the step was sent, or it will be before the step is answered, as a first one always is.
+    pub is_leader_confirmed: bool,
     /// The gateway's node, and the latest term of the anchor that it had seen when it sent the step.
     pub witness: Option<(NodeId, u64)>,
     pub known_layout: Option<LayoutVersion>,
 }
 
-impl Worker<'_, '_, '_> {
+impl<'a, 's, 'k> Worker<'a, 's, 'k> {
+    pub fn new(
+        open: &'a mut Open,
+        session: &'a mut Session<'s, 'k>,
+        wire: &'a mut Vec<u8>,
+        step: &protocol::Step<'_>,
+        gateway: NodeId,
+    ) -> Self {
+        let (begins, witness) =
+            (step.transaction.is_none(), step.witness.map(|term| (gateway, term)));
+        Worker {
+            open,
+            session,
+            wire,
+            begins,
+            is_leader_confirmed: begins,
+            witness,
+            known_layout: step.layout,
+        }
+    }
+
     pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
         let Open { kv, attachment, state, .. } = &mut *self.open;
         let cache = &attachment.cache;
@@ -58,7 +80,7 @@ impl Worker<'_, '_, '_> {
         if let Work::Execute(query, _) | Work::Open(query, _) = work {
             // Afterwards would be too late for its signals, and for the rows of one that is stopped.
             if self.session.undoable.summary.has_role && !self.begins {
-                Box::pin(self.confirm_privileges()).await?;
+                Box::pin(self.confirm_privileges(false)).await?;
             }
             self.session.begin_planning(query.arguments.bound_under())?;
         }
@@ -69,7 +91,7 @@ impl Worker<'_, '_, '_> {
             && !matches!(work, Work::Nothing)
             && progress.as_ref().err().is_none_or(sql::may_show_catalog)
         {
-            progress = Box::pin(self.confirm_role(work)).await.and(progress);
+            progress = Box::pin(self.confirm_role(work, &progress)).await.and(progress);
         }
         if let Err(error) = &progress
             && self.open.state.has_searches()
@@ -79,6 +101,9 @@ impl Worker<'_, '_, '_> {
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
+        // B8. Nothing that is deferred is due, and the procedure goes on with what it has read.
+        let goes_on = !self.session.effects.rolls_back();
+        let (commits, is_followed) = (commits && goes_on, is_followed && goes_on);
         self.claim_idempotency_key(commits).await?;
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.open.portals.clear();

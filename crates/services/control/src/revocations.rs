@@ -1,4 +1,4 @@
-//! Having a tenant's own partitions record the end of a password, or a suspension.
+//! Having a tenant's own partitions record the end of a password, a suspension, or its allowed addresses.
 //!
 //! WITHDRAW-1. A transaction may run at any partition, so the order is answered once all have it.
 //! WITHDRAW-2. The home has it first, and only then is the list of partitions read. A split copies what
@@ -14,7 +14,8 @@ use futures::future::{join_all, try_join_all};
 use rookery_backup::{Backups, Heritage};
 use rookery_cluster::Quarantine;
 use rookery_coordinator::Coordinator;
-use rookery_transaction::{Revocations, Suspension};
+use rookery_runtime::format::Format;
+use rookery_transaction::{Revocations, Suspension, Whereabouts};
 
 use crate::calls::CHANGE_PATIENCE;
 use crate::directory::Request;
@@ -31,12 +32,16 @@ pub struct Withdrawer<'a> {
 }
 
 impl Withdrawer<'_> {
-    /// `record` is from this cell's mirror.
+    /// `record` is from this cell's mirror. The gateways of all cells then end the sessions that are idle.
     pub async fn withdraw(&self, record: &TenantRecord, more: Revocations) -> Result<()> {
         let all = self.tell(record, record.home(), more).await?;
         self.agent.mirror.catch_up(CHANGE_PATIENCE).await?;
         match self.agent.mirror.tenant(&record.name).filter(|now| now.id == record.id) {
-            Some(record) => self.tell_the_rest(&record, all).await,
+            Some(record) => {
+                self.tell_the_rest(&record, all).await?;
+                rookery_backend::rights::announce_loss(&self.agent.cluster, record.id);
+                Ok(())
+            }
             None => Err(Error::Unavailable(format!(
                 "database {:?} has just been dropped, or has changed cells; try again",
                 record.name
@@ -49,12 +54,24 @@ impl Withdrawer<'_> {
         self.tell_the_rest(record, self.tell(record, record.home(), more).await?).await
     }
 
-    /// Whether the tenant is suspended now.
+    pub async fn whereabouts(&self, record: &TenantRecord) -> Result<Whereabouts> {
+        if self.agent.cluster.format() < Format::FIFTEEN {
+            return Ok(Whereabouts::default());
+        }
+        let request = Request::Whereabouts(record.login_key());
+        self.agent.ask_directory(self.agent.root(), &request, CHANGE_PATIENCE).await
+    }
+
+    /// Whether the tenant is suspended now, and where its clients may come from.
     pub async fn ask_root(&self, record: &TenantRecord) -> Result<Revocations> {
         let request = Request::Suspension(record.id);
         let suspension =
             self.agent.ask_directory(self.agent.root(), &request, CHANGE_PATIENCE).await?;
-        Ok(Revocations { suspension, ..Revocations::default() })
+        Ok(Revocations {
+            suspension,
+            whereabouts: self.whereabouts(record).await?,
+            ..Revocations::default()
+        })
     }
 
     /// WITHDRAW-3. `present` is what the root has just said, and `record` must not change meanwhile.

@@ -75,6 +75,17 @@ pub(crate) async fn own(cluster: &Cluster, site: &CoordinatorState) -> kv::Resul
     })
 }
 
+/// With the part that is not encoded among the rest.
+pub(crate) type AllRevocations = (rookery_transaction::Whereabouts, Revocations);
+
+pub(crate) async fn withdraw_at(
+    leader: &std::sync::Arc<rookery_transaction::Leader>,
+    (whereabouts, more): AllRevocations,
+) -> rookery_kv::Result<AllRevocations> {
+    let all = leader.withdraw(&Revocations { whereabouts, ..more }).await?;
+    Ok((all.whereabouts.clone(), all))
+}
+
 impl Coordinator {
     /// Returns `None` if the home cannot be reached within `patience`.
     pub async fn report(
@@ -114,7 +125,15 @@ impl Coordinator {
         more: Revocations,
         patience: Duration,
     ) -> Option<Revocations> {
-        Some(self.insist(partition, hints, &Request::Withdraw(more), patience).await?.1)
+        if self.format() < rookery_runtime::format::Format::FIFTEEN {
+            return Some(
+                self.insist(partition, hints, &Request::Withdraw(more), patience).await?.1,
+            );
+        }
+        let request = Request::WithdrawAlso(Box::new((more.whereabouts.clone(), more)));
+        let (whereabouts, all): AllRevocations =
+            self.insist(partition, hints, &request, patience).await?.1;
+        Some(Revocations { whereabouts, ..all })
     }
 
     /// A leader that is deposed while it answers has a successor to ask.

@@ -65,7 +65,7 @@ pub use recovery::restore::size_of_stored_row;
 pub use recovery::scratch::Scratch;
 pub use recovery::set_aside::{SetAsideContents, SetAsideReplica, SetAsideSource, SetAsideSummary};
 pub use repartition::shadow::IndexKey;
-pub use revocations::{PasswordId, Revocation, Revocations, Suspension};
+pub use revocations::{PasswordId, Revocation, Revocations, Suspension, Whereabouts};
 pub use rookery_multiraft::{
     Change, Changes, FileStep, Fill, FillPart, Kept, KeptEffect, KeptKey, RowWriter, RunId,
     ShadowFile, ShadowStep, Shadowing, State, Tally, Timestamp, Write,

@@ -207,7 +207,7 @@ impl Editor<'_, '_> {
             self.context.session.fill_random(&mut salt);
             password = scram::verifier(&salt, scram::keys(&password, &salt));
         }
-        Ok(RolePassword { verifier: password, set_under: self.context.session.user().into() })
+        Ok(RolePassword { verifier: password, set_under: self.context.session.password_realm() })
     }
 
     pub fn rename_role(&mut self, old: &str, new: &str) -> Result<()> {

@@ -22,6 +22,8 @@ pub(super) struct Cursor {
     /// The work that the call had done by then. It is closed if the block that opened it is rolled back.
     pub opened: u64,
     has_ended: bool,
+    /// It has only the rows that a FOR had left at a COMMIT.
+    is_held: bool,
     /// The rows that have been read, and how many they are.
     all: SpillQueue,
     count: i64,
@@ -32,6 +34,11 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
+    fn new(query: Rows, opened: u64) -> Cursor {
+        let (has_ended, is_held, all, count, position, rest) = Default::default();
+        Cursor { query, opened, has_ended, is_held, all, count, position, rest }
+    }
+
     /// Reads the query until it has given `count` rows in all.
     async fn read_to(&mut self, count: i64, context: &mut Context<'_>) -> Result<()> {
         while self.count < count && !self.has_ended {
@@ -80,7 +87,7 @@ enum Remaining<'a> {
     /// The loop's body may move it too.
     Cursor(&'a [Target], VariableId),
     Items(&'a [Target], (Type, Option<Collation>), std::vec::IntoIter<Value>),
-    /// What any of the last three had left at a COMMIT, and whether those are items.
+    /// What `Rows` or `Items` had left at a COMMIT, and whether those are items.
     Kept(&'a [Target], bool, std::vec::IntoIter<Datum>),
 }
 
@@ -92,7 +99,7 @@ impl<'a> Remaining<'a> {
             (Place::Range { next, last, by }, &Iteration::Range { counter, .. }) => {
                 Remaining::Range { counter, next, last, by }
             }
-            (Place::Rest(rest), Iteration::Rows(targets, _) | Iteration::Cursor(targets, _)) => {
+            (Place::Rest(rest), Iteration::Rows(targets, _)) => {
                 Remaining::Kept(targets, false, rest.into_iter())
             }
             (Place::Rest(rest), Iteration::Items(targets, _)) => {
@@ -116,6 +123,11 @@ impl<'a> Interpreter<'a, '_> {
             Remaining::Rows { cursor, .. } => (*cursor, true),
             Remaining::Cursor(_, id) => (self.close(id)?, false),
         };
+        if cursor.query.is_no_query {
+            let message =
+                "cannot perform transaction commands inside a cursor loop that is not read-only";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         // Its functions would take the suspension for that of a procedure which they call.
         let suspension = self.context.state.suspension.take();
         cursor.read_to(i64::MAX, self.context).await?;
@@ -135,6 +147,20 @@ impl<'a> Interpreter<'a, '_> {
         Ok(Place::Rest(rest))
     }
 
+    /// Opens the cursor of a FOR again, with the rows that it had left at a COMMIT.
+    async fn hold(&mut self, id: VariableId, targets: &[Target], rest: Vec<Datum>) -> Result<()> {
+        let sample = rest.first().or(targets.first().map(|it| &self.variables[it.variable]));
+        let mut cursor = Cursor::new(Rows::like(sample.cloned()), 0);
+        (cursor.has_ended, cursor.is_held, cursor.count) = (true, true, rest.len() as i64);
+        for row in rest {
+            let Value::Record(fields, _) = &row.value else { return Err(suspension::lost()) };
+            let row = Vec::from_iter(fields.iter().map(|it| it.1.clone()));
+            cursor.all.push(&row, self.context).await?;
+        }
+        self.cursors.insert(id, cursor);
+        Ok(())
+    }
+
     pub async fn repeat(
         &mut self,
         depth: Depth,
@@ -142,9 +168,13 @@ impl<'a> Interpreter<'a, '_> {
         body: &'a [Step],
     ) -> Result<Flow> {
         let (own_step, mut has_run) = (self.step, false);
-        let mut remaining = match self.path.pop() {
-            Some(place) => Remaining::at(place, over)?,
-            None => self.begin(over).await?,
+        let mut remaining = match (self.path.pop(), over) {
+            (Some(Place::Rest(rest)), Iteration::Cursor(targets, opening)) => {
+                self.hold(opening.cursor, targets, rest).await?;
+                Remaining::Cursor(targets, opening.cursor)
+            }
+            (Some(place), _) => Remaining::at(place, over)?,
+            (None, _) => self.begin(over).await?,
         };
         let flow = loop {
             self.step = own_step;
@@ -282,7 +312,7 @@ impl<'a> Interpreter<'a, '_> {
         row: Option<Vec<Value>>,
     ) -> Result<bool> {
         let is_found = row.is_some();
-        if is_found || cursor.count == 0 {
+        if is_found || cursor.count == 0 && !cursor.is_held {
             self.assign_row(targets, cursor.query.as_record(row.unwrap_or_default())?).await?;
         }
         Ok(is_found)
@@ -295,20 +325,12 @@ impl<'a> Interpreter<'a, '_> {
     }
 
     async fn gather(&mut self, source: &Source) -> Result<Cursor> {
-        let (query, all) = (self.start(source).await?, SpillQueue::default());
+        let query = self.start(source).await?;
         if query.columns().is_none() {
             let message = "cannot open a statement that gives no rows as a cursor";
             return Err(Error::new(SqlState::INVALID_CURSOR_DEFINITION, message));
         }
-        let mut cursor = Cursor {
-            query,
-            opened: self.context.state.routine_work,
-            has_ended: false,
-            all,
-            count: 0,
-            position: 0,
-            rest: None,
-        };
+        let mut cursor = Cursor::new(query, self.context.state.routine_work);
         if !cursor.query.make_cursor(self.context) {
             cursor.read_to(i64::MAX, self.context).await?;
         }
@@ -347,6 +369,12 @@ impl<'a> Interpreter<'a, '_> {
         let count = self.integer(count, "relative or absolute cursor position").await?;
         let mut cursor = self.close(id)?;
         let from = cursor.position;
+        if cursor.is_held && (motion == Motion::Absolute || count <= 0) {
+            self.cursors.insert(id, cursor);
+            return Err(Error::unsupported(
+                "after a COMMIT, moving a loop's cursor other than forward",
+            ));
+        }
         let to = match motion == Motion::Absolute {
             false => from + count,
             true if count < 0 => {

@@ -43,7 +43,7 @@ pub struct Nesting {
     pub never_waits: bool,
     /// An error may be caught, so each statement's must come before the next begins.
     pub(super) has_handler: bool,
-    /// The running statement is a CALL by a procedure that could commit.
+    /// The running statement is a CALL or a DO by a procedure that could commit.
     pub(super) callee_may_commit: bool,
     /// Among the transaction's statements that write, the number of the one that is running.
     pub statement: u64,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use rookery_runtime::format::Format;
 use rookery_syntax::ast::NodeEnum;
 use rookery_syntax::plpgsql::{Mention, Precedence, Source, Sql, Target};
 use rookery_syntax::{Class, Setting, Statement};
@@ -36,6 +37,10 @@ pub(super) struct Rows {
     collations: Collations,
     /// Its plan, if computing a row before it is wanted could be noticed.
     volatile: Option<Arc<Prepared>>,
+    /// They are of a statement that writes, or of a command.
+    pub is_no_query: bool,
+    /// In place of the portal, for a cursor that has outlived a COMMIT: one of its rows.
+    sample: Option<Datum>,
 }
 
 /// Refuses what only a client can send.
@@ -55,6 +60,11 @@ pub fn admit_nested(statement: &Statement) -> Result<()> {
 }
 
 impl Rows {
+    /// None, but [`Rows::as_record`] gives records like this one.
+    pub fn like(sample: Option<Datum>) -> Rows {
+        Rows { sample, ..Rows::default() }
+    }
+
     pub fn columns(&self) -> Option<&[OutputColumn]> {
         self.portal.as_ref().map(|portal| portal.columns())
     }
@@ -91,6 +101,12 @@ impl Rows {
 
     /// Values that `row` lacks are NULL.
     pub fn as_record(&mut self, row: Vec<Value>) -> Result<Datum> {
+        if let Some(sample @ Datum { value: Value::Record(fields, names), .. }) = &self.sample {
+            let values = row.into_iter().chain(std::iter::repeat(Value::Null));
+            let value =
+                Value::named_record(fields.iter().map(|it| it.0).zip(values), names.clone())?;
+            return Ok(Datum { value, ..sample.clone() });
+        }
         let columns = self.portal.as_ref().map_or(&[][..], |portal| portal.columns());
         let name_all = || Arc::new(columns.iter().map(|column| (&*column.name).into()).collect());
         let names = self.names.get_or_insert_with(name_all).clone();
@@ -216,6 +232,7 @@ impl Context<'_> {
                     portal: Some(portal),
                     collations: plan.collations.clone(),
                     volatile: plan.minds_reading_ahead().then(|| plan.clone()),
+                    is_no_query: !plan.is_lazy(),
                     ..Rows::default()
                 },
                 _ => Rows::default(),
@@ -444,7 +461,7 @@ impl Interpreter<'_, '_> {
         }
     }
 
-    /// The outputs of the procedure go back into the variables that were given for them.
+    /// A CALL or a DO. The outputs of the procedure go back into the variables that were given for them.
     pub async fn call_procedure(
         &mut self,
         sql: &Sql,
@@ -455,11 +472,9 @@ impl Interpreter<'_, '_> {
             Some(suspension) => suspension.next_procedure(),
             None => self.plan(sql).await?.procedure().cloned(),
         };
-        let procedure = crate::tree::given(procedure)?;
-        let mut targets = Vec::new();
-        for (at, output) in
-            procedure.parameters.iter().enumerate().filter(|it| it.1.mode.is_output())
-        {
+        let (parameters, mut targets) =
+            (procedure.iter().flat_map(|it| &it.parameters), Vec::new());
+        for (at, output) in parameters.enumerate().filter(|it| it.1.mode.is_output()) {
             let named = given.iter().find(|it| it.0.as_ref() == Some(&output.name));
             let argument = named.or(given.get(at).filter(|it| it.0.is_none()));
             targets.push(argument.and_then(|it| it.1.as_ref()).ok_or_else(|| {
@@ -473,7 +488,9 @@ impl Interpreter<'_, '_> {
         let outputs = match is_resumed {
             true => Datum::new(suspension::resume_call(self.context).await?, Type::Record),
             false => {
-                self.context.state.nesting.callee_may_commit = self.may_commit;
+                // An earlier build could not go on from within a nested DO.
+                self.context.state.nesting.callee_may_commit = self.may_commit
+                    && (procedure.is_some() || self.context.session.format() >= Format::FIFTEEN);
                 let rows = self.query(sql).await;
                 self.context.state.nesting.callee_may_commit = false;
                 let mut rows = rows?;

@@ -1,7 +1,8 @@
 //! COMMIT and ROLLBACK in a procedure or a DO block.
 //!
-//! The calls return, each noting where it stood, and the statement ends as any other does. Its gateway commits, and
-//! sends the notes back as the first step of a new transaction. So a leader keeps nothing, and may be another by then.
+//! The calls return, each noting where it stood, and the statement ends as any other does. The whole transaction is then
+//! committed or rolled back as a client's is, and the gateway sends the notes back as the first step of a new one.
+//! So a leader keeps nothing, and may be another by then.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,8 +25,9 @@ pub(super) const BYTES_MAX: usize = 8 << 20;
 pub struct Suspension {
     /// The outermost is last.
     calls: Vec<SuspendedCall>,
+    /// For the leader, which does that before it answers.
     #[serde(skip)]
-    rolls_back: bool,
+    pub rolls_back: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,13 +126,9 @@ impl Interpreter<'_, '_> {
         if !(is_outermost && self.may_commit && self.program.may_end_transaction) {
             return self.run().await;
         }
-        let (settings, savepoint) =
-            (self.context.session.save_settings(), self.context.savepoints(1, None).remove(0));
+        let settings = self.context.session.save_settings();
         let (result, context) = (self.run().await?, self.context);
-        let Some(suspension) = context.state.suspension.take() else {
-            context.release(&savepoint);
-            return Ok(result);
-        };
+        let Some(suspension) = context.state.suspension.take() else { return Ok(result) };
         context.names().require_format(Format::THIRTEEN, "COMMIT or ROLLBACK in PL/pgSQL")?;
         if self.call.fields.is_some() {
             return Err(Error::unsupported(
@@ -139,11 +137,11 @@ impl Interpreter<'_, '_> {
         } else if format::encode(&suspension).len() > BYTES_MAX {
             return Err(too_large());
         } else if suspension.rolls_back {
-            context.lock_lookups(None).await?;
-            context.rollback_to(&savepoint);
+            // Their errors come before the ROLLBACK.
+            context.await_writes().await?;
+            // A gateway of 0.3.0 would keep them.
             context.change_settings(|it| it.restore_settings(settings));
         }
-        context.release(&savepoint);
         context.state.stands_alone = Some("a procedure that ends its transaction");
         context.session.leave(DdlContinuation::Resume(suspension));
         Ok(result)

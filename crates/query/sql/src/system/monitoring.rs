@@ -149,6 +149,10 @@ async fn pg_stat_activity(context: &mut Context<'_>, sheet: &mut Sheet) -> Resul
             Some(_) => Some(("Lock", "tuple")),
             None => None,
         };
+        let is_shown = may_watch(context, status.role());
+        let (wait, time) = (wait.filter(|_| is_shown), |it: Option<UnixMicros>| {
+            it.filter(|_| is_shown).map(timestamp)
+        });
         sheet.push(values![
             super::SHOWN_DATABASE,
             context.session.database(),
@@ -161,16 +165,16 @@ async fn pg_stat_activity(context: &mut Context<'_>, sheet: &mut Sheet) -> Resul
                 Type::Inet,
                 &Settings::default()
             )?)
-            .filter(|_| may_watch(context, status.role())),
-            timestamp(status.session_start),
-            status.transaction_start.map(timestamp),
-            status.query_start.map(timestamp),
-            timestamp(status.state_change),
+            .filter(|_| is_shown),
+            time(Some(status.session_start)),
+            time(status.transaction_start),
+            time(status.query_start),
+            time(Some(status.state_change)),
             wait.map(|wait| wait.0),
             wait.map(|wait| wait.1),
-            status.state.name(),
-            if may_watch(context, status.role()) { &status.query } else { HIDDEN },
-            "client backend",
+            is_shown.then_some(status.state.name()),
+            if is_shown { &status.query } else { HIDDEN },
+            is_shown.then_some("client backend"),
         ]);
     }
     Ok(())

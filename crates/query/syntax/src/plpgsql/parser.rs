@@ -68,7 +68,7 @@ impl<'a> Parser<'a> {
         let may_end_transaction = self
             .tokens
             .iter()
-            .any(|it| ["commit", "rollback", "call"].iter().any(|word| it.is_word(word)));
+            .any(|it| ["commit", "rollback", "call", "do"].iter().any(|word| it.is_word(word)));
         Program {
             variables: self.variables,
             body,

@@ -65,6 +65,10 @@ impl Parser<'_> {
             "exit" | "continue" => self.exit(),
             "fetch" | "move" => self.fetch(),
             "call" => self.call(),
+            "do" => {
+                let text = self.until(&[])?;
+                Ok(Action::Call(self.sql(text)?, Vec::new()))
+            }
             _ if self.eat("if") => self.conditional(),
             _ if self.eat("case") => self.case(),
             _ if self.eat("return next") => self.optional_expression().map(Action::ReturnNext),

@@ -337,3 +337,49 @@ fn a_role_keeps_off_what_only_the_owner_gives() {
     }
     sql(&url, "GRANT SELECT ON ALL TABLES IN SCHEMA pg_catalog TO clerk");
 }
+
+#[test]
+fn a_reader_whose_leader_has_moved_loses_what_is_revoked_whatever_its_partition_has_counted() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.create_split("shop");
+    sql(
+        &url,
+        "CREATE TABLE pay (id int PRIMARY KEY); INSERT INTO pay SELECT generate_series(0, 99);
+         CREATE ROLE clerk LOGIN PASSWORD 'a-long-enough-word'; GRANT SELECT ON pay TO clerk",
+    );
+    let mut readers = Vec::from_iter((0..8).map(|_| Wire::open(&as_clerk(&url))));
+    for (key, reader) in readers.iter_mut().enumerate() {
+        reader.query("BEGIN READ ONLY");
+        assert!(reader.query(&format!("SELECT FROM pay WHERE id = {key}")).ends_with("ready T"));
+    }
+    for it in cluster.show("shop")["partitions"].as_array().unwrap() {
+        let to = (it["leader"].as_u64().unwrap() + 1) % 3;
+        cluster.run(&format!("db move shop --partition {} --to {to} --wait", it["id"]));
+    }
+    sql(&url, "REVOKE SELECT ON pay FROM clerk");
+    readers.iter_mut().for_each(|it| assert!(!it.query("TABLE pay").contains("row ")));
+}
+
+#[test]
+fn a_role_sees_no_state_or_time_of_anothers_session() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let url = cluster.create("shop");
+    sql(&url, SCHEMA);
+    let _owner = Wire::open(&url);
+    let seen = "SELECT DISTINCT usename = 'clerk', num_nonnulls(state, backend_start, state_change)
+        FROM pg_stat_activity ORDER BY 1";
+    assert_eq!(sql(&as_clerk(&url), seen), "f|0\nt|3");
+}
+
+#[test]
+fn a_roles_password_opens_no_copy_in_another_cluster_though_its_owner_has_the_same_name() {
+    let [cluster, staging] = [(); 2].map(|()| Cluster::start_with("--nodes 1"));
+    cluster.run(&format!("fleet backups --to {}", cluster.dir.path().join("backups").display()));
+    let url = cluster.create("shop");
+    sql(&url, SCHEMA);
+    let copy = staging.run(&format!("db restore copy --from {}", cluster.run("db backup shop")));
+    assert_eq!(sql(&copy, "SELECT current_user"), sql(&url, "SELECT current_user"));
+    assert!(Wire::open_with(&as_clerk(&url), &[]).is_ok());
+    assert_eq!(Wire::open_with(&as_clerk(&copy), &[]).err().as_deref(), Some("FATAL 28P01"));
+}

@@ -50,6 +50,7 @@ mod packing;
 mod planning;
 mod pools;
 mod portals;
+mod procedures;
 mod protocol;
 mod random;
 mod reference;

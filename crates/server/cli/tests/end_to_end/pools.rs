@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use crate::dns::{ZONE, host_of, ip_of, resolve};
-use crate::harness::{Cluster, eventually, finish, sql, text};
+use crate::harness::{Cluster, eventually, finish, open_write, sql, text, try_sql};
 use crate::wire::Wire;
 
 const RETIRED: &str = "FATAL 57P01 | closed";
@@ -98,6 +98,7 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
     let mut work_on = || {
         staying.iter_mut().for_each(|wire| assert!(wire.query("").starts_with("empty | ready")));
         assert_eq!(order(&mut plain), "COMMIT | ready I");
+        assert_eq!(order(&mut pgx), "COMMIT | ready I");
         assert_eq!(order(&mut going_on), "COMMIT | ready I");
         assert!(going_on.query(READ).ends_with("ready I"), "it goes on after each commit");
     };
@@ -109,11 +110,6 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
         Some(checked.query("")).filter(|answer| answer != CHECKED)
     });
     assert_eq!(answer, RETIRED);
-    eventually("a false status", || {
-        work_on();
-        tokio.query(READ);
-        pgx.query(READ).ends_with("ready T").then_some(())
-    });
     eventually("a closing behind a commit", || {
         work_on();
         let answer = tokio.query("BEGIN");
@@ -129,7 +125,7 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
     }
 
     let fleet = shop.cluster.json("fleet status");
-    assert_eq!(fleet["nodes"][former]["sessions_retired"], 3);
+    assert_eq!(fleet["nodes"][former]["sessions_retired"], 2);
     assert!(fleet["nodes"][former]["entered_elsewhere"].as_u64() > Some(20));
     sql(&shop.by_name(), ORDER);
     let partition = shop.cluster.show("shop")["partitions"][0].take();
@@ -138,20 +134,58 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
 }
 
 #[test]
-fn no_ping_of_pgx_fails_after_a_move() {
+fn no_ping_of_pgx_fails_or_is_told_of_a_transaction_after_a_move() {
     let shop = Shop::open();
     let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
     let kinds = [("stmtcache_1", "-- ping"), ("stmtcache_1", ";"), ("-", "-- ping")];
     let mut staying = Vec::from(kinds.map(|(statement, ping)| (session(&url, statement), ping)));
+    let mut checked = Vec::from([(); 2].map(|()| session(&url, "-")));
     shop.move_leader((former + 1) % 3);
-    eventually("a false status for each", || {
-        staying.retain_mut(|(wire, ping)| {
-            let answer = wire.query(ping);
-            assert!(answer.starts_with("empty | ready"), "{ping}: {answer}");
-            answer == CHECKED
-        });
-        staying.is_empty().then_some(())
+    eventually("the turns of the others", || {
+        staying.iter_mut().for_each(|(wire, ping)| assert_eq!(wire.query(ping), CHECKED, "{ping}"));
+        checked.retain_mut(|wire| wire.query("") != RETIRED);
+        checked.is_empty().then_some(())
     });
+}
+
+/// Writes as asyncpg's pool does, until the connection ends. Returns how many were made.
+fn write_and_reset(mut wire: Wire, writes_per_checkout: usize) -> usize {
+    const RESET: &str = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
+    let began = Instant::now();
+    for made in 0.. {
+        assert!(began.elapsed() < Duration::from_secs(60), "the connection stays");
+        match &*wire.query(ORDER) {
+            "UPDATE 1 | ready I" => {}
+            "closed" => return made,
+            // One that came unasked would cost that pool a place.
+            RETIRED if writes_per_checkout > 1 => return made,
+            other => panic!("{other}"),
+        }
+        if made % writes_per_checkout == 0 {
+            assert!(wire.query(RESET).ends_with("RESET | ready I"), "a write's reset has failed");
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn no_connection_is_ended_between_a_write_and_the_reset_that_follows_it() {
+    let shop = Shop::open();
+    let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
+    shop.cluster.run("db connections shop --retire always");
+    let write_during = |url: &str, change: &dyn Fn()| {
+        let writers = [1, 1, 1, usize::MAX].map(|writes| {
+            let wire = session(url, "-");
+            std::thread::spawn(move || write_and_reset(wire, writes))
+        });
+        change();
+        writers.map(|it| it.join().unwrap()).iter().sum::<usize>()
+    };
+    let mut made = write_during(&url, &|| shop.move_leader((former + 1) % 3));
+    let other = (former + 2) % 3;
+    let stop = || shop.cluster.signal(other, Signal::TERM);
+    made += write_during(&shop.at(&ip_of(&shop.cluster, other)), &stop);
+    assert_eq!(sql(&url, "TABLE account"), made.to_string());
 }
 
 #[test]
@@ -257,6 +291,41 @@ fn the_clients_of_a_stopped_process_are_told_and_what_they_had_sent_is_never_run
         std::net::TcpStream::connect(address).ok().and_then(|_| Wire::open_with(&url, &[]).ok())
     });
     assert!(again.query("SELECT FROM account WHERE balance = 0").ends_with("SELECT 1 | ready I"));
+}
+
+#[test]
+fn what_a_stopped_process_had_read_from_its_clients_is_never_run() {
+    let shop = Shop::open();
+    let leader = shop.cluster.leader("shop");
+    let [near, far] = [0, 1].map(|step| shop.at(&ip_of(&shop.cluster, (leader + step) % 3)));
+    let (holder, mut waiting) = (open_write(&near, "DELETE FROM account"), session(&far, "-"));
+    waiting.say(&[&format!("query {ORDER}")]);
+    let waits = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    eventually("its wait", || (sql(&near, waits) == "1").then_some(()));
+    shop.cluster.signal((leader + 1) % 3, Signal::STOP);
+    assert_eq!(waiting.hear(), "closed");
+    drop(holder);
+    assert_eq!(sql(&near, "TABLE account"), "0");
+    shop.cluster.signal((leader + 1) % 3, Signal::CONT);
+    let sessions = format!("SELECT count(*) FROM pg_stat_activity WHERE query = '{ORDER}'");
+    eventually("its end", || (try_sql(&far, &sessions).ok()? == "0").then_some(()));
+    assert_eq!(sql(&near, "TABLE account"), "0");
+}
+
+#[test]
+fn the_guard_has_no_file_of_its_node() {
+    let shop = Shop::open();
+    let (node, data) = (shop.cluster.node(0), shop.cluster.data_dir(0));
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node["pid"])).unwrap().flatten();
+    let children: String =
+        threads.flat_map(|it| std::fs::read_to_string(it.path().join("children"))).collect();
+    let guard = children.split_whitespace().next().expect("it has a guard");
+    eventually("no file but its output", || {
+        let files = std::fs::read_dir(format!("/proc/{guard}/fd")).unwrap().flatten();
+        let mut files =
+            files.filter(|it| it.file_name() != "2").flat_map(|it| it.path().read_link());
+        (!files.any(|it| it.starts_with(&data))).then_some(())
+    });
 }
 
 #[test]

@@ -13,15 +13,18 @@ use pgwire::messages::startup::{
 use rookery_admission::{RequestKind, SessionShare};
 use rookery_auth::{Certificate, Origin, PreAuthSlot, Purpose};
 use rookery_backend::logins::{self, RoleLogin};
+use rookery_backend::rights::{Login, Roles};
 use rookery_backend::settings::Settings;
 use rookery_budget::prefetch::Recording;
 use rookery_control::api::EventKind;
 use rookery_control::{Reception, Tenant};
+use rookery_transaction::Revocation;
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
 
 use crate::Gateway;
 use crate::authentication::initial_settings::{Requested, find_login};
+use crate::authentication::login::{Credentials, ask_home};
 use crate::authentication::scram::{self, Refusal, Verifier};
 use crate::monitoring::events::Visitor;
 use crate::registry::Registration;
@@ -43,11 +46,7 @@ pub struct Admission {
     pub unsettled: Option<Box<Requested>>,
     pub seat: Registration,
     pub share: SessionShare,
-    /// That of the password which it knew.
-    pub verifier: String,
     pub pool: Option<Membership>,
-    /// It is a replication connection.
-    pub replicates: bool,
     pub visitor: Box<Visitor>,
 }
 
@@ -236,6 +235,7 @@ impl Unauthenticated<'_> {
         if !gateway.tenants.is_cut_off_from(&tenant, tenant.home) {
             _ = gateway.env.timeout(LEADER_PATIENCE, &mut owners_login).await;
         }
+        let oid = role.as_ref().map_or(Roles::OWNER, |it| it.role);
         let login = role.map(Some).or(owners_login.as_mut().take_output().flatten());
         drop(owners_login);
         let requested = Requested::new(user, parameters)?;
@@ -244,26 +244,24 @@ impl Unauthenticated<'_> {
             requested.settings(&tenant, login.as_ref().and_then(Option::as_ref), in_force)?;
         let may_have_some = in_force >= rookery_runtime::format::Format::TWELVE;
         let replicates = requested.replicates;
+        let (password, address) = (rookery_control::password_id(&verifier), self.origin.address);
+        let credentials = Credentials {
+            database: tenant.name.clone(),
+            tenant: tenant.account.tenant,
+            login: Login { password, role: oid, address, replicates },
+        };
+        if replicates && oid != Roles::OWNER {
+            Box::pin(admit_replicator(gateway, &tenant, credentials.login)).await?;
+        }
         let unsettled = (login.is_none() && may_have_some).then(|| Box::new(requested));
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
-        let (address, now) = (self.origin.address, gateway.env.wall_clock());
-        let seat = gateway.registry.seat(tenant.account.tenant, secret, budget, address, now);
+        let seat = gateway.registry.seat(credentials, secret, budget, gateway.env.wall_clock());
         let seat = seat.inspect_err(note)?;
         client.charge_to(share.budget().clone());
         let pool = if replicates { None } else { self.join_pool(&tenant, &seat)? };
         let visitor = Box::new(visitor.clone());
-        Ok(Admission {
-            tenant,
-            settings,
-            unsettled,
-            seat,
-            share,
-            verifier,
-            pool,
-            replicates,
-            visitor,
-        })
+        Ok(Admission { tenant, settings, unsettled, seat, share, pool, visitor })
     }
 
     fn join_pool(&self, tenant: &Tenant, seat: &Registration) -> Result<Option<Membership>> {
@@ -282,8 +280,8 @@ impl Unauthenticated<'_> {
 
     /// Before any password is asked for, as in PostgreSQL.
     fn check_address(&self, tenant: &Tenant) -> Result<()> {
-        let (address, allowed) = (self.origin.address, tenant.allowed_addresses.as_deref());
-        if allowed.is_none_or(|ranges| ranges.iter().any(|it| it.contains(address))) {
+        let address = self.origin.address;
+        if tenant.admits(address) {
             return Ok(());
         }
         let message = format!("database \"{}\" takes no logins from {address}", tenant.name);
@@ -358,7 +356,7 @@ async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
 }
 
 async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Option<RoleLogin>> {
-    if user == tenant.user || logins::is_owners_name(user) || tenant.is_suspended {
+    if user == tenant.user || logins::is_owners_name(user) {
         return Ok(None);
     }
     find_login(gateway, tenant, user).await.ok_or_else(|| {
@@ -367,6 +365,17 @@ async fn find_role(gateway: &Gateway, tenant: &Tenant, user: &str) -> Result<Opt
             "the database has no leader just now, and only that knows its roles",
         )
     })
+}
+
+/// As in PostgreSQL. If no leader says so now, one does at its first command.
+async fn admit_replicator(gateway: &Gateway, tenant: &Tenant, login: Login) -> Result<()> {
+    if ask_home(&gateway.cluster, tenant, vec![login]).await
+        == Some(vec![Some(Revocation::Replication)])
+    {
+        let message = "must be the database's owner or a replication role to start walsender";
+        return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    Ok(())
 }
 
 /// A verifier that no password fits. Its salt is as steady as a real one, so a stranger cannot tell which roles exist.

@@ -27,6 +27,7 @@ use rookery_control::Tenants;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{Caller, CellId, Moment, NodeId, NodeInfo, Service, ServiceId, format};
 
+use crate::authentication::login::follow_home;
 use crate::monitoring::statistics::Statistics;
 use crate::registry::{SessionRegistry, cell_may_hold, node_may_hold};
 
@@ -92,7 +93,10 @@ impl Surveys {
     /// SURVEY-2 and SURVEY-3.
     async fn take_turn(&self, surveyor: Surveyor, request: SurveyRequest) -> Bytes {
         let env = self.cluster.env();
-        let is_interruption = matches!(request.question, SurveyQuestion::Interrupt(..));
+        let is_interruption = matches!(
+            request.question,
+            SurveyQuestion::Interrupt(..) | SurveyQuestion::ReviewLogins
+        );
         let (id, asked) = ((request.tenant, surveyor, is_interruption), env.now());
         let turn = self.join_queue(id, asked);
         if Arc::strong_count(&turn) > WAITING_MAX {
@@ -201,6 +205,15 @@ impl Surveys {
             SurveyQuestion::Scans => format::encode(&self.scans.of(tenant)),
             SurveyQuestion::ResetStatements => {
                 self.statistics.reset(tenant);
+                format::encode(&())
+            }
+            SurveyQuestion::ReviewLogins => {
+                let (cluster, tenants) = (self.cluster.clone(), self.tenants.clone());
+                self.cluster.env().spawn(follow_home(
+                    cluster,
+                    tenants,
+                    self.registry.logins(Some(tenant)),
+                ));
                 format::encode(&())
             }
             SurveyQuestion::Interrupt(pid, how) => {

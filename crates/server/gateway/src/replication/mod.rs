@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use rookery_backend::protocol::{Progress, Work};
-use rookery_backend::settings::LOGIN;
-use rookery_backend::stream::{Holder, Lease, Oid, PLUGIN, Roles, Route, admit_slot};
+use rookery_backend::stream::{Holder, Lease, PLUGIN, Route, admit_slot};
 use rookery_backend::wire::{Column, frame};
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
@@ -69,7 +68,9 @@ impl Session {
                 .await
                 .map(|()| "START_REPLICATION"),
         };
-        self.client.output.complete(tag?);
+        let heed =
+            |error: &Error| self.seat.credentials.heed(&self.gateway, &self.seat.signal, error);
+        self.client.output.complete(tag.inspect_err(heed)?);
         Ok(true)
     }
 
@@ -82,10 +83,9 @@ impl Session {
             account: tenant.account,
             home: tenant.home,
             hints,
+            login: Some(self.seat.credentials.login),
         };
-        let login = self.settings.current().explicit(LOGIN);
-        let role = login.map_or(Roles::OWNER, |it| it.parse().map_or(Roles::NOBODY, Oid));
-        let holder = route.holder(self.seat.pid, role);
+        let holder = route.holder(self.seat.pid, self.seat.credentials.login.role);
         (route, holder)
     }
 

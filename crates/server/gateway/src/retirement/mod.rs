@@ -16,17 +16,19 @@
 //!           likely to meet a request. Those that have state, or that find no such moment, are ended last of all.
 //! RETIRE-8. A node that is to be switched off *evicts* the pools that stay, by the autopilot's leave. Then any session
 //!           is ended that has not opted out, and has nothing which a new one could not get again.
+//! RETIRE-9. No call fails for a write that has committed. While its `checkout` may be open, a session is ended only
+//!           in place of its next write, which does not run, or once it has fallen silent.
 //!
 //! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
 
 mod affinity;
+mod checkout;
 mod habits;
 mod pool;
 
 use std::time::Duration;
 
-use pgwire::messages::response::TransactionStatus;
 use rookery_backend::resend::{is_among, words};
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
 use rookery_budget::prefetch::Lines;
@@ -36,6 +38,8 @@ use rookery_syntax::Class;
 use rookery_value::{Error, Result, SqlState};
 
 use self::affinity::Affinity;
+pub use self::checkout::Checkout;
+use self::checkout::RESET_PATIENCE;
 use self::habits::{ClientProfile, Driver, is_check};
 pub use self::pool::{Membership, Pools};
 use crate::session::Session;
@@ -47,15 +51,11 @@ const IDLE_MIN: Duration = Duration::from_secs(5);
 const LEAVING_IDLE_MIN: Duration = Duration::from_millis(500);
 /// Half the limit. At a slow node, a transaction that takes longer is worse than an error once.
 const SLOW_TRANSACTION: Duration = Duration::from_millis(25);
-/// A client that has kept its connection through this many false statuses is told the truth again.
-const FALSE_STATUSES_MAX: u32 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Way {
     /// The query with which a pool checks a connection, before it lends it, gets FATAL 57P01.
     AtCheck,
-    /// ReadyForQuery says that a transaction is open, and pgx's pool discards such a connection.
-    ByStatus,
     /// FATAL 57P01 follows in the same packet as the answer to a COMMIT.
     AfterCommit,
     /// The same, after any transaction. No pool absorbs that, so it is the last resort.
@@ -79,13 +79,11 @@ pub struct Retirement {
     idle_since: Option<Moment>,
     /// When the client last ended such a silence.
     busy_since: Moment,
-    false_statuses: u32,
 }
 
 impl Retirement {
     pub fn new(pool: Membership) -> Box<Retirement> {
-        let (habits, setup, has_prepared_by_sql, idle_since, busy_since, false_statuses) =
-            Default::default();
+        let (habits, setup, has_prepared_by_sql, idle_since, busy_since) = Default::default();
         Box::new(Retirement {
             pool,
             habits,
@@ -96,7 +94,6 @@ impl Retirement {
             has_prepared_by_sql,
             idle_since,
             busy_since,
-            false_statuses,
         })
     }
 
@@ -163,7 +160,6 @@ impl Retirement {
         };
         match way {
             Way::AtCheck => habits.is_checked() || pool.has_siblings(),
-            Way::ByStatus => habits.driver == Some(Driver::Pgx),
             Way::AfterCommit => habits.ends_checkout() && watches_socket(),
             Way::WhenIdle => watches_socket(),
             Way::AfterTransaction => {
@@ -176,19 +172,18 @@ impl Retirement {
     /// RETIRE-7.
     fn suits_leaving(&self, way: Way) -> bool {
         let habits = &self.habits;
-        let has_better = self.suits(Way::ByStatus) || habits.is_checked_often();
+        let has_better = habits.is_checked_often();
         match way {
             Way::AfterTransaction => !has_better && habits.is_about_to_pause(),
             Way::AfterCommit => !has_better && habits.ends_checkout(),
             Way::WhenIdle => true,
-            Way::AtCheck | Way::ByStatus => self.suits(way),
+            Way::AtCheck => self.suits(way),
         }
     }
 
     /// Whether one of the ways that it absorbs would come up before long.
     fn would_follow(&self) -> bool {
-        self.suits(Way::ByStatus)
-            || self.habits.is_checked_often()
+        self.habits.is_checked_often() && self.habits.driver != Some(Driver::Pgx)
             || self.suits(Way::WhenIdle) && self.habits.has_ended_a_checkout()
     }
 }
@@ -200,25 +195,24 @@ impl Session {
         let is_alone = !self.block.is_shared()
             && !self.remote.is_begun()
             && self.client.ahead().all(|(tag, _)| tag == b'S');
-        let is_due = retirement.habits.is_pools_check(class, text) && is_alone;
+        // At a node that stops, a ping that fails does less harm than a request would.
+        let is_check = retirement.habits.is_pools_check(class, text)
+            || *class == Class::Empty && retirement.pool.must_leave();
+        let is_due = is_check && is_alone;
         if is_due && self.takes_turn(Way::AtCheck) { Err(self.retired()) } else { Ok(()) }
     }
 
-    /// What ReadyForQuery is to say.
-    pub fn reported_status(&mut self) -> TransactionStatus {
-        let Some(retirement) = self.misplaced().filter(|_| !self.block.is_under_way()) else {
-            return self.block.status();
-        };
-        let is_false = match retirement.false_statuses {
-            0 => self.takes_turn(Way::ByStatus),
-            1..FALSE_STATUSES_MAX => !self.has_state(retirement),
-            _ => false,
-        };
-        let Some(retirement) = self.retirement.as_mut().filter(|_| is_false) else {
-            return self.block.status();
-        };
-        retirement.false_statuses += 1;
-        TransactionStatus::Transaction
+    /// RETIRE-9. Ends the session in place of a write or a BEGIN, if it could not be ended behind the last answer.
+    pub fn retire_before_work(&self) -> Result<()> {
+        let is_due = self.checkout.goes_on()
+            && !self.block.is_explicit()
+            && !self.remote.is_begun()
+            && !self.remote.may_owe_outcome()
+            && self.client.ahead().all(|(tag, _)| tag == b'S');
+        if is_due && self.seat.signal.is_closed() {
+            return Err(crate::shutting_down());
+        }
+        if is_due && self.takes_turn(Way::AfterTransaction) { Err(self.retired()) } else { Ok(()) }
     }
 
     /// Call it with ReadyForQuery in the output. An error ends the session in the same packet.
@@ -237,7 +231,7 @@ impl Session {
         let is_retired = self.misplaced().is_some()
             && self.client.is_silent()
             && (has_committed && self.takes_turn(Way::AfterCommit)
-                || self.takes_turn(Way::AfterTransaction));
+                || !self.checkout.may_be_open() && self.takes_turn(Way::AfterTransaction));
         if is_retired { Err(self.retired()) } else { Ok(()) }
     }
 
@@ -249,7 +243,9 @@ impl Session {
             return Ok(());
         };
         pool.set_refusal(self.refuses_eviction());
-        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off {
+        let may_reset =
+            || self.checkout.may_be_open() && self.gateway.env.now() - *since < RESET_PATIENCE;
+        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off && !may_reset() {
             let message = "terminating connection because this node is cut off from its database";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
         }
@@ -286,7 +282,10 @@ impl Session {
     fn takes_turn(&self, way: Way) -> bool {
         let Some(retirement) = self.misplaced() else { return false };
         let is_allowed = match self.retire_policy() {
-            _ if retirement.pool.must_leave() => retirement.suits_leaving(way),
+            _ if retirement.pool.must_leave() => {
+                retirement.suits_leaving(way)
+                    || way == Way::AfterTransaction && self.checkout.is_returned()
+            }
             RetirePolicy::Off => false,
             // Workers that each keep a connection look like a pool, and only balance is at stake here.
             RetirePolicy::Auto if matches!(way, Way::AfterCommit | Way::WhenIdle) => {

@@ -7,6 +7,7 @@ use rookery_runtime::UnixMicros;
 use rookery_syntax::{Class, TransactionControl};
 use rookery_value::{Error, Notice, Result, SqlState};
 
+use crate::outcome::is_retryable;
 use crate::session::Session;
 use crate::settings::Snapshot;
 use crate::statements::commit::Committed;
@@ -28,6 +29,10 @@ pub struct Block {
     pub has_run_command: bool,
     /// The statement is one of several in a simple query.
     pub in_script: bool,
+    /// The leader has rolled the transaction back, as a procedure asked.
+    pub is_undone: bool,
+    /// The transaction has the rest of a procedure, some of which has committed.
+    follows_commit: bool,
     savepoints: Vec<(String, Snapshot)>,
 }
 
@@ -65,6 +70,15 @@ impl Block {
     /// A COMMIT that fails, or may have, ends the block all the same.
     pub fn end_in_failure(&mut self) {
         self.state = State::Implicit;
+    }
+
+    /// R4. An error that invites a retry says that nothing was applied, so every error passes here on its way to the client.
+    pub fn truthful(&self, error: Error) -> Error {
+        if !(self.follows_commit && is_retryable(&error)) {
+            return error;
+        }
+        let message = "the procedure stopped after some of its commits";
+        Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message).with_detail(&error.message)
     }
 
     /// How many savepoints there are.
@@ -181,10 +195,13 @@ impl Session {
         Ok(())
     }
 
-    /// Commits in the middle of a statement, outside a block.
+    /// At a procedure's COMMIT or ROLLBACK, which is in the middle of a statement and outside a block.
     pub async fn begin_anew(&mut self) -> Result<()> {
-        let committed = self.commit().await?;
-        self.forget_transaction(Some(committed)).await;
+        let committed = if self.block.is_undone { None } else { Some(self.commit().await?) };
+        let follows_commit = self.block.follows_commit || committed.is_some();
+        self.has_applied_part |= committed.is_some();
+        self.forget_transaction(committed).await;
+        self.block.follows_commit = follows_commit;
         self.block.start = Some(self.gateway.env.wall_clock());
         Ok(())
     }

@@ -10,15 +10,16 @@ use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use rookery_backend::protocol::{
     self, Arguments, DdlContinuation, Effects, PortalId, Progress, Query, Reply, SessionView, Step,
-    Work,
+    TxnOutcome, Work,
 };
+use rookery_backend::resend::{is_among, words};
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece, TransactionControl};
 use rookery_transaction::NOTE_BYTES_MAX;
 use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState, Type};
 
-use crate::authentication::login::Login;
 use crate::blockers::Blockers;
+use crate::lanes::seems_to_write;
 use crate::outcome::{Ending, RETRY_LIMIT, is_retryable};
 use crate::session::Session;
 use crate::statements::held::Held;
@@ -124,7 +125,7 @@ impl Session {
         self.retire_at_check(class, as_written)?;
         let mut rest = self.dispatch(class, query, wanted, last).await;
         if let Err(error) = &mut rest {
-            self.recorder.record_abort(error, as_written);
+            self.note_failure(error, as_written);
         }
         let rest = rest?;
         self.note_success(class, (text, as_written), self.gateway.env.now() - began);
@@ -140,13 +141,29 @@ impl Session {
         if let Some(retirement) = &mut self.retirement {
             retirement.note_statement(class, text, as_written, self.settings.lasting());
         }
-        if *class == Class::Run
+        self.has_applied_part = false;
+        self.log_if_ddl(class, as_written);
+        if *class != Class::Empty {
+            self.recorder.record(text, as_written, took, self.rows);
+        }
+    }
+
+    pub fn note_failure(&mut self, error: &mut Error, as_written: &str) {
+        self.recorder.record_abort(error, as_written);
+        if std::mem::take(&mut self.has_applied_part)
+            || error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN
+        {
+            self.log_if_ddl(&Class::Run, as_written);
+        }
+    }
+
+    fn log_if_ddl(&self, class: &Class, as_written: &str) {
+        // A DO is taken to create something temporary if it so much as has the word.
+        let is_block = || words(as_written).any(|word| is_among(word, &["do"]));
+        if (*class == Class::Run || *class == Class::CreateTemporary && is_block())
             && let Some(statement) = rookery_syntax::as_logged_ddl(as_written)
         {
             self.visitor.log(&self.gateway, rookery_control::api::EventKind::Ddl, &statement);
-        }
-        if *class != Class::Empty {
-            self.recorder.record(text, as_written, took, self.rows);
         }
     }
 
@@ -168,6 +185,9 @@ impl Session {
         }
         match class {
             Class::Transaction(control) => {
+                if let TransactionControl::Begin { .. } = control {
+                    self.retire_before_work()?;
+                }
                 self.send_preface(None, &wanted);
                 let tag = self.control(control).await?;
                 self.client.output.complete(tag);
@@ -359,7 +379,7 @@ impl Session {
 
     /// Commits, and takes the rest of a statement that is many transactions.
     async fn follow_sequels(&mut self) -> Result<()> {
-        let (mut next, mut has_applied) = (self.commit_part().await?, false);
+        let mut next = self.commit_part().await?;
         while let Some(sequel) = next {
             let part = match self.take_sequel(sequel.clone()).await {
                 Ok(()) => self.commit_part().await,
@@ -373,40 +393,22 @@ impl Session {
                     Err(error)
                 }
             };
-            next = part.map_err(|error| if has_applied { as_half_done(error) } else { error })?;
-            has_applied = true;
+            next = part.map_err(|it| if self.has_applied_part { as_half_done(it) } else { it })?;
+            self.has_applied_part = true;
         }
         Ok(())
     }
 
-    /// Takes the rest of a procedure that has come to a COMMIT. Its last transaction is left open unless it `commits`.
+    /// Takes the rest of a procedure that has come to a COMMIT or a ROLLBACK. Its last transaction is left open unless it `commits`.
     async fn follow_procedure(&mut self, commits: bool) -> Result<()> {
-        let mut next = self.sequel.take();
-        self.begin_anew().await?;
-        let rest = async {
-            while let Some(sequel) = next.take() {
-                self.flush_if_full().await?;
-                self.watch().check()?;
-                let ending = if commits { Ending::Commit } else { Ending::Stay };
-                self.step(Work::DdlContinuation(sequel, 0), ending).await?;
-                next = self.sequel.take();
-                if next.is_some() {
-                    self.begin_anew().await?;
-                } else if commits {
-                    self.commit().await?;
-                }
-            }
-            Ok(())
-        };
-        // An error that invites a retry would say that nothing was applied.
-        rest.await.map_err(|error: Error| match is_retryable(&error) {
-            true => Error::new(
-                SqlState::STATEMENT_COMPLETION_UNKNOWN,
-                "the procedure stopped after some of its commits",
-            )
-            .with_detail(&error.message),
-            false => error,
-        })
+        let ending = if commits { Ending::Commit } else { Ending::Stay };
+        while let Some(sequel) = self.sequel.take() {
+            self.begin_anew().await?;
+            self.flush_if_full().await?;
+            self.watch().check()?;
+            self.step(Work::DdlContinuation(sequel, 0), ending).await?;
+        }
+        Ok(())
     }
 
     /// Commits what the last step has left open, and returns that step's sequel.
@@ -552,6 +554,9 @@ impl Session {
         // One message can hold any number of steps.
         if !self.has_parted {
             self.check_login().await?;
+            if self.checkout.may_be_open() && seems_to_write(&work) {
+                self.retire_before_work()?;
+            }
         }
         for work in std::iter::once(&work).chain(&following) {
             if let Work::Execute(query, _) | Work::Open(query, _) = work {
@@ -564,7 +569,7 @@ impl Session {
         let view = SessionView {
             database: &self.database,
             user: &self.user,
-            password: (!self.has_parted).then_some(self.password),
+            password: self.remote.login.map(|it| it.password),
             pid: self.seat.pid,
             settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
@@ -578,11 +583,7 @@ impl Session {
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
-        let login = Login {
-            database: &self.database,
-            user: &self.user,
-            verifier: self.verifier.as_deref(),
-        };
+        let login = &self.seat.credentials;
         let mut step = Step::new(view, work, following);
         let reply = tokio::select! {
             biased;
@@ -603,6 +604,7 @@ impl Session {
         let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
         self.block.has_run_statement = reply.effects.has_run_statement;
         self.sequel = sequel.filter(|_| reply.result.is_ok());
+        self.block.is_undone = self.sequel.is_some() && reply.fate == TxnOutcome::RolledBack;
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);
             self.statements.remove("");

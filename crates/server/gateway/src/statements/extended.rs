@@ -36,6 +36,7 @@ impl Session {
             self.statements.remove("");
         }
         self.retirement.iter_mut().for_each(|it| it.note_statement_name(&name));
+        self.checkout.note_statement_name(&name);
         self.show_running(&query);
         let statement = self.parse_new(&query, rookery_syntax::parse).await?;
         self.block.admit(&statement.class)?;
@@ -270,10 +271,13 @@ fn runs_unnamed_portal<'a>(mut frames: impl Iterator<Item = (u8, &'a [u8])>) -> 
 }
 
 /// Whether these frames begin with a whole statement that needs no answer before its Execute.
+/// One whose text is not ASCII does, since those before it may change the encoding.
 fn is_statement<'a>(frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
     let mut frames = frames.peekable();
     match frames.next_if(|frame| matches!(frame, (b'P', [0, ..]))) {
-        Some(_) => runs_unnamed(frames),
+        Some((_, body)) => {
+            body[1..].iter().take_while(|&&it| it != 0).all(u8::is_ascii) && runs_unnamed(frames)
+        }
         None => runs_unnamed_portal(frames),
     }
 }

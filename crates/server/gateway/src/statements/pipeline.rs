@@ -206,12 +206,15 @@ impl Session {
         if let Source::Bound(prepared, _) = &statement.source {
             prepared.keep_reading(self.reading.take());
         }
+        // It is a later statement's, and so outlasts the transactions that this one ends.
+        let later = self.sequel.as_ref().and_then(|_| self.portals.take_unnamed());
         let delivered = match progress {
             Ok(progress) => self.deliver_rest(progress, statement.portal, last).await,
             Err(error) => Err(error),
         };
+        later.into_iter().for_each(|it| self.portals.put_back_unnamed(*it));
         let portal = delivered.map_err(|mut error| {
-            self.recorder.record_abort(&mut error, statement.source.texts().1);
+            self.note_failure(&mut error, statement.source.texts().1);
             statement.source.locate(error)
         })?;
         self.note_success(&Class::Run, statement.source.texts(), self.gateway.env.now() - began);

@@ -141,6 +141,14 @@ impl Portals {
         Ok(())
     }
 
+    pub fn take_unnamed(&mut self) -> Option<Box<Portal>> {
+        self.by_name.remove("").map(Box::new)
+    }
+
+    pub fn put_back_unnamed(&mut self, portal: Portal) {
+        self.by_name.insert(String::new(), portal);
+    }
+
     /// After a portal has run, unless it closed itself. `rest` holds its remaining rows.
     pub fn park(&mut self, name: &str, rest: Option<PortalId>) {
         if let Some(portal) = self.by_name.get_mut(name) {

@@ -3,6 +3,7 @@
 //! The kernel goes on answering for a process that is stopped or swapped out, so nothing tells its clients
 //! that their databases have failed over. The *guard* holds the SQL port and each of its connections too, and
 //! reads none. If the node's pulse stops, it closes the port, and later resets the connections.
+//! It tells the node first, which must not go on with what it had read from them.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -11,10 +12,13 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
+use rookery_gateway::WasReset;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::io::Errno;
@@ -31,10 +35,19 @@ const WAIT: Duration = Duration::from_millis(350);
 const WAITS_UNTIL_CLOSING: u32 = 2;
 /// A stop of under two seconds costs the clients no more than its time, though the silence begins up to a pulse before it.
 const WAITS_UNTIL_RESET: u32 = 7;
+/// No reset begins so soon after a pulse.
+const PULSE_LIFETIME: Duration = Duration::from_secs(1);
 const EVENTS_MAX: usize = 256;
 
 /// The node's end. A guard that is gone or behind is done without.
-struct Guard(OwnedFd);
+pub struct Guard {
+    channel: OwnedFd,
+    started: Instant,
+    /// Since then, when the last pulse was sent. The resets before that have been counted.
+    pulse_millis: AtomicU64,
+    resets: AtomicU64,
+    counting: Mutex<()>,
+}
 
 impl Guard {
     fn start() -> io::Result<Arc<Guard>> {
@@ -42,10 +55,17 @@ impl Guard {
         let (ours, theirs) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
         let mut command = Command::new(crate::process::own_program()?);
         let mut child = command.arg("guard").stdin(theirs).stdout(Stdio::null()).spawn()?;
-        let guard = Arc::new(Guard(ours));
+        let (pulse_millis, resets, counting) = Default::default();
+        let guard = Arc::new(Guard {
+            channel: ours,
+            started: Instant::now(),
+            pulse_millis,
+            resets,
+            counting,
+        });
         let pulsing = guard.clone();
         thread::Builder::new().name("pulse".into()).spawn(move || {
-            while !pulsing.send(&[]).is_err_and(|it| it.kind() != ErrorKind::WouldBlock) {
+            while !pulsing.pulse().is_err_and(|it| it.kind() != ErrorKind::WouldBlock) {
                 thread::sleep(PULSE_INTERVAL);
             }
             tracing::warn!(status = ?child.wait(), "the guard of the SQL port has ended");
@@ -54,7 +74,36 @@ impl Guard {
     }
 
     fn send(&self, sockets: &[BorrowedFd<'_>]) -> io::Result<()> {
-        descriptors::send(&self.0, sockets)
+        descriptors::send(&self.channel, sockets)
+    }
+
+    fn pulse(&self) -> io::Result<()> {
+        let (now, sent) = (self.started.elapsed(), self.send(&[]));
+        self.count_resets();
+        self.pulse_millis.store(now.as_millis() as u64, SeqCst);
+        sent
+    }
+
+    fn count_resets(&self) {
+        let _alone = self.counting.lock();
+        while let Ok(Some(_)) = descriptors::receive(&self.channel) {
+            self.resets.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// How often it has reset all connections. While the pulse is regular, this only reads the clock.
+    fn resets(&self) -> u64 {
+        let pulse = Duration::from_millis(self.pulse_millis.load(SeqCst));
+        if self.started.elapsed() > pulse + PULSE_LIFETIME {
+            self.count_resets();
+        }
+        self.resets.load(SeqCst)
+    }
+
+    /// For a connection from which nothing has been read yet.
+    pub fn watch(self: &Arc<Self>) -> WasReset {
+        let (guard, before) = (self.clone(), self.resets());
+        Arc::new(move || guard.resets() != before)
     }
 }
 
@@ -62,7 +111,7 @@ impl Guard {
 pub struct GuardedPort {
     listener: TcpListener,
     address: SocketAddr,
-    guard: Arc<Guard>,
+    pub guard: Arc<Guard>,
 }
 
 impl GuardedPort {
@@ -112,30 +161,54 @@ impl axum::serve::Listener for GuardedPort {
     }
 }
 
+/// How long the node has been silent, in waits that have run their time. Other events do not put them off.
+struct Silence {
+    waits: u32,
+    wait_ends: Instant,
+}
+
+impl Silence {
+    fn since(now: Instant) -> Silence {
+        Silence { waits: 0, wait_ends: now + WAIT }
+    }
+
+    /// Says whether a wait has ended.
+    fn go_on_to(&mut self, now: Instant) -> bool {
+        let has_ended = now >= self.wait_ends;
+        if has_ended {
+            (self.waits, self.wait_ends) = (self.waits.saturating_add(1), now + WAIT);
+        }
+        has_ended
+    }
+}
+
 /// The whole life of the guard, which ends with its node's.
 pub fn serve_guard() -> Result<Infallible> {
+    crate::process::close_inherited_files();
     let (node, events) = (io::stdin(), epoll::create(CreateFlags::CLOEXEC)?);
     let key = |socket: BorrowedFd<'_>| socket.as_raw_fd() as u64;
     epoll::add(&events, &node, EventData::new_u64(key(node.as_fd())), EventFlags::IN)?;
-    let (mut port, mut connections, mut waits) = (None, HashMap::new(), 0);
+    let (mut port, mut connections, mut silence) =
+        (None, HashMap::new(), Silence::since(Instant::now()));
     let mut ready = Vec::with_capacity(EVENTS_MAX);
     loop {
         ready.clear();
-        match epoll::wait(&events, spare_capacity(&mut ready), Some(&WAIT.try_into()?)) {
-            Ok(0) => waits += 1,
+        let left = silence.wait_ends.saturating_duration_since(Instant::now());
+        match epoll::wait(&events, spare_capacity(&mut ready), Some(&left.try_into()?)) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         for ended in ready.iter().filter_map(|event| connections.remove(&event.data.u64())) {
             epoll::delete(&events, &ended)?;
         }
+        let has_waited = silence.go_on_to(Instant::now());
         loop {
             let sockets = match descriptors::receive(&node) {
                 Ok(Some(sockets)) => sockets,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 _ => std::process::exit(0),
             };
-            waits = 0;
+            silence = Silence::since(Instant::now());
             for socket in sockets {
                 let key = key(socket.as_fd());
                 if sockopt::socket_acceptconn(&socket) == Ok(true) {
@@ -149,9 +222,24 @@ pub fn serve_guard() -> Result<Infallible> {
         }
         // This also discards what a client has sent, which must not run long after it was given up.
         let reset = |socket: &OwnedFd| _ = connect_unspec(socket);
-        port.take_if(|_| waits >= WAITS_UNTIL_CLOSING).inspect(reset);
-        if waits >= WAITS_UNTIL_RESET {
+        port.take_if(|_| silence.waits >= WAITS_UNTIL_CLOSING).inspect(reset);
+        if has_waited && silence.waits == WAITS_UNTIL_RESET && descriptors::send(&node, &[]).is_ok()
+        {
             connections.values().for_each(reset);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_grows_however_often_the_guard_wakes_and_by_one_wait_if_it_was_stopped_too() {
+        let began = Instant::now();
+        let mut silence = Silence::since(began);
+        (1..=70).for_each(|tenths| _ = silence.go_on_to(began + WAIT * tenths / 10));
+        assert_eq!(silence.waits, 7);
+        assert!(silence.go_on_to(began + WAIT * 1000) && silence.waits == 8);
     }
 }

@@ -26,7 +26,7 @@ use tokio::time::timeout;
 use crate::env::poll_vital;
 use crate::latency::Latency;
 use crate::sockets::api::Api;
-use crate::sockets::guard::GuardedPort;
+use crate::sockets::guard::{Guard, GuardedPort};
 use crate::sockets::port::{self, Port};
 use crate::{Node, Plaintext};
 
@@ -36,6 +36,14 @@ const PROXY_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Listeners {
     pub sql: Port,
     pub api: Port,
+}
+
+/// Which kind of port a client has come to.
+#[derive(Clone)]
+pub enum Door {
+    Own,
+    Guarded(Arc<Guard>),
+    Shared,
 }
 
 /// What stands behind the doors, a node's own and the shared ones alike.
@@ -53,8 +61,12 @@ impl Listeners {
         let (sql, api) = (self.sql, self.api.open()?);
         // Without names, a client that lost its connection might have nowhere else to go.
         Ok(match reception.node.control.names {
-            Some(_) => reception.serve(GuardedPort::open(sql)?, api, false).await,
-            None => reception.serve(sql.open()?, api, false).await,
+            Some(_) => {
+                let sql = GuardedPort::open(sql)?;
+                let door = Door::Guarded(sql.guard.clone());
+                reception.serve(sql, api, door).await
+            }
+            None => reception.serve(sql.open()?, api, Door::Own).await,
         })
     }
 }
@@ -65,12 +77,12 @@ impl Acceptor {
         self: Arc<Self>,
         mut sql: impl Listener<Io = TcpStream>,
         mut api: impl Listener<Io = TcpStream>,
-        is_shared: bool,
+        door: Door,
     ) -> Infallible {
         // Bounded by the number of sockets that the process may have.
         let (arrivals, queue) = mpsc::unbounded_channel();
         let (env, reception) = (self.node.cluster.env().clone(), self.clone());
-        let serve = move |stream| reception.clone().serve_sql(stream, is_shared);
+        let serve = move |stream| reception.clone().serve_sql(stream, door.clone());
         self.node.cluster.env().spawn(usher(queue, serve, move |task| env.spawn_boxed(task)));
         loop {
             tokio::select! {
@@ -80,15 +92,20 @@ impl Acceptor {
         }
     }
 
-    async fn serve_sql(self: Arc<Self>, mut stream: TcpStream, is_shared: bool) {
+    async fn serve_sql(self: Arc<Self>, mut stream: TcpStream, door: Door) {
+        let was_reset = if let Door::Guarded(guard) = &door { Some(guard.watch()) } else { None };
         if let Some(mut origin) = self.origin(&mut stream, self.plaintext.sql).await {
-            origin.is_balanced |= is_shared;
+            origin.is_balanced |= matches!(door, Door::Shared);
             let socket = stream.as_raw_fd();
             // SAFETY: the gateway calls this only while it has the stream.
             #[allow(unsafe_code)]
             let tune =
                 move |settings| port::tune(unsafe { BorrowedFd::borrow_raw(socket) }, settings);
-            self.node.gateway.clone().serve(self.latency.to_client(stream), origin, tune).await;
+            self.node
+                .gateway
+                .clone()
+                .serve(self.latency.to_client(stream), origin, tune, was_reset)
+                .await;
         } else {
             port::hang_up(&stream);
         }

@@ -39,7 +39,7 @@ use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::format::{self, Format};
 use rookery_runtime::{NodeId, ServiceId};
-pub use rookery_sql::catalog::{Oid, Roles};
+use rookery_sql::catalog::Oid;
 use rookery_sql::kv_error;
 pub use rookery_sql::stream::{PLUGIN, admit_slot};
 use rookery_sql::stream::{SlotStatus, Slots};
@@ -51,6 +51,7 @@ use serde::{Deserialize, Serialize};
 use crate::Backend;
 use crate::leftovers::is_passing;
 use crate::protocol::{Action, Request};
+use crate::rights::{Login, withdrawal_in};
 use crate::session::Session;
 pub use follower::{Batch, follow};
 pub use lease::Lease;
@@ -120,23 +121,29 @@ pub struct Route {
     pub account: Account,
     pub home: PartitionId,
     pub hints: Vec<NodeId>,
+    /// That of a replication connection. What a statement asks is covered by its step's.
+    pub login: Option<Login>,
 }
 
 impl Route {
     async fn ask<T: DeserializeOwned>(&self, ask: StreamAsk) -> Result<T> {
-        let Route { cluster, account, home, hints } = self;
+        let Route { cluster, account, home, hints, login } = self;
         if cluster.format() < Format::THIRTEEN {
             let what = "before the cluster's upgrade is finished, logical replication";
             return Err(Error::unsupported(what)
                 .with_hint("Its operator finishes it with `rookery fleet upgrade`."));
         }
-        let action = Action::<()>::Stream(ask);
+        let action = Action::<()>::Stream(ask).on_behalf_of(*login, cluster.format());
         let request = Bytes::from(format::encode(&Request { account: *account, action }));
         let mut give_up = None;
         loop {
             let call = cluster.call(*home, hints, ServiceId::Backend, request.clone(), SEARCH_MAX);
             let error = match call.await.map(|(_, reply)| format::decode::<Result<T>>(&reply)) {
-                Ok(Ok(Err(error))) if is_passing(error.state) => error,
+                Ok(Ok(Err(error)))
+                    if is_passing(error.state) && withdrawal_in(&error).is_none() =>
+                {
+                    error
+                }
                 Ok(Ok(answer)) => return answer,
                 Err(RouteError::Gone) => {
                     return Err(Error::new(
@@ -177,7 +184,7 @@ impl Backend {
     /// For one who is at any of the tenant's partitions.
     pub(crate) fn route_from(&self, leader: &Leader, account: Account) -> Route {
         let (cluster, home) = (self.cluster.clone(), leader.layout().home());
-        Route { cluster, account, home, hints: leader.voters() }
+        Route { cluster, account, home, hints: leader.voters(), login: None }
     }
 
     pub(crate) async fn answer_for_stream(

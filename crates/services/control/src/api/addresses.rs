@@ -25,6 +25,10 @@ pub struct AllowedAddresses {
 pub struct AddressRange(#[schemars(with = "String")] IpNet);
 
 impl AddressRange {
+    pub fn ends(&self) -> (IpAddr, IpAddr) {
+        (self.0.network(), self.0.broadcast())
+    }
+
     pub fn contains(&self, address: IpAddr) -> bool {
         self.0.contains(&address.to_canonical())
     }

@@ -4,6 +4,7 @@
 //! database is ever served without it.
 
 use rookery_runtime::format::Format;
+use rookery_transaction::Revocations;
 
 use crate::api::{AllowedAddresses, Propagated};
 use crate::directory::Request;
@@ -18,7 +19,7 @@ impl Control {
         Ok(AllowedAddresses { allowed })
     }
 
-    /// When it returns, logins at every node that answers go by it. Sessions that are open stay.
+    /// When it returns, logins at every node that answers go by it, and the database's partitions refuse the sessions that it leaves out.
     pub async fn allow_addresses(
         &self,
         scope: &Scope,
@@ -38,7 +39,12 @@ impl Control {
         let record = self.current_in(scope, name).await?;
         self.vouch_for(&record).await?;
         let request = Request::AllowAddresses(record.login_key(), allowed.clone());
-        Ok(self.change_fleet_wide::<()>(&request).await?.with(AllowedAddresses { allowed }))
+        let changed = self.change_fleet_wide::<()>(&request).await?;
+        let whereabouts = self.withdrawer().whereabouts(&record).await?;
+        self.withdrawer()
+            .withdraw(&record, Revocations { whereabouts, ..Default::default() })
+            .await?;
+        Ok(changed.with(AllowedAddresses { allowed }))
     }
 
     pub(super) fn check_addresses_are_heeded(&self) -> Result<()> {

@@ -41,7 +41,7 @@ impl Control {
         Ok(self.with_url(&record, &text))
     }
 
-    /// All but the latest. Sessions that were opened with them end at their next message.
+    /// All but the latest. The sessions that were opened with them end.
     pub async fn retire_passwords(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
         let verifiers = Vec::from_iter(record.former_passwords().cloned());

@@ -283,6 +283,8 @@ pub enum Request {
     AllowAddresses(LoginKey, Option<Vec<crate::api::AddressRange>>),
     /// `bool`: whether some tenant of the cell has it, even one that is dropped or changing cells.
     HasLogin(LoginKey),
+    /// `Whereabouts`: its list of addresses at the root. From format 15 on.
+    Whereabouts(LoginKey),
 }
 
 impl Request {
@@ -344,6 +346,7 @@ impl Request {
             | Request::Loads
             | Request::Power
             | Request::HasLogin(_)
+            | Request::Whereabouts(_)
             | Request::Suspension(_)
             | Request::Order { .. } => false,
         }
@@ -368,6 +371,7 @@ impl Request {
                 | Request::Suspension(_)
                 | Request::SetRetirePolicy { .. }
                 | Request::AllowAddresses(..)
+                | Request::Whereabouts(_)
                 | Request::GiveUpCell(_)
         )
     }
@@ -633,6 +637,7 @@ impl Service {
                 reply(controller.set_suspended(tenant, is_suspended).await)
             }
             Suspension(tenant) => reply(controller.suspension(tenant).await),
+            Whereabouts(login) => reply(controller.whereabouts(login).await),
             SetRetirePolicy { tenant, policy } => {
                 reply(controller.set_retire_policy(tenant, policy).await)
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use rookery_kv::IndexId;
 use rookery_layout::{Quota, TenantId};
-use rookery_transaction::Suspension;
+use rookery_transaction::{Suspension, Whereabouts};
 
 use super::DirectoryLeader;
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS};
@@ -21,6 +21,13 @@ const CUSTOMER_LOCKS: IndexId = IndexId(SUBJECTS.0 + 30);
 const SHRINKINGS: IndexId = IndexId(SUBJECTS.0 + 70);
 
 impl Rows {
+    /// In the root's order of changes. It is drawn under the caller's lock, so a later answer has a larger one.
+    async fn draw_place(&mut self) -> Result<u64> {
+        // HEIR-3. Each root's numbers lie in the lower half of what those before it have left.
+        let roots_before = self.succession().await?.count.into();
+        Ok(self.draw()?.saturating_add(!u64::MAX.unbounded_shr(roots_before)))
+    }
+
     /// Or an older build that leads the directory next could undo the resize that calls this.
     pub(super) async fn forget_shrinking(&mut self, tenant: TenantId) -> Result<()> {
         self.set::<()>(SHRINKINGS, &tenant.0.to_be_bytes(), None).await
@@ -53,14 +60,23 @@ impl DirectoryLeader {
         Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
     }
 
-    /// The number is drawn under the lock, so a later answer has a larger one.
     pub(super) async fn suspension(&self, tenant: TenantId) -> Result<Suspension> {
         let mut rows = Rows::locking(&self.leader).await?;
         let is_in_force = rows.latest(&Subject::Suspension(tenant), SHARED).await?.is_some();
-        // HEIR-3. Each root's numbers lie in the lower half of what those before it have left.
-        let roots_before = rows.succession().await?.count.into();
-        let as_of = rows.draw()?.saturating_add(!u64::MAX.unbounded_shr(roots_before));
+        let as_of = rows.draw_place().await?;
         rows.conclude(Ok(Suspension { as_of, is_in_force })).await
+    }
+
+    pub(super) async fn whereabouts(&self, login: LoginKey) -> Result<Whereabouts> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let ranges = match rows.latest(&Subject::AllowedAddresses(login), SHARED).await? {
+            Some(Change::AllowedAddresses(_, ranges)) => {
+                Some(ranges.iter().map(AddressRange::ends).collect())
+            }
+            _ => None,
+        };
+        let as_of = rows.draw_place().await?;
+        rows.conclude(Ok(Whereabouts { as_of, ranges })).await
     }
 
     pub(super) async fn set_retire_policy(

@@ -72,7 +72,7 @@ pub struct Mirror {
     is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
     unflushed: Notify,
-    suspensions: Notify,
+    losses_of_logins: Notify,
 }
 
 /// The directory as of `cursor`.
@@ -302,7 +302,7 @@ impl Mirror {
             is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
-            suspensions: Notify::new(),
+            losses_of_logins: Notify::new(),
         });
         env.spawn(mirror.clone().serve_waiters(queue));
         env.spawn(mirror.clone().follow());
@@ -399,9 +399,9 @@ impl Mirror {
         self.read().retire_policies.get(&tenant).copied().unwrap_or_default()
     }
 
-    /// Returns once a tenant has been suspended since the last call. It is for one caller.
-    pub async fn await_suspension(&self) {
-        self.suspensions.notified().await;
+    /// Returns once a login may have ended since the last call. It is for one caller.
+    pub async fn await_loss_of_logins(&self) {
+        self.losses_of_logins.notified().await;
     }
 
     pub fn cursor(&self) -> Version {
@@ -548,6 +548,16 @@ impl Mirror {
             && self.record(&record.name).is_none_or(|known| known.verifier != record.verifier)
     }
 
+    fn may_end_logins(&self, change: &Change) -> bool {
+        match change {
+            Change::Suspension(_) | Change::AllowedAddresses(..) => true,
+            Change::Tenant(new) => self.record(&new.name).is_some_and(|old| {
+                old.verifier != new.verifier || old.former_passwords().ne(new.former_passwords())
+            }),
+            _ => false,
+        }
+    }
+
     /// Starts afresh, for a node that was away so long that the feed has forgotten some removals.
     async fn reload(&self) -> Result<()> {
         let mut all = self.page(Version::default()).await?;
@@ -634,7 +644,8 @@ impl Mirror {
         } else if !changes.iter().all(|change| self.only_moves_leaders(change)) {
             self.unflushed.notify_one();
         }
-        let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
+        let ends_logins =
+            base == Base::Discarded || changes.iter().any(|it| self.may_end_logins(it));
         let mut state = self.state.write();
         let archiving = |it: &FleetSettings| (it.backups.is_some(), it.archives_logs());
         let archived = archiving(&state.fleet_settings);
@@ -658,8 +669,8 @@ impl Mirror {
         for (generation, _) in self.tenant_generations.iter().zip(is_affected).filter(|it| it.1) {
             generation.fetch_add(1, Ordering::Release);
         }
-        if suspends {
-            self.suspensions.notify_one();
+        if ends_logins {
+            self.losses_of_logins.notify_one();
         }
         Ok(())
     }

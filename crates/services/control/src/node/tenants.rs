@@ -52,6 +52,12 @@ pub struct Tenant {
     pub allowed_addresses: Option<Arc<[AddressRange]>>,
 }
 
+impl Tenant {
+    pub fn admits(&self, address: std::net::IpAddr) -> bool {
+        self.allowed_addresses.as_ref().is_none_or(|all| all.iter().any(|it| it.contains(address)))
+    }
+}
+
 /// How long what a session knows of its tenant is good for.
 #[derive(Clone, Copy)]
 pub struct Edition {
@@ -201,15 +207,15 @@ impl Tenants {
         ))
     }
 
-    /// Waits until another tenant is suspended, and returns all that are. It is for one caller.
-    pub async fn await_suspension(&self) -> BTreeSet<TenantId> {
-        self.agent.mirror.await_suspension().await;
+    /// Waits until a login may have ended, and returns the tenants that are suspended. It is for one caller.
+    pub async fn await_loss_of_logins(&self) -> BTreeSet<TenantId> {
+        self.agent.mirror.await_loss_of_logins().await;
         self.agent.mirror.read().suspended.clone()
     }
 
-    /// For a tenant that is suspended by a partition's word, and not by the mirror's. The partition may be
-    /// the one that is behind, if a call to resume the tenant failed halfway, or a rewind was called off.
-    pub fn review_suspension(self: &Arc<Self>, name: &str) {
+    /// For a tenant that is suspended, or bars an address, by a partition's word and not by the mirror's. The partition
+    /// may be the one that is behind, if a call to lift that failed halfway, or a rewind was called off.
+    pub fn review_revocations(self: &Arc<Self>, name: &str) {
         let sighted = || self.sighting(name).map(|(_, seen)| Arc::new(seen.record.clone()));
         let record = self.agent.mirror.tenant(name).or_else(sighted);
         let Some(record) = record.filter(|it| self.reviewed.lock().insert(it.id)) else { return };

@@ -61,6 +61,7 @@ impl Gateway {
             layout: None,
             witness: None,
             arrived_by: None,
+            address: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::Never,

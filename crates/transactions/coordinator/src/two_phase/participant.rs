@@ -118,6 +118,8 @@ pub(crate) enum Request {
     /// From format 13, to the home. The sender finds out itself whether this leader still leads, by the next if need be.
     UnconfirmedDraws(Vec<Draw>),
     ConfirmedTerm,
+    /// From format 15. Like `Withdraw`, and it is answered with such a pair.
+    WithdrawAlso(Box<crate::report::AllRevocations>),
 }
 
 impl Request {
@@ -317,6 +319,7 @@ impl Services {
             }
             Request::Backlog(ask) => Box::pin(ask.answer(&leader)).await,
             Request::Withdraw(more) => reply(leader.withdraw(&more).await),
+            Request::WithdrawAlso(more) => reply(crate::report::withdraw_at(&leader, *more).await),
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
             Request::Contention(ask) => ask.answer(&leader).await,
             Request::Throttle(delay) => {

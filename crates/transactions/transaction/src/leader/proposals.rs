@@ -116,7 +116,17 @@ impl Leader {
         self.confirm_since(u64::MAX).await
     }
 
-    /// The same, but any round after `count` will do.
+    /// The same as of a request's sending, which its `witness` may show by itself.
+    pub async fn confirm_by(
+        &self,
+        witness: Option<(rookery_runtime::NodeId, u64)>,
+    ) -> kv::Result<()> {
+        let is_witnessed =
+            self.lock().map(|it| witness.is_some_and(|word| it.log.partners.contains(&word)))?;
+        if is_witnessed { Ok(()) } else { self.confirm().await }
+    }
+
+    /// The same as [`Leader::confirm`], but any round after `count` will do.
     pub(crate) async fn confirm_since(&self, count: u64) -> kv::Result<()> {
         let (sender, confirmed) = oneshot::channel();
         let round = {

@@ -46,7 +46,7 @@ fn only_allowed_addresses_log_in_at_any_node_and_to_any_state_of_the_database() 
     assert!((0..6).all(|node| is_barred(&cluster.url_at(&url, node))));
     assert!(is_barred(&url.replace(password(&url), "guess")), "no password is tried");
     assert_eq!(sql(&other, "SELECT 1"), "1");
-    session.batch_execute("SELECT 1").unwrap();
+    assert!(session.batch_execute("SELECT 1").is_err());
 
     cluster.run("db rewind shop --to latest");
     assert!(is_barred(&url));

@@ -4,6 +4,7 @@ mod auditors;
 mod customers;
 mod eavesdroppers;
 mod offenders;
+mod revocations;
 mod rotation;
 mod strangers;
 

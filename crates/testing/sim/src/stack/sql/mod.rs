@@ -167,7 +167,7 @@ impl Listing {
         let process = fleet.node(machine)?.process;
         let origin =
             Origin { address: [127, 0, 0, 1].into(), needs_tls: false, is_balanced: false };
-        process.run(self.nodes.lock()[&machine].gateway.clone().serve(stream, origin, drop));
+        process.run(self.nodes.lock()[&machine].gateway.clone().serve(stream, origin, drop, None));
         Some(())
     }
 }

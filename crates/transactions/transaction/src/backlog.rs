@@ -101,6 +101,11 @@ impl LocalTransaction {
         self.keep_within_memory().await
     }
 
+    /// They may have been rolled back.
+    pub fn has_recorded_messages(&self) -> bool {
+        self.fragments > 0
+    }
+
     /// For the home's part in a handover: the count of a partition that leaves the tenant.
     pub fn inherit_streamed_bytes(&mut self, bytes: u64) {
         self.buffer.statement().grow(STREAM, IndexSize { rows: bytes as i64, bytes: 0 });
@@ -187,8 +192,12 @@ impl Leader {
         let Some(last) = batch.through else { return Ok((batch.rows, entries.end)) };
         let through = KeptKey::entry_of(&last);
         let end = Some(KeptKey::after(origin, through));
-        let rest = KeyRange { start: KeyRange::successor(&last), end };
-        batch.rows.extend(reader.scan_in_bulk(STREAM, &rest, usize::MAX).await?.rows);
+        let mut rest = KeyRange { start: KeyRange::successor(&last), end };
+        while !rest.is_empty() {
+            let more = reader.scan_in_bulk(STREAM, &rest, EXCERPT_BYTES).await?;
+            more.take_from(&mut rest, kv::Direction::Forward);
+            batch.rows.extend(more.rows);
+        }
         Ok((batch.rows, through))
     }
 

@@ -60,6 +60,12 @@ impl Context<'_> {
         text::write(value, ty, self.session.settings(), out);
     }
 
+    /// For one that [`has_names`]: a text that any session reads as that value, whatever this one's settings are.
+    pub(crate) fn write_portable_text(&self, value: &Value, ty: Type, out: &mut Vec<u8>) {
+        let named = self.with_names_of(Names { search_path: &[], ..self.names() }, value, ty);
+        text::write(&named, if is_named(ty) { Type::Text } else { ty }, &Settings::default(), out);
+    }
+
     /// Reads the text of a value whose type [`is_named`], and keeps those names true to the end of
     /// the transaction.
     pub(crate) async fn read_names(&mut self, text: &str, ty: Type) -> Result<Value> {
@@ -100,27 +106,31 @@ impl Context<'_> {
     }
 
     fn as_names(&self, value: &Value, ty: Type) -> Value {
+        self.with_names_of(self.names(), value, ty)
+    }
+
+    fn with_names_of(&self, scope: Names<'_, '_>, value: &Value, ty: Type) -> Value {
         match (value, ty.element()) {
             (Value::Array(array), Some(element)) => {
-                let names = array.items.iter().map(|item| self.as_names(item, element));
+                let names = array.items.iter().map(|item| self.with_names_of(scope, item, element));
                 Value::array_from(array.lower_bound, with_names(element), names.collect())
             }
             (Value::Record(fields, names), _) => {
-                let fields =
-                    fields.iter().map(|(ty, it)| (with_names(*ty), self.as_names(it, *ty)));
+                let fields = fields
+                    .iter()
+                    .map(|(ty, it)| (with_names(*ty), self.with_names_of(scope, it, *ty)));
                 Value::Record(fields.collect(), names.clone())
             }
             _ if !is_named(ty) => value.clone(),
             (Value::Int(0), _) => "-".into(),
             (&Value::Int(oid), _) => {
-                self.name_of(Oid(oid as u32), ty).unwrap_or_else(|| oid.to_string()).into()
+                self.name_of(scope, Oid(oid as u32), ty).unwrap_or_else(|| oid.to_string()).into()
             }
             _ => Value::Null,
         }
     }
 
-    fn name_of(&self, oid: Oid, ty: Type) -> Option<String> {
-        let names = self.names();
+    fn name_of(&self, names: Names<'_, '_>, oid: Oid, ty: Type) -> Option<String> {
         Some(match ty {
             Type::Regclass => names.shortest(names.class(oid)?),
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),

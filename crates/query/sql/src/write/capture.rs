@@ -144,7 +144,7 @@ impl Capture {
             bytes.clear();
             let is_text = has_names(&values[at], ty);
             match is_text {
-                true => context.write_text(&values[at], ty, &mut bytes),
+                true => context.write_portable_text(&values[at], ty, &mut bytes),
                 false => cell::encode(&values[at], &mut bytes),
             }
             cells::push(&mut row, (cell_id(place, is_text), Some(&bytes)));

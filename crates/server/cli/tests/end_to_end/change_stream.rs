@@ -73,3 +73,33 @@ fn only_a_role_with_replication_has_slots() {
     assert_eq!(create("feed"), Ok("feed".into()));
     assert_eq!(create("feed"), Err("42710".into()));
 }
+
+#[test]
+fn a_value_with_names_in_it_arrives_the_same_whatever_its_writers_settings() {
+    let (cluster, postgres) = (Cluster::start_with("--nodes 1"), Postgres::start());
+    postgres.create("shop");
+    let (source, copy) = (cluster.create("shop"), postgres.url("postgres", "shop"));
+    let schema = "CREATE SCHEMA sales; CREATE TABLE sales.orders (); CREATE TABLE orders ();
+        CREATE TYPE stamp AS (source regclass, day date, share float8);
+        CREATE TABLE audit (id int PRIMARY KEY, source regclass, stamp stamp)";
+    sql(&copy, schema);
+    sql(&source, &format!("{schema}; CREATE PUBLICATION audit FOR TABLE audit"));
+    sql(
+        &copy,
+        &format!(
+            "CREATE SUBSCRIPTION shop CONNECTION '{source}' PUBLICATION audit WITH (copy_data = false)"
+        ),
+    );
+    sql(
+        &source,
+        "SET DateStyle = 'SQL, DMY'; SET extra_float_digits = -10; SET search_path = sales, public;
+         INSERT INTO audit VALUES (1, NULL, ('public.orders', '2026-03-01', 1 / 3.0))",
+    );
+    let read = |url| sql(url, "SELECT audit::text FROM audit ORDER BY id");
+    assert_eq!(
+        eventually("a row", || Some(read(&copy)).filter(|it| !it.is_empty())),
+        read(&source)
+    );
+    sql(&source, "SET search_path = sales, public; INSERT INTO audit VALUES (2, 'orders')");
+    eventually("the next", || (read(&copy) == read(&source)).then_some(()));
+}

@@ -56,15 +56,14 @@ pub async fn follow(
     let mut output = Output { lease, encoder, batches, batch, start, reached };
     let mut follower = Follower { sent, ..Follower::new(route, from) };
     let mut idle_rounds = IDLE_ROUNDS_MAX;
+    if let Err(error) = follower.skip_to(start).await {
+        return follower.give_up(lease, error).await;
+    }
+    lease.offer(follower.checkpoint());
     loop {
         let known = Some(follower.at.position).filter(|_| idle_rounds < IDLE_ROUNDS_MAX);
-        let pause = match follower.go_on(known, Some(&mut output)).await {
-            Err(error) => {
-                if follower.has_diverged {
-                    lease.doubt().await;
-                }
-                return error;
-            }
+        let pause = match follower.go_on(known, &mut output).await {
+            Err(error) => return follower.give_up(lease, error).await,
             Ok(false) if known.is_some() => {
                 idle_rounds += 1;
                 PAUSE_MAX.min(PAUSE_MIN * (1 << idle_rounds.min(8)))
@@ -83,10 +82,10 @@ pub async fn follow(
     }
 }
 
-/// A checkpoint that is after every commit that has been acknowledged.
-pub(super) async fn pass_over(route: &Route, from: Checkpoint) -> Result<Checkpoint> {
+/// The last checkpoint that is not beyond `to`.
+pub(super) async fn pass_over(route: &Route, from: Checkpoint, to: Lsn) -> Result<Checkpoint> {
     let mut follower = Follower::new(route, from);
-    follower.go_on(None, None).await.map(|_| follower.checkpoint())
+    follower.skip_to(to).await.map(|()| follower.checkpoint())
 }
 
 struct Output<'a> {
@@ -164,21 +163,86 @@ impl<'a> Follower<'a> {
         checkpoint
     }
 
+    /// SENT-4.
+    async fn give_up(&self, lease: &Lease, error: Error) -> Error {
+        if self.has_diverged {
+            lease.doubt().await;
+        }
+        error
+    }
+
     /// Takes one round, unless the stream seems to end at the `known` position. Says whether it has read anything.
-    async fn go_on(
-        &mut self,
-        known: Option<Lsn>,
-        mut output: Option<&mut Output<'_>>,
-    ) -> Result<bool> {
+    async fn go_on(&mut self, known: Option<Lsn>, output: &mut Output<'_>) -> Result<bool> {
         for _ in 0..ATTEMPTS_MAX {
             let Some(cut) = self.route.ask(StreamAsk::Cut(known)).await? else { return Ok(false) };
-            match self.round(&cut, output.as_deref_mut()).await {
+            match self.round(&cut, Some(output)).await {
                 Ok(has_read) => return Ok(has_read),
                 Err(Failure::Other(error)) => return Err(error),
                 Err(Failure::Trimmed) => {}
             }
         }
         Err(incomplete())
+    }
+
+    /// The entries that a round reads.
+    fn epochs(&self, cut: &StreamCut) -> [Epoch; 1] {
+        let to_read = |(&origin, kept): (&PartitionId, &Range<u64>)| {
+            let ended =
+                self.open.iter().filter(|it| it.0.0 == origin && !cut.staged.contains(it.0));
+            let after = ended
+                .map(|it| *it.1)
+                .fold(self.at.after.get(&origin).copied().unwrap_or(0), u64::min);
+            (origin, after.clamp(kept.start.min(kept.end), kept.end)..kept.end)
+        };
+        // No row is copied or floats, so the layout is of no account.
+        [Epoch {
+            layout: Layout::whole(self.route.home),
+            entries: cut.entries.iter().map(to_read).collect(),
+        }]
+    }
+
+    /// Takes a round that sends nothing, and goes as far as it can without passing `position`. Other rounds go to the
+    /// present, and a consumer that stops short of that would never confirm a checkpoint.
+    async fn skip_to(&mut self, position: Lsn) -> Result<()> {
+        if position <= self.at.position {
+            return Ok(());
+        }
+        let Some::<StreamCut>(mut cut) = self.route.ask(StreamAsk::Cut(None)).await? else {
+            return Ok(());
+        };
+        let skip = async {
+            if position < position_of(cut.streamed_bytes) {
+                cut.timestamp = self.last_timestamp_within(&cut, position).await?;
+            }
+            self.round(&cut, None).await
+        };
+        match skip.await {
+            Err(Failure::Other(error)) => Err(error),
+            Ok(_) | Err(Failure::Trimmed) => Ok(()),
+        }
+    }
+
+    /// The commits up to it end at or before `end`.
+    async fn last_timestamp_within(&self, cut: &StreamCut, end: Lsn) -> Result<Timestamp, Failure> {
+        let span = Span { after: self.at.timestamp, up_to: cut.timestamp.max(self.at.timestamp) };
+        let (epochs, survey) = (self.epochs(cut), Mutex::default());
+        let logs = Backlogs { route: self.route, span, survey: &survey, last: BTreeMap::new() };
+        let mut reader =
+            Reader::new(logs, DeletionsInMemory::default(), &epochs, span, MEMORY_BYTES);
+        let (mut position, mut whole, mut last) = (self.at.position, span.after, span.after);
+        while let Some(mut commit) = reader.next().await? {
+            if commit.timestamp() > last {
+                (whole, last) = (last, commit.timestamp());
+            }
+            while let Some(piece) = commit.next().await? {
+                position.0 +=
+                    piece.writes.iter().map(|it| fragment_of(it).len() as u64).sum::<u64>();
+                if position > end {
+                    return Ok(whole);
+                }
+            }
+        }
+        Ok(last)
     }
 
     async fn round(
@@ -192,19 +256,7 @@ impl<'a> Follower<'a> {
             );
         }
         let span = Span { after: self.at.timestamp, up_to: cut.timestamp.max(self.at.timestamp) };
-        let to_read = |(&origin, kept): (&PartitionId, &Range<u64>)| {
-            let ended =
-                self.open.iter().filter(|it| it.0.0 == origin && !cut.staged.contains(it.0));
-            let after = ended
-                .map(|it| *it.1)
-                .fold(self.at.after.get(&origin).copied().unwrap_or(0), u64::min);
-            (origin, after.clamp(kept.start.min(kept.end), kept.end)..kept.end)
-        };
-        // No row is copied or floats, so the layout is of no account.
-        let epochs = [Epoch {
-            layout: Layout::whole(self.route.home),
-            entries: cut.entries.iter().map(to_read).collect(),
-        }];
+        let epochs = self.epochs(cut);
         let survey = Mutex::new(Survey {
             sent_through: self.sent.map(|it| it.timestamp),
             ..Survey::default()
@@ -267,6 +319,11 @@ impl<'a> Follower<'a> {
     }
 }
 
+fn fragment_of<'a>(write: &Write<'a>) -> &'a [u8] {
+    let Change::Put(bytes) = write.change else { unreachable!("a backlog only puts") };
+    bytes
+}
+
 /// How far a round has come among the messages.
 #[derive(Default)]
 struct Place {
@@ -283,7 +340,7 @@ impl Place {
         timestamp: Timestamp,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let Change::Put(bytes) = write.change else { unreachable!("a backlog only puts") };
+        let bytes = fragment_of(write);
         let is_head = !write.key.is_empty();
         if is_head != (self.position >= self.commit_end) {
             return Err(incomplete());

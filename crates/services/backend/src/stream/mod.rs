@@ -8,7 +8,8 @@
 //! STREAM-1. A transaction's messages commit with it or not at all, and last as rows do. A partition that leaves
 //!           the tenant hands its backlog to the home before the handover commits.
 //! STREAM-2. The order is that of the commits' timestamps, and then of their anchors. It is read only up to a *cut*:
-//!           a timestamp that every partition has closed. So it is the same for all slots, and for ever.
+//!           a timestamp that every partition has closed. So it is the same for all slots, and for ever. It is
+//!           also that of real time (TIME-6).
 //! STREAM-3. A *position* counts the bytes of all the messages before it in that order. Each partition counts those
 //!           that it commits. Nothing of a round is sent unless the backlog that was read adds up to those counts.
 //! STREAM-4. A slot begins at a snapshot that has just the commits up to a timestamp, and writers have begun to
@@ -321,7 +322,7 @@ impl Slots for Session<'_, '_> {
                 return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
             let to = to.min(route.present_position().await?);
-            lease.offer(follower::pass_over(&route, progress.restart).await?);
+            lease.offer(follower::pass_over(&route, progress.restart, to).await?);
             lease.confirm(to);
             lease.release().await.map(|()| to)
         })

@@ -5,6 +5,7 @@
 //! SENT-1. A slot is lost once a partition has been salvaged since its checkpoint. That lists each origin that had been.
 //! SENT-2. From format 15, the home records how far a round goes before any of it is sent. Old disks begin a term. So a
 //!         position beyond a record of an earlier term is of another history, unless this leader has just told it to somebody.
+//!         So is one beyond any record, if the tenant was restored or salvaged: its consumer may be older than its slot.
 //! SENT-3. The home's disks may be current and another partition's old. So the commits up to that record must still add up to it.
 //! SENT-4. A slot that has failed either is *in doubt*, and shown as lost. Its consumer may only have been mistaken, so
 //!         it keeps its backlog, and is sound again once it has sent a round.
@@ -68,11 +69,13 @@ impl Home<'_> {
     /// SENT-2. It gives what the slot has sent, if that is known.
     pub async fn resume(&self, name: &str, holder: Holder, from: Lsn) -> Result<Option<Reach>> {
         let was_told = self.attachment.stream.has_told(from);
+        let has_one_history = !self.leader.is_restored().await.map_err(kv_error)?
+            && eras_of(&self.glance().await?).is_empty();
         let judge = self.change_with_sendings(|slots, sendings| {
             let confirmed = slots.held_by(name, holder)?.progress.as_ref().map(|it| it.confirmed);
             let Some(sending) = sendings.get_mut(name) else { return Ok(Ok(None)) };
             let sent = sending.reach.position.max(confirmed.unwrap_or_default());
-            if from <= sent || was_told || sending.term == self.leader.term() {
+            if from <= sent || was_told || has_one_history && sending.term == self.leader.term() {
                 return Ok(Ok(Some(sending.reach)));
             }
             sending.is_in_doubt = true;

@@ -146,7 +146,7 @@ impl Home<'_> {
         transaction.commit(None).await.map_err(kv_error).and(outcome)
     }
 
-    async fn glance(&self) -> Result<StreamCut> {
+    pub async fn glance(&self) -> Result<StreamCut> {
         self.backend.coordinator.glance_at_stream(self.leader).await.map_err(kv_error)
     }
 

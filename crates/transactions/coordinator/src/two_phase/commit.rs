@@ -10,6 +10,8 @@
 //! 4. The writers prepare, and the client is told.
 //! 5. They apply the writes and free their locks. It leaves the gate, and they forget it.
 //!
+//! A commit for the change stream also reads the home's clock in step 1, and advances it in step 3 (TIME-6).
+//!
 //! If anything in steps 4 and 5 is lost, any writer can [`Coordinator::settle`] the rest.
 
 use std::collections::BTreeSet;
@@ -65,6 +67,9 @@ impl Branches {
                 self.confirm().await?;
             }
         }
+        if let Some(home) = self.timekeeper()? {
+            Box::pin(self.call(home, Op::Flush)).await?;
+        }
         let tally = self.final_tally();
         let gate = (writes && self.mode == Mode::Writing)
             .then(|| self.anchor_guard.as_ref().expect("it is not doomed"));
@@ -92,9 +97,10 @@ impl Branches {
             self.here()?.note_commit_is_alone();
         }
         if self.mode == Mode::Writing {
-            let timestamp = timestamp_of(&ready);
-            let read =
-                self.members_that(|it, member| it != anchor && member.touched && !member.wrote);
+            let (timestamp, timekeeper) = (timestamp_of(&ready), self.timekeeper()?);
+            let read = self.members_that(|it, member| {
+                it != anchor && (member.touched || Some(it) == timekeeper) && !member.wrote
+            });
             for (_, member) in self.members.iter_mut().filter(|(it, _)| read.contains(it)) {
                 member.queue.push(Op::AdvanceClock(timestamp));
             }
@@ -124,6 +130,13 @@ impl Branches {
         let round = ParallelCommit { coordinator, here, others, anchor_guard, ready, budget };
         self.terms.coordinator.env.spawn(round.run(told));
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
+    }
+
+    /// TIME-6. The home, if the commit is for the change stream and is anchored elsewhere.
+    fn timekeeper(&mut self) -> kv::Result<Option<PartitionId>> {
+        let home = self.layout.home();
+        let is_elsewhere = self.mode == Mode::Writing && home != self.anchor();
+        Ok((is_elsewhere && self.here()?.has_recorded_messages()).then_some(home))
     }
 
     fn final_tally(&self) -> Tally {

@@ -11,9 +11,11 @@
 //! TIME-3. That outlasts its leader. A new one starts at the greatest timestamp in the log, and in a split
 //!         tenant [`UNLOGGED_MAX`] above it, unless it was handed over to. A partition that was only read logs a timestamp beyond that.
 //! TIME-4. All the prepares and decisions of a commit carry its one timestamp.
-//! TIME-5. Commits that share no partition are still in the order in which they were made, if the wall clocks agree
-//!         or one session made them. For a new leader does not begin ahead of the time of day, and a session
-//!         brings along the clock of its last step (`Action::StepAfter`, in the backend).
+//! TIME-5. Commits that share no partition are in the order in which they were made if one session made them, since
+//!         that brings along the clock of its last step (`Action::StepAfter`, in the backend). Others are only nearly so,
+//!         even if the wall clocks agree: a snapshot sets the partitions' clocks ahead of the time of day.
+//! TIME-6. The commits of a change stream all share the home, as if they had read there last of all. So one that
+//!         anybody can have seen has a smaller timestamp than all that have yet to get their locks.
 //!
 //! For example, T reads x at A and writes y at B, with timestamp 50. A frees x before B has logged anything,
 //! and U overwrites it. A's clock is at 50 by then, so U has 51, and no cut holds U without T.

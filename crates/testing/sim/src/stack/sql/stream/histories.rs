@@ -1,6 +1,7 @@
 //! A consumer lacks nothing in silence: not after a rename, nor when the database has lost commits that it was sent.
 
-use rookery_control::api::Consent;
+use rookery_control::Control;
+use rookery_control::api::{BackupSchedule, Consent, Cut, RewindDatabase, SplitDatabase};
 
 use super::*;
 
@@ -80,9 +81,8 @@ fn a_slot_is_lost_when_its_database_goes_on_from_one_replica() {
         shop.rest().await;
         for machine in [0, 1] {
             fleet.redundancy.set_forgotten(fleet.id(machine), true);
-            let forget = async move |it: Arc<rookery_control::Control>| {
-                it.forget(&machine.to_string(), Consent::GIVEN).await
-            };
+            let forget =
+                async move |it: Arc<Control>| it.forget(&machine.to_string(), Consent::GIVEN).await;
             fleet.insist("forget", async || shop.stack.control(fleet, forget).await?.ok()).await;
         }
         shop.expect_refusal(position).await;
@@ -110,5 +110,97 @@ fn a_consumer_that_is_ahead_of_old_disks_is_refused_and_one_that_skips_ahead_is_
         shop.post(50..52).await;
         assert_eq!(shop.hear("everything", present, shop.present().await).await.unwrap().0, 2);
         assert_eq!(shop.value(STATUS).await, "reserved");
+    });
+}
+
+#[test]
+fn a_slot_that_is_made_again_after_a_rewind_refuses_a_position_from_before() {
+    play_on(0, Some(3), async |shop, _| {
+        let (fleet, to) = (&shop.fleet, Some("/vault".into()));
+        let schedule = BackupSchedule { to, every_seconds: None, keep: None, adopted: None };
+        let scheduled = shop.stack.control(fleet, async |it| it.schedule_backups(schedule).await);
+        scheduled.await.unwrap().unwrap();
+        let position = shop.send_ten(shop.copy("feed").await.unwrap().position).await;
+        shop.rest().await;
+        let order = RewindDatabase { to: "latest".into(), by_clocks: false };
+        let rewind = async |it: Arc<Control>| {
+            it.rewind_database(&Scope::Operator, &name(0), order, None).await
+        };
+        shop.stack.control(fleet, rewind).await.unwrap().unwrap();
+        shop.rest().await;
+        shop.value("SELECT lsn FROM pg_create_logical_replication_slot('feed', 'pgoutput')").await;
+        shop.expect_refusal(position).await;
+    });
+}
+
+#[test]
+fn a_slot_keeps_no_more_than_follows_a_position_that_lies_before_the_present() {
+    play(0, async |shop, _| {
+        shop.copy("feed").await.unwrap();
+        let restart = async || {
+            Lsn::parse(&shop.value("SELECT restart_lsn FROM pg_replication_slots").await).unwrap()
+        };
+        shop.post(0..3).await;
+        let first = shop.present().await;
+        shop.post(3..6).await;
+        let second = shop.present().await;
+        shop.post(6..9).await;
+        shop.value(&format!("SELECT end_lsn FROM pg_replication_slot_advance('feed', '{first}')"))
+            .await;
+        assert_eq!(restart().await, first);
+
+        let mut consumer = shop.connect().await.unwrap();
+        consumer
+            .query(&format!("START_REPLICATION SLOT feed LOGICAL {second} {OPTIONS}"))
+            .await
+            .unwrap();
+        consumer.event(&mut Decoder::default()).await.unwrap();
+        consumer.confirm(second).await.unwrap();
+        consumer.stop().await.unwrap();
+        assert_eq!(restart().await, second);
+        assert_eq!(shop.hear("everything", Lsn(0), shop.present().await).await.unwrap().0, 3);
+    });
+}
+
+#[test]
+fn an_entry_of_the_backlog_that_takes_several_reads_is_sent_whole() {
+    play(0, async |shop, _| {
+        let start = shop.copy("feed").await.unwrap().position;
+        shop.value(
+            "INSERT INTO letter VALUES (1, repeat('x', 3000000)); DELETE FROM letter; SELECT 1",
+        )
+        .await;
+        assert_eq!(shop.hear("everything", start, shop.present().await).await.unwrap().0, 2);
+    });
+}
+
+#[test]
+fn commits_that_share_no_partition_come_in_their_real_order_whatever_the_clocks_say() {
+    play_on(0, Some(4), async |shop, _| {
+        let (fleet, order) = (&shop.fleet, SplitDatabase { partitions: 4, by: Cut::Hash });
+        let split = async |it: Arc<Control>| it.split_database(&name(0), order).await;
+        shop.stack.control(fleet, split).await.unwrap().unwrap();
+        fleet.insist("split", || shop.stack.settled(fleet, 0)).await;
+        shop.copy("feed").await.unwrap();
+        fleet.machines().for_each(|it| fleet.set_clock_error(it, it as i64 * 5_000_000));
+        for step in 0..36 {
+            let purse = step * 5 % ACCOUNTS;
+            shop.value(&format!(
+                "UPDATE purse SET visits = {step} WHERE id = {purse} RETURNING id"
+            ))
+            .await;
+        }
+        let (mut consumer, mut decoder) = (shop.connect().await.unwrap(), Decoder::default());
+        consumer
+            .query(&format!("START_REPLICATION SLOT feed LOGICAL 0/0 {OPTIONS}"))
+            .await
+            .unwrap();
+        let mut steps = Vec::<usize>::new();
+        while steps.len() < 36 {
+            if let Event::Committed(it) = consumer.event(&mut decoder).await.unwrap() {
+                steps.push(it.changes[0].2.as_ref().unwrap()[2].parse().unwrap());
+            }
+        }
+        assert!(steps.is_sorted(), "{steps:?}");
     });
 }

@@ -49,7 +49,10 @@ pub use advisory::AdvisoryLock;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
-pub use ddl::{DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules};
+pub use ddl::{
+    DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules, stores,
+    temporary_stores,
+};
 pub use error::{kv_error, memory_error};
 pub use execute::{EarlierRows, SpillQueue, evaluate_fragment};
 pub use logins::Logins;

@@ -74,12 +74,13 @@ fn disk(error: storage::Error) -> Error {
 
 impl Backups {
     /// Gives a partition that has nothing yet the bulk of `part`, if that is large. Returns the numbers of the
-    /// chunks that it has got so, now or earlier.
+    /// chunks that it has got so, now or earlier. None of those has rows of an index that is `unused`.
     pub(crate) async fn load_files(
         &self,
         leader: &Arc<Leader>,
         (folder, manifest): (&Address, &Manifest),
         part: usize,
+        unused: &BTreeSet<IndexId>,
     ) -> Result<BTreeSet<usize>> {
         let chunks =
             manifest.chunks.iter().cloned().enumerate().filter(|it| it.1.part == Some(part));
@@ -92,7 +93,7 @@ impl Backups {
                 .bundle_for(leader.partition(), chunks.iter().map(|it| it.1.bytes).sum())
                 .await
         {
-            let written = self.write_files(leader, folder, &chunks, &bundle).await?;
+            let written = self.write_files(leader, (folder, unused), &chunks, &bundle).await?;
             let files = Vec::from_iter(written.iter().filter_map(|it| it.file.clone()));
             let tag = leader.draw_tag()?;
             // Otherwise commits will do it, or say what is wrong.
@@ -113,13 +114,13 @@ impl Backups {
     async fn write_files(
         &self,
         leader: &Leader,
-        folder: &Address,
+        source: (&Address, &BTreeSet<IndexId>),
         chunks: &[(usize, Chunk)],
         bundle: &Arc<dyn Bundle>,
     ) -> Result<Vec<Written>> {
         let (finished, has_ended) = (Mutex::new(Vec::new()), AtomicBool::new(false));
         let writing = async {
-            let write = |chunks: Vec<_>| self.write_file(leader, folder, chunks, bundle.clone());
+            let write = |chunks: Vec<_>| self.write_file(leader, source, chunks, bundle.clone());
             let runs = Vec::from_iter(chunks.chunks(CHUNKS_PER_FILE).map(<[_]>::to_vec));
             let written = stream::iter(runs).map(write).buffered(WRITERS_MAX);
             let written = written.inspect_ok(|it| finished.lock().extend(it.file.clone())).boxed();
@@ -146,7 +147,7 @@ impl Backups {
     async fn write_file(
         &self,
         leader: &Leader,
-        folder: &Address,
+        (folder, unused): (&Address, &BTreeSet<IndexId>),
         chunks: Vec<(usize, Chunk)>,
         bundle: Arc<dyn Bundle>,
     ) -> Result<Written> {
@@ -161,10 +162,15 @@ impl Backups {
             }
             let (began, bytes, bundle) = (env.now(), chunk.bytes as usize, bundle.clone());
             let (file, _turn) = self.download(folder, number, &chunk).await?;
+            let unused = unused.clone();
             let add = move || {
                 let encoded = chunk.decompress(file)?;
+                let pages = chunk.decode(&encoded)?;
                 let added =
-                    written.add(&chunk.decode(&encoded)?, || RowWriter::new(partition, &*bundle));
+                    match pages.iter().any(|it| unused.contains(&it.index.without_overflow())) {
+                        true => Ok(false),
+                        false => written.add(&pages, || RowWriter::new(partition, &*bundle)),
+                    };
                 Some(added.map(|is_added| {
                     written.left_out.extend((!is_added).then_some(number));
                     written

@@ -35,6 +35,7 @@ mod marker;
 mod restore;
 mod resume;
 mod retention;
+mod rivals;
 mod series;
 mod service;
 mod set_aside;

@@ -49,7 +49,11 @@ pub(crate) fn wrong_checksum(folder: &Address, chunk: usize) -> Error {
 /// Takes out of a catalog what is temporary, and what dangles in a backup of format 1. Returns the indexes
 /// that go with that.
 pub(crate) fn remove_temporary(catalog: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
-    rookery_sql::remove_temporary(catalog).map_err(|it| Error::Refused(it.message.to_string()))
+    rookery_sql::remove_temporary(catalog).map_err(refusal)
+}
+
+pub(crate) fn refusal(of_catalog: impl std::fmt::Display) -> Error {
+    Error::Refused(format!("its catalog cannot be read: {of_catalog}"))
 }
 
 impl Backups {
@@ -171,10 +175,10 @@ impl Backups {
         part: usize,
     ) -> Result<()> {
         let manifest = self.reopen(source).await?;
-        let in_files = self.load_files(leader, (&source.address, &manifest), part).await?;
-        let (loaded, mut first) = (leader.pages_loaded().await?, 0);
         let mut catalog = self.catalog(source, &manifest).await?;
         let unused = remove_temporary(&mut catalog)?;
+        let in_files = self.load_files(leader, (&source.address, &manifest), part, &unused).await?;
+        let (loaded, mut first) = (leader.pages_loaded().await?, 0);
         for (number, chunk) in manifest.chunks.into_iter().enumerate() {
             let is_wanted = chunk.part.is_none_or(|it| it == part) && !in_files.contains(&number);
             let pages = if is_wanted { chunk.pages } else { 0 };

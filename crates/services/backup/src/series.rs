@@ -121,7 +121,7 @@ impl Name<'_> {
     }
 
     /// Among the branches of `writer`, if it is on one of them.
-    fn rank(&self, writer: Option<&Writer>) -> Option<usize> {
+    pub(crate) fn rank(&self, writer: Option<&Writer>) -> Option<usize> {
         writer.filter(|it| it.cluster == self.cluster)?.branches.rank(self.branch)
     }
 
@@ -265,7 +265,7 @@ pub(crate) fn latest_first(mut names: Vec<String>, writer: Option<&Writer>) -> V
     names
 }
 
-fn unordered(one: &Address, other: &Address, reason: &str) -> Error {
+pub(crate) fn unordered(one: &Address, other: &Address, reason: &str) -> Error {
     Error::Refused(format!(
         "cannot tell whether {one} or {other} is the latest, since {reason}; name the one to restore"
     ))
@@ -485,6 +485,9 @@ impl Backups {
             self.check_branch(at, found, &names, writer, series).await?;
         }
         if series.is_none() {
+            if let Some(Found { source, manifest, .. }) = &latest {
+                self.check_cluster((at, &names), (&source.address, manifest), writer).await?;
+            }
             renamed.sort_by_key(|it| it.manifest.last_id);
             latest = match latest {
                 Some(found) => Some(self.correct_for_clocks(at, found, &names).await?),

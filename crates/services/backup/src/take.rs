@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
-use crate::restore::remove_temporary;
+use crate::restore::refusal;
 use crate::resume::{Bookmark, PROGRESS, PROGRESS_INTERVAL};
 use crate::series::{NAME_SUFFIX, Name, OWNER};
 use crate::service::{Question, Task};
@@ -339,7 +339,7 @@ impl<'a> Reader<'a> {
             catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
         }
         // The catalog itself stays whole, since later commits may refer to any of it.
-        let mut passed_over = remove_temporary(&mut catalog.clone())?;
+        let mut passed_over = rookery_sql::temporary_stores(&catalog).map_err(refusal)?;
         passed_over.insert(IndexId::CATALOG);
         let mut stretches = Vec::new();
         for (part, (partition, inventory)) in inventories.iter().enumerate() {

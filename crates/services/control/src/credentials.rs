@@ -7,7 +7,7 @@ use std::fmt;
 
 use rookery_auth::{Secret, hash, hex, scram, sign};
 use rookery_layout::{TenantId, TenantNonce};
-use rookery_runtime::{Env, format};
+use rookery_runtime::{Env, UnixMicros, format};
 use rookery_transaction::PasswordId;
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,17 @@ impl Verifier {
         let mut server_key = [0; 32];
         server_key[..8].copy_from_slice(&from.0.to_be_bytes());
         Verifier { salt: self.salt, stored_key: [kind as u8; 32], server_key }
+    }
+
+    /// A note that also says when it was made. Earlier builds pass over that.
+    pub fn dated(mut self, at: UnixMicros) -> Verifier {
+        self.server_key[8..16].copy_from_slice(&at.0.to_be_bytes());
+        self
+    }
+
+    pub fn date(&self) -> Option<UnixMicros> {
+        let at = i64::from_be_bytes(*self.server_key[8..].first_chunk()?);
+        (at != 0 && self.is_note()).then_some(UnixMicros(at))
     }
 
     pub fn inherited(&self, kind: Inheritance) -> Option<TenantId> {

@@ -55,6 +55,20 @@ pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
     Ok(&stores(&whole) - &stores(&catalog))
 }
 
+/// Those of the indexes that [`remove_temporary`] returns which belong to temporary tables. The others may yet
+/// outlast what they depend on.
+pub fn temporary_stores(rows: &[Pair]) -> Result<BTreeSet<IndexId>> {
+    let (catalog, unused) = (Catalog::decode(rows)?, remove_temporary(&mut rows.to_vec())?);
+    let is_passing = |schema: Oid| matches!(catalog.entry(schema), Some(Entry::Schema(it)) if is_temporary(&it.name));
+    let stores = catalog.tables().filter(|it| is_passing(it.schema)).flat_map(|it| it.stores());
+    Ok(stores.filter(|it| unused.contains(it)).collect())
+}
+
+/// The indexes that a catalog's tables keep.
+pub fn stores(rows: &[Pair]) -> Result<BTreeSet<IndexId>> {
+    Ok(Catalog::decode(rows)?.tables().flat_map(|it| it.stores()).collect())
+}
+
 /// The counter and the rule of each sequence in the catalog with these rows.
 pub fn sequence_rules(rows: &[Pair]) -> Result<Vec<(SequenceId, SequenceRule)>> {
     let rule = |entry: &Entry| match entry {

@@ -66,7 +66,9 @@ use rookery_value::{Error, Result, Type, Value};
 
 use crate::bind::{Binder, Variables};
 use crate::{Context, Tag, tree};
-pub use archive::{Leftover, leftover_schemas, remove_temporary, sequence_rules};
+pub use archive::{
+    Leftover, leftover_schemas, remove_temporary, sequence_rules, stores, temporary_stores,
+};
 pub use backfill::DdlContinuation;
 pub use dependency::needs_key;
 use editor::Editor;

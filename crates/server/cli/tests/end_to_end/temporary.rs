@@ -133,3 +133,24 @@ fn a_session_cannot_use_the_temporary_relations_of_another() {
     }
     assert_eq!(owner.execute(&format!("DELETE FROM {schema}.shown"), &[]).unwrap(), 1);
 }
+
+#[test]
+fn a_moment_has_the_rows_of_what_depended_on_a_temporary_function_when_it_was_backed_up() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.run(&format!("fleet backups --to {}", cluster.dir.path().join("backups").display()));
+    let mut migration = connect(&cluster.create("shop")).unwrap();
+    let begin = "CREATE TABLE t AS SELECT 'U' || n AS email FROM generate_series(1, 99) n;
+        CREATE FUNCTION pg_temp.tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+        ALTER TABLE t ADD login text GENERATED ALWAYS AS (pg_temp.tidy(email)) STORED;
+        CREATE UNIQUE INDEX ON t (login);
+        CREATE VIEW v AS SELECT pg_temp.tidy(email) AS email FROM t; CREATE MATERIALIZED VIEW m AS TABLE v";
+    migration.batch_execute(begin).unwrap();
+    let backup = cluster.run("db backup shop");
+    let end = "ALTER TABLE t ALTER login DROP EXPRESSION; CREATE OR REPLACE VIEW v AS SELECT login AS email FROM t";
+    migration.batch_execute(end).unwrap();
+    let copy = cluster.run("db restore copy --from shop --at latest");
+    assert_eq!(sql(&copy, "SELECT count(*) FROM m"), "99");
+    assert!(try_sql(&copy, "INSERT INTO t VALUES ('x', 'u8')").is_err());
+    let then = cluster.run(&format!("db restore then --from {backup}"));
+    assert_eq!(sql(&then, "SELECT count(*), to_regclass('m') FROM t"), "99|NULL");
+}

@@ -159,9 +159,12 @@ impl Backups {
             kind == ReplayKind::InPlace && !layout.scheme.placements.values().any(|it| it.floats());
         let own = layout.scheme.partitions[part];
         let in_files = match manifest.parts.iter().position(|it| it.0 == own && is_taken_whole) {
-            Some(part) => self.load_files(leader, (&source.address, manifest), part).await?,
+            Some(part) => {
+                self.load_files(leader, (&source.address, manifest), part, &BTreeSet::new()).await?
+            }
             None => BTreeSet::new(),
         };
+        let first_catalog = self.catalog(source, manifest).await?;
         let mut loader = Loader {
             backups: self,
             leader,
@@ -169,13 +172,16 @@ impl Backups {
             timestamp: replay.cut.timestamp,
             share: Share { layout, own, kind },
             in_files,
-            catalog: BTreeMap::from_iter(self.catalog(source, manifest).await?),
+            catalog: BTreeMap::from_iter(first_catalog.clone()),
             batch: ReplayBatch::default(),
             number: 0,
             committed: leader.batches_replayed(kind).await?,
         };
         loader.load_rows(source).await?;
         let catalog = loader.load_catalog().await?;
+        if manifest.format < Format::FIFTEEN {
+            check_none_was_left_out(first_catalog, &catalog)?;
+        }
         if part == 0 {
             loader.advance_sequences(&catalog).await?;
             leader.skip_ids_through(outline.last_id()).await?;
@@ -219,6 +225,19 @@ impl Outline {
         let terms = self.index.sections(self.layout.home()).iter().map(|it| it.0.last.term).max();
         id_after_terms(self.manifest.last_id, terms.unwrap_or(0))
     }
+}
+
+/// Earlier builds backed up no rows of what depended on a temporary object, and it may have ceased to.
+fn check_none_was_left_out(mut first: Vec<Pair>, last: &[Pair]) -> Result<()> {
+    let left_out = crate::restore::remove_temporary(&mut first)?;
+    if left_out.is_disjoint(&rookery_sql::stores(last).map_err(crate::restore::refusal)?) {
+        return Ok(());
+    }
+    Err(Error::Refused(
+        "its backup may lack an index or a materialized view, which then depended on a temporary object; \
+         restore that backup by itself, or a moment after the next"
+            .into(),
+    ))
 }
 
 fn is_to_catalog(write: &Write) -> bool {

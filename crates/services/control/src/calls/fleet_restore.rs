@@ -13,6 +13,7 @@ use futures::future::{join_all, try_join_all};
 use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
 use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::UnixMicros;
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
@@ -26,6 +27,7 @@ use crate::record::{Change, TenantRecord};
 use crate::{Control, Error, Result};
 
 const DATABASES_PER_CALL: usize = 16;
+const UNATTESTED_MICROS_MAX: i64 = 15_000_000;
 const RECORDS_AT_ONCE: usize = 64;
 
 fn once(change: Change) -> Request {
@@ -70,9 +72,13 @@ impl Control {
                  or with --partial what there is here"
             )));
         }
-        let mut attested_at = None;
+        let (attested_at, now) =
+            (self.backups.last_attested(&archive).await?, self.agent.cell_time().await);
+        // The lost cluster's clocks may have been ahead.
+        let left_at = attested_at
+            .filter(|&it| it > now)
+            .map_or(now, |it| UnixMicros(it.0 + UNATTESTED_MICROS_MAX));
         if order.after.is_none() {
-            attested_at = self.backups.last_attested(&archive).await?;
             Box::pin(self.succeed(Forebear { archive: archive.clone(), attested_at }, moment))
                 .await?;
             // Otherwise each restore reads every unsorted file, as it must where the place may only be read.
@@ -87,8 +93,9 @@ impl Control {
         let named = List::databases(lists);
         let count = named.len();
         let next = named.iter().filter(|it| Some(it.0) > order.after.as_ref());
-        let restore =
-            |(_, namesakes)| self.order_restore(&archive, Vec::as_slice(namesakes), moment);
+        let restore = |(_, namesakes)| {
+            self.order_restore((&archive, left_at), Vec::as_slice(namesakes), moment)
+        };
         let restores = Vec::from_iter(next.take(DATABASES_PER_CALL).map(restore));
         let ordered = join_all(restores).await;
         if matches!(ordered.first(), Some(None)) {
@@ -98,7 +105,8 @@ impl Control {
         if moment == Moment::Latest && !self.backups.shows_its_end(&archive).await? {
             databases.iter_mut().for_each(|it| _ = it.failure.get_or_insert(END_UNCHECKED.into()));
         }
-        let used_until_unix_seconds = attested_at.map(|it| it.0 / 1_000_000);
+        let used_until_unix_seconds =
+            attested_at.filter(|_| order.after.is_none()).map(|it| it.0 / 1_000_000);
         Ok(FleetRestore { count, databases, used_until_unix_seconds })
     }
 
@@ -216,13 +224,13 @@ impl Control {
     /// `None` while its files are still being read.
     async fn order_restore(
         &self,
-        archive: &Address,
+        source: (&Address, UnixMicros),
         namesakes: &[ArchivedTenant],
         moment: Moment,
     ) -> Option<OrderedRestore> {
         let (tenant, others) = namesakes.split_last().expect("some tenant has each name");
         let failure = match others.is_empty() || moment == Moment::LastWhole {
-            true => Box::pin(self.recreate(archive, tenant, moment)).await.err(),
+            true => Box::pin(self.recreate(source, tenant, moment)).await.err(),
             false => Some(ambiguous(tenant, others)),
         };
         let failure = failure.map(|it| it.to_string());
@@ -232,7 +240,7 @@ impl Control {
 
     async fn recreate(
         &self,
-        archive: &Address,
+        (archive, left_at): (&Address, UnixMicros),
         old: &ArchivedTenant,
         moment: Moment,
     ) -> Result<()> {
@@ -268,7 +276,8 @@ impl Control {
                     check: None,
                 });
                 let mut former_verifiers = old.former_verifiers.clone();
-                former_verifiers.push(old.verifier.noting(Inheritance::Lineage, TenantId(lineage)));
+                let lineage = old.verifier.noting(Inheritance::Lineage, TenantId(lineage));
+                former_verifiers.push(lineage.dated(left_at));
                 former_verifiers.extend(
                     old.is_suspended.then(|| old.verifier.noting(Inheritance::Suspension, old.id)),
                 );

@@ -30,9 +30,13 @@ pub(super) fn parse_moment(text: &str, by_clocks: bool) -> Result<Moment> {
     Err(Error::Invalid(fault))
 }
 
-fn is_lost_clusters(record: &TenantRecord, backup: &str) -> bool {
-    let lineage = lineage_id(backup).map(TenantId);
+/// A cluster that was lost may come back, and go on. It has no moments from after the database was restored from it.
+fn is_lost_clusters(record: &TenantRecord, backup: &str, moment: Moment) -> bool {
+    let (lineage, mut notes) = (lineage_id(backup).map(TenantId), record.former_verifiers.iter());
     record.inherited(Inheritance::Lineage).any(|it| Some(it) == lineage)
+        && !notes.any(
+            |it| matches!((it.date(), moment), (Some(left), Moment::At(time, _)) if time > left),
+        )
 }
 
 impl Control {
@@ -96,14 +100,16 @@ impl Control {
         let series = |state| archive.series_of(record.given_name(), state);
         let own = series(record.latest_state());
         let earlier = Vec::from_iter(record.other_states().chain([record.id]).map(series));
-        let is_earlier =
-            |name: &str| earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name);
+        let is_earlier = |name: &str| {
+            earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name, moment)
+        };
         let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);
         let (folder, writer) = (own.folder(), Some(&archive.writer));
         let mut backups = match moment {
             Moment::Latest => self.backups.list_or_stopgaps(&folder, writer, is_its).await?,
             _ => self.backups.list(&folder, writer, is_its).await?,
         };
+        archive.writer.leave_out_rivals(&mut backups);
         backups.retain(|it| !(record.lacks_archived_commits() && it.may_be_of_old_disks()));
         Ok(backups)
     }
@@ -126,10 +132,15 @@ impl Control {
             && let Ok(Some((record, dropped_at))) = self.find_tenant(&backups, |_| true).await
             // One that was brought back may have no backup since.
             && (record.id == series.tenant || dropped_at.is_none_or(|it| it > manifest.taken_at))
-            && let own = self.backups_for(archive, &record, moment).await?
-            && !own.is_empty()
         {
-            return Ok(own);
+            let own = self.backups_for(archive, &record, moment).await?;
+            if !own.is_empty() {
+                return Ok(own);
+            } else if record.other_states().any(|it| it == series.tenant) {
+                return Err(Error::Refused(
+                    "it has had no backup since its rewind; `rookery db undrop` brings it back, if it was dropped".into(),
+                ));
+            }
         }
         if let Moment::At(time, _) = moment {
             self.backups.check_had_name(&backups, time).await?;

@@ -45,3 +45,24 @@ fn a_restored_database_has_a_backup_when_it_is_served_unless_the_place_fails() {
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn the_latest_of_a_database_that_is_dropped_just_after_a_rewind_is_not_from_before_that() {
+    let story = async |bank: Arc<Bank>, has_stopgap: bool| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        let empty = bank.quiet_moment().await;
+        bank.pay().await;
+        bank.pay().await;
+        let full = if has_stopgap { format!("/vault/{}/", name(0)) } else { "/vault/".into() };
+        *bank.stack.listing.files.full_place.lock() = Some(full.leak());
+        bank.switch_to(&empty).await;
+        bank.pay().await;
+        bank.drop_bank().await;
+        match bank.restore_at("latest").await {
+            Ok(_) => Some(bank.entries(1).await),
+            Err(_) => None,
+        }
+    };
+    assert_eq!([true, false].map(|it| play(0, |bank| story(bank, it), |_, _| {})), [Some(1), None]);
+}

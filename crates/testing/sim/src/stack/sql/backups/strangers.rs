@@ -4,7 +4,7 @@ use rookery_control::api::RestoreFleet;
 use rookery_runtime::format::Format;
 
 use super::lists::play_in;
-use super::moments::{lose, succeed};
+use super::moments::{DAY_SECONDS, SECOND_MICROS, lose, succeed, written};
 use super::*;
 
 impl Bank {
@@ -83,4 +83,61 @@ fn a_restore_from_the_fleets_own_past_revives_no_token_and_no_purged_database() 
         assert_eq!(bank.labels().await, ["kept"]);
     };
     play(1, successor, |_, _| {});
+}
+
+#[test]
+fn a_lost_cluster_that_comes_back_has_no_moment_of_its_successors() {
+    let lost = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.wait(15).await;
+        let remains = lose(&bank);
+        bank.pass_days(2).await;
+        bank.back_up_anew().await;
+        bank.pass_days(2).await;
+        (remains, lose(&bank).0)
+    };
+    let (remains, mut since) = play(0, lost, |_, _| {});
+    since.retain(|it| !it.0.ends_with(".removed"));
+    let successor = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.pass_days(1).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.schedule(30 * DAY_SECONDS).await;
+        bank.fleet.insist("back up", async || bank.listed().await.pop()).await;
+        bank.pay().await;
+        bank.pass_days(2).await;
+        bank.stack.listing.files.by_address.lock().extend(since);
+        let moment = written(bank.time() + 3 * DAY_MICROS - SECOND_MICROS);
+        let copy = bank.restore_at(&moment).await.unwrap();
+        bank.entries(copy).await
+    };
+    assert_eq!(play(1, successor, |_, _| {}), 2);
+}
+
+#[test]
+fn a_drills_backup_does_not_pass_for_the_latest_of_a_dropped_database() {
+    let original = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(15).await;
+        lose(&bank)
+    };
+    let remains = play(0, original, |_, _| {});
+    let drill = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.restore_fleet(false).await.unwrap();
+        bank.archive().await;
+        lose(&bank).0
+    };
+    let drills = play(1, drill, |_, _| {});
+    let story = async move |bank: Arc<Bank>| {
+        original(bank.clone()).await;
+        let files = &bank.stack.listing.files.by_address;
+        drills.into_iter().for_each(|(name, file)| _ = files.lock().entry(name).or_insert(file));
+        bank.drop_bank().await;
+        bank.try_restore(restore_order(1, &name(0))).await.err().map(|it| it.to_string())
+    };
+    assert!(play(0, story, |_, _| {}).is_some_and(|it| it.contains("two clusters")));
 }

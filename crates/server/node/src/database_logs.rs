@@ -3,7 +3,7 @@
 //! Each database has files of its own for each kind of event, so that no flood pushes out another database's
 //! events, and no stranger's failed logins push out a change of the schema. Events wait in memory for a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -12,6 +12,8 @@ use parking_lot::{Condvar, Mutex};
 use rookery_auth::hex;
 use rookery_control::LoginKey;
 use rookery_control::api::{DatabaseEvent, DatabaseLogQuery, EventKind};
+
+use rookery_layout::{TenantId, TenantNonce};
 
 use crate::rotated_files::RotatedFiles;
 
@@ -29,6 +31,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 pub struct DatabaseLogs {
     waiting: Mutex<BTreeMap<(LoginKey, EventKind), Vec<DatabaseEvent>>>,
     arrival: Condvar,
+    /// All that have files or waiting events, and those whose files have expired in this run.
+    logins: Mutex<BTreeSet<LoginKey>>,
     /// Locked while any file is written or read, with when they were last swept.
     folder: Mutex<(PathBuf, Instant)>,
 }
@@ -38,16 +42,32 @@ fn files_of(folder: &Path, (tenant, nonce): LoginKey, kind: EventKind) -> Rotate
     RotatedFiles::new(folder, &format!("{tenant}-{}.{kind}", hex(&nonce.0)), bytes_max)
 }
 
+fn login_of(file: &str) -> Option<LoginKey> {
+    let (tenant, nonce) = file.strip_prefix('t')?.split_once('.')?.0.split_once('-')?;
+    let nonce = TenantNonce(u64::from_str_radix(nonce, 16).ok()?.to_be_bytes());
+    Some((TenantId(tenant.parse().ok()?), nonce))
+}
+
 impl DatabaseLogs {
     pub fn new(folder: PathBuf) -> DatabaseLogs {
+        let files = fs::read_dir(&folder).into_iter().flatten().flatten();
+        let logins =
+            Mutex::new(files.filter_map(|it| login_of(it.file_name().to_str()?)).collect());
         let folder = Mutex::new((folder, Instant::now()));
-        DatabaseLogs { waiting: Mutex::default(), arrival: Condvar::new(), folder }
+        DatabaseLogs { waiting: Mutex::default(), arrival: Condvar::new(), logins, folder }
+    }
+
+    pub fn logins(&self) -> BTreeSet<LoginKey> {
+        self.logins.lock().clone()
     }
 
     /// It never waits for the disk.
     pub fn add(&self, login: LoginKey, event: &DatabaseEvent) {
         let mut waiting = self.waiting.lock();
-        let events = waiting.entry((login, event.kind)).or_default();
+        let events = waiting.entry((login, event.kind)).or_insert_with(|| {
+            self.logins.lock().insert(login);
+            Vec::new()
+        });
         let is_alike = |it: &DatabaseEvent| {
             it.kind != EventKind::Ddl
                 && (&it.address, &it.user, &it.details)
@@ -106,8 +126,15 @@ impl DatabaseLogs {
 
     pub fn erase(&self, login: LoginKey) {
         let folder = self.folder.lock();
-        self.waiting.lock().retain(|it, _| it.0 != login);
-        EventKind::ALL.into_iter().for_each(|kind| files_of(&folder.0, login, kind).remove());
+        let removals = EventKind::ALL.map(|kind| files_of(&folder.0, login, kind).remove());
+        let mut waiting = self.waiting.lock();
+        waiting.retain(|it, _| it.0 != login);
+        match removals.into_iter().find_map(Result::err) {
+            Some(error) => {
+                tracing::error!(tenant = %login.0, "cannot erase a database's log: {error}")
+            }
+            None => _ = self.logins.lock().remove(&login),
+        }
     }
 }
 
@@ -127,8 +154,6 @@ fn sweep(folder: &Path, expiry: SystemTime, mut room_bytes: u64) {
 
 #[cfg(test)]
 mod tests {
-    use rookery_layout::{TenantId, TenantNonce};
-
     use super::*;
 
     const ANN: LoginKey = (TenantId(1), TenantNonce([1; 8]));

@@ -171,6 +171,10 @@ impl Machine for RealMachine {
         self.database_logs.erase(login);
     }
 
+    fn logged_databases(&self) -> std::collections::BTreeSet<LoginKey> {
+        self.database_logs.logins()
+    }
+
     fn formats(&self) -> Formats {
         *self.data_dir.formats.lock()
     }

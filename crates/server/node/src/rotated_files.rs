@@ -52,8 +52,10 @@ impl RotatedFiles {
         String::from_utf8_lossy(&ended.concat()).into_owned()
     }
 
-    pub fn remove(&self) {
-        _ = [&self.older, &self.newer].map(fs::remove_file);
+    pub fn remove(&self) -> io::Result<()> {
+        let errors =
+            [&self.older, &self.newer].map(fs::remove_file).into_iter().filter_map(Result::err);
+        errors.into_iter().find(|it| it.kind() != io::ErrorKind::NotFound).map_or(Ok(()), Err)
     }
 }
 

@@ -326,6 +326,9 @@ pub struct Dropped {
     /// After a purge, a sentence for each directory that may still have its rows, and that an operator must see to.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub remains: Vec<String>,
+    /// The same for the nodes that may still have some of it, and will erase that by themselves.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pending: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]

@@ -256,6 +256,14 @@ impl Cluster {
         departed
     }
 
+    /// Whether any of these partitions has been dropped here or has left, and may still have rows in the files.
+    pub async fn has_unshredded(&self, partitions: Vec<PartitionId>) -> bool {
+        let has_left = self.unshredded().await.iter().any(|it| partitions.contains(it));
+        let dropped = self.dropped(partitions).await;
+        has_left
+            || dropped.iter().any(|&it| !rookery_multiraft::has_shredded(it, &*self.disk.store))
+    }
+
     /// Has their deleted rows taken out of this node's files. It deletes none.
     pub async fn shred(&self, partitions: Vec<PartitionId>) {
         let store = self.disk.store.clone();

@@ -39,12 +39,13 @@ pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
     Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
 }
 
-/// Fails, with the database gone, if its rows may remain somewhere.
+/// Fails, with the database gone, if its rows may remain somewhere until an operator sees to that.
 pub fn purge_wholly(client: &Client, name: &str, id: Option<String>) -> Result<Output> {
-    let Dropped { database, remains } = purge(client, name, id)?;
-    let where_left = remains.join(". ");
+    let purged @ Dropped { remains, pending, .. } = &purge(client, name, id)?;
+    let where_left = [&remains[..], pending].concat().join(". ");
     ensure!(remains.is_empty(), "{name} is purged, but its rows may remain on disk. {where_left}");
-    Ok(Output::new(&database, format!("purged {name}")))
+    let but = if pending.is_empty() { "" } else { ", but some of it may still be on disk. " };
+    Ok(Output::new(purged, format!("purged {name}{but}{where_left}")))
 }
 
 pub fn purge(client: &Client, name: &str, id: Option<String>) -> Result<Dropped> {

@@ -67,6 +67,46 @@ fn dropped_databases_outlive_a_restart_of_all_nodes_and_purged_ones_are_in_no_fi
 }
 
 #[test]
+fn a_purge_leaves_nothing_but_at_the_nodes_that_it_names_and_those_erase_it_when_they_are_back() {
+    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB");
+    let url = cluster.create("shop");
+    sql(&url, &format!("CREATE TABLE t AS SELECT generate_series(1, 1000), '{SECRET}' AS note"));
+    for node in 0..6 {
+        sql(&cluster.url_at(&url, node), &format!("CREATE TABLE \"{SECRET}{node}\" ()"));
+    }
+    cluster.run("db log shop");
+    let away = cluster.replicas("shop").into_iter().find(|&it| it != 0).unwrap();
+    assert!((0..6).all(|node| holds_secret(&cluster.data_dir(node).join("audit"))));
+    cluster.kill(away);
+    let said = cluster.run("db drop shop --purge");
+    for node in (0..6).filter(|&node| holds_secret(&cluster.data_dir(node))) {
+        assert!(said.contains(&format!("node {node}")), "node {node} has some of it: {said}");
+    }
+    cluster.restart(away);
+    for node in 0..6 {
+        eventually("the last byte", || (!holds_secret(&cluster.data_dir(node))).then_some(()));
+    }
+}
+
+#[test]
+fn a_node_may_stop_only_with_no_rows_in_its_files_and_then_holds_up_no_purge() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, &format!("CREATE TABLE t AS SELECT generate_series(1, 1000), '{SECRET}' AS note"));
+    eventually("the rows", || holds_secret(&cluster.data_dir(2)).then_some(()));
+    cluster.run("local add --nodes 1");
+    cluster.run("fleet drain 2");
+    let may_stop = || cluster.json("fleet status")["nodes"][2]["power"] == "may-stop";
+    eventually("the node to be released", || may_stop().then_some(()));
+    cluster.kill(2);
+    assert!(!holds_secret(&cluster.data_dir(2)));
+    cluster.run("db drop shop --purge");
+    for node in 0..4 {
+        eventually("the last byte", || (!holds_secret(&cluster.data_dir(node))).then_some(()));
+    }
+}
+
+#[test]
 fn a_drop_or_a_rewind_that_says_not_which_database_it_means_changes_nothing() {
     let cluster = Cluster::start_with("--nodes 1");
     let bearer = format!("Bearer {}", cluster.token);

@@ -11,7 +11,7 @@ use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, UnixMicros};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE, summary};
-use crate::api::{Database, DroppedDatabase, RetirePolicy};
+use crate::api::{Database, Dropped, DroppedDatabase, RetirePolicy};
 use crate::cells::CellRequest;
 use crate::directory::{DropRequest, DroppedTenant, NameOwnership, Request, RootRequest};
 use crate::node::agent::{self, Agent};
@@ -72,6 +72,18 @@ impl Control {
     /// Erases the database of this name, or the dropped one whose id is meant. Nodes that do not answer
     /// erase their replicas when they are back.
     pub async fn purge_database(&self, scope: &Scope, name: &str) -> Result<Database> {
+        Ok(summary(&self.purge(scope, name).await?))
+    }
+
+    /// The same, and it then looks at what is left.
+    pub async fn purge_and_look(&self, scope: &Scope, name: &str) -> Result<Dropped> {
+        let record = self.purge(scope, name).await?;
+        let (pending, remains) =
+            tokio::join!(biased; self.await_erasure(&record), self.remains_of_purges());
+        Ok(Dropped { database: summary(&record), remains, pending })
+    }
+
+    async fn purge(&self, scope: &Scope, name: &str) -> Result<TenantRecord> {
         let (cell, record) = match self.current_in(scope, name).await {
             Ok(record) => (self.cell().unwrap_or(CellId::FIRST), (*record).clone()),
             Err(error @ (Error::NotFound(_) | Error::Mismatch(_) | Error::Moved(_)))
@@ -88,7 +100,7 @@ impl Control {
         if record.is_dropped() {
             _ = self.cluster.env().timeout(ROOM_PATIENCE, self.await_room(&record)).await;
         }
-        Ok(summary(&record))
+        Ok(record)
     }
 
     /// DROP-3. A dropped database is purged to make room, and the next is admitted as soon as it has gone.

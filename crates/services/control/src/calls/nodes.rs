@@ -126,11 +126,18 @@ impl Control {
                 self.agent.advise(&blockers)
             )
         });
-        // One line for each machine: the disk that answers, or else its newest.
-        let with_power = |report: NodeReport| {
+        let power = |report: &NodeReport| {
             let is_dismissed = plans.values().any(|it| it.dismissed.contains(&report.node.id));
             let is_heard = report.node.cell.is_some_and(|it| !cells_not_heard.contains(&it.0));
-            NodeStatus { power: report.power(is_dismissed, is_heard), ..report.into() }
+            report.power(is_dismissed, is_heard)
+        };
+        let idle = reports.iter().filter(|it| power(it) == Power::MayStop);
+        let held = self.unreleased(idle.map(|it| it.node.clone()).collect()).await;
+        // One line for each machine: the disk that answers, or else its newest.
+        let with_power = |report: NodeReport| {
+            let power =
+                if held.contains(&report.node.id) { Power::Emptying } else { power(&report) };
+            NodeStatus { power, ..report.into() }
         };
         let by_name =
             BTreeMap::from_iter(reports.into_iter().map(with_power).map(|it| (it.id.clone(), it)));
@@ -154,6 +161,19 @@ impl Control {
             advice,
             alerts: Vec::new(),
         }
+    }
+
+    /// REMNANT-3.
+    async fn unreleased(&self, idle: Vec<NodeInfo>) -> BTreeSet<NodeId> {
+        let idle = if self.cluster.format() >= Format::FIFTEEN { idle } else { Vec::new() };
+        let ask = async |cell| {
+            let nodes = idle.iter().filter(|it| it.cell == Some(cell)).cloned().collect();
+            let request = directory::Request::Drops(directory::DropRequest::Release(nodes));
+            self.agent.ask_directory::<Vec<NodeId>>(cell, &request, CELL_PATIENCE).await
+        };
+        let cells = BTreeSet::from_iter(idle.iter().filter_map(|it| it.cell));
+        let released = join_all(cells.into_iter().map(&ask)).await.into_iter().flatten().flatten();
+        &BTreeSet::from_iter(idle.iter().map(|it| it.id)) - &released.collect()
     }
 
     /// Of the cells whose directories answer.

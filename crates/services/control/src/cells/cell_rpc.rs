@@ -96,6 +96,8 @@ pub enum CellRequest {
     ForgetIfSafe(GivenUp),
     /// `(Vec<DatabaseEvent>, Vec<String>)`: with the nodes that did not answer. From format 13 on.
     DatabaseLog(LoginKey, DatabaseLogQuery),
+    /// `Vec<String>`: where it may still be, after a few seconds at most. From format 15 on.
+    AwaitErasure(crate::recovery::remnants::Purged),
 }
 
 pub struct Runner(Arc<Control>);
@@ -126,6 +128,7 @@ impl Service for Runner {
                 Ok(CellRequest::DatabaseLog(login, query)) => {
                     reply(Ok(control.database_log_here(login, query).await))
                 }
+                Ok(CellRequest::AwaitErasure(it)) => reply(Ok(agent.await_erasure_here(it).await)),
                 Ok(CellRequest::Status) => reply(Ok(control.status_here().await)),
                 Ok(CellRequest::Alerts) => reply(Ok(control.alerts_here().await)),
                 Ok(CellRequest::Require(format)) => reply(agent.require_here(format).await),

@@ -66,6 +66,8 @@ pub enum DropRequest {
     ExplainCondemned,
     /// `bool`: whether this cell may ever have purged a tenant. From format 10 on.
     HasPurged,
+    /// `Vec<NodeId>`: those of these empty nodes that may stop (REMNANT-3). From format 15 on.
+    Release(Vec<rookery_runtime::NodeInfo>),
 }
 
 impl DropRequest {
@@ -73,7 +75,7 @@ impl DropRequest {
         use DropRequest::*;
         match self {
             Drop { .. } | Undrop { .. } => true,
-            List(..) | ReleaseName(_) | ExplainCondemned | HasPurged => false,
+            List(..) | ReleaseName(_) | ExplainCondemned | HasPurged | Release(_) => false,
         }
     }
 }
@@ -159,6 +161,7 @@ impl DirectoryLeader {
             DropRequest::Undrop { name, id, check } => reply(self.undrop(&name, id, check).await),
             DropRequest::List(scope, name) => reply(self.list_dropped(&scope, name).await),
             DropRequest::ReleaseName(name) => reply(self.release_unused(&name).await),
+            DropRequest::Release(nodes) => reply(Box::pin(self.release_nodes(nodes)).await),
             DropRequest::HasPurged => reply(self.has_purged().await),
             DropRequest::ExplainCondemned => reply(self.explain_condemned().await),
         }

@@ -120,6 +120,7 @@ impl DirectoryLeader {
             let mut rows = Rows::locking(&self.leader).await?;
             if let Some(record) = rows.tenant(&seen.name).await?.filter(|it| *it == *seen) {
                 self.erase(rows, record).await?;
+                self.agent().clear_settings(&seen).await;
             }
         }
         Ok(())
@@ -142,6 +143,17 @@ impl DirectoryLeader {
                 advice(&names)
             )
         }))
+    }
+
+    /// REMNANT-3.
+    pub(super) async fn release_nodes(&self, nodes: Vec<NodeInfo>) -> Result<Vec<NodeId>> {
+        let ask =
+            |it| agent::ask(self.cluster(), it, &agent::Request::EmptyFiles, SUSPECT_PATIENCE / 2);
+        let answers = join_all(Vec::from_iter(nodes.iter().map(ask))).await;
+        self.note_bystanders().await?;
+        let suspects = BTreeSet::from_iter(self.suspects().await?.into_iter().map(|it| it.id));
+        let empty = nodes.iter().zip(answers).filter(|it| it.1 == Ok(true)).map(|it| it.0.id);
+        Ok(empty.filter(|it| !suspects.contains(it)).collect())
     }
 
     /// PURGE-1.

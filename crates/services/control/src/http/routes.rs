@@ -168,15 +168,14 @@ async fn drop_database(
 ) -> Answer<Dropped> {
     if !query.purge {
         let database = control.drop_database(&scope, &name).await?;
-        return Ok(Json(Dropped { database, remains: Vec::new() }));
+        return Ok(Json(Dropped { database, remains: Vec::new(), pending: Vec::new() }));
     }
     if MEANT.try_with(|_| ()).is_err() {
         return Err(Error::Unidentified(
             "a purge cannot be undone, so it needs the database's `id` in If-Match".into(),
         ));
     }
-    let database = control.purge_database(&scope, &name).await?;
-    Ok(Json(Dropped { database, remains: control.remains_of_purges().await }))
+    Ok(Json(control.purge_and_look(&scope, &name).await?))
 }
 
 async fn undrop(

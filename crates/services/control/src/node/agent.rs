@@ -35,6 +35,7 @@ use crate::record::LoginKey;
 use crate::record::Version;
 use crate::recovery::damage::Damage;
 use crate::recovery::lost_disks::GivenUp;
+use crate::recovery::remnants::{LogEnquiries, Purged};
 use crate::{Error, Result};
 
 /// Each is answered with an encoded [`Result`] of the type that its comment names.
@@ -110,6 +111,10 @@ pub enum Request {
     DatabaseLog(LoginKey, DatabaseLogQuery),
     /// `()`
     EraseDatabaseLog(LoginKey),
+    /// `Remnant`, once it has swept. From format 15 on, like the next.
+    Remnant(Purged),
+    /// `bool`: whether it holds no replica, and its files have no rows of any.
+    EmptyFiles,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -163,6 +168,7 @@ pub struct Agent {
     pub unproved_starts: tokio::sync::Mutex<UnprovedStarts>,
     /// The departed replicas that this run has asked its store to shred (END-7).
     pub shredding: Mutex<BTreeSet<PartitionId>>,
+    pub log_enquiries: Mutex<LogEnquiries>,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
     /// The files of its former disks that may have the last copy of something (FORMER-3).
@@ -246,6 +252,8 @@ impl Service for Agent {
                 Ok(Request::EraseDatabaseLog(login)) => {
                     self.at_machine(move |it| it.erase_database_log(login)).await
                 }
+                Ok(Request::Remnant(purged)) => reply(Box::pin(self.remnant(purged)).await),
+                Ok(Request::EmptyFiles) => reply(Ok(self.empty_files().await)),
                 Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
             }
         })
@@ -293,6 +301,7 @@ impl Agent {
             may_hold_alone: true.into(),
             unproved_starts: unproved_starts.into(),
             shredding: Mutex::default(),
+            log_enquiries: Mutex::default(),
             rebuilt: Mutex::default(),
             needed_files: Mutex::default(),
             awaited_mirrors: Mutex::default(),

@@ -110,6 +110,11 @@ pub trait Machine: Send + Sync + 'static {
     }
 
     fn erase_database_log(&self, _login: LoginKey) {}
+
+    /// Those of which it may have a log. It does not block.
+    fn logged_databases(&self) -> BTreeSet<LoginKey> {
+        BTreeSet::new()
+    }
 }
 
 /// Lets the mirrors of one process keep one copy of a record between them, and not a hundred.

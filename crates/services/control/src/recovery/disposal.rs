@@ -12,9 +12,10 @@
 //! END-6. A record of a purge also removes the files that it has set aside of that database. A file
 //!     names its database by the home in its layout, or if it cannot be read, by the partition in its name.
 //! END-7. The rows of a replica that has left are only deleted. They are shredded once this cell no longer
-//!     lists the partition, since it was purged, or may be where this node does not hear of it.
+//!     lists the partition, since it was purged, or may be where this node does not hear of it. So they are
+//!     before the node is switched off (REMNANT-3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use rookery_cluster::{Disposal, Members};
@@ -58,18 +59,20 @@ impl Agent {
             let listed = fates.into_iter().filter(|&(_, fate)| fate == Fate::Listed);
             listed.for_each(|(partition, _)| self.cluster.clear_tombstone(partition));
         }
-        self.shred_departed().await;
+        self.shred_departed(|| self.listed_partitions()).await;
         Box::pin(self.dispose_of_former_files()).await;
+        // It needs every cell, and the rest must not wait for those.
+        _ = self.cluster.env().timeout(PATIENCE / 2, Box::pin(self.erase_purged_logs())).await;
         self.remove_purged_files().await.map(|()| in_use)
     }
 
     /// END-7.
-    async fn shred_departed(&self) {
+    pub async fn shred_departed(&self, spared: impl FnOnce() -> BTreeSet<PartitionId>) {
         let mut due = self.cluster.unshredded().await;
+        self.shredding.lock().retain(|it| due.binary_search(it).is_ok());
         if !due.is_empty() {
-            let (listed, mut asked) = (self.listed_partitions(), self.shredding.lock());
-            asked.retain(|it| due.binary_search(it).is_ok());
-            due.retain(|it| !listed.contains(it) && asked.insert(*it));
+            let (spared, mut asked) = (spared(), self.shredding.lock());
+            due.retain(|it| !spared.contains(it) && asked.insert(*it));
         }
         if !due.is_empty() {
             self.cluster.shred(due).await;

@@ -31,12 +31,15 @@ pub(super) fn parse_moment(text: &str, by_clocks: bool) -> Result<Moment> {
 }
 
 /// A cluster that was lost may come back, and go on. It has no moments from after the database was restored from it.
+fn follows_recreation(record: &TenantRecord, moment: Moment) -> bool {
+    let Moment::At(time, _) = moment else { return false };
+    record.former_verifiers.iter().filter_map(|it| it.date()).any(|left| time > left)
+}
+
 fn is_lost_clusters(record: &TenantRecord, backup: &str, moment: Moment) -> bool {
-    let (lineage, mut notes) = (lineage_id(backup).map(TenantId), record.former_verifiers.iter());
+    let lineage = lineage_id(backup).map(TenantId);
     record.inherited(Inheritance::Lineage).any(|it| Some(it) == lineage)
-        && !notes.any(
-            |it| matches!((it.date(), moment), (Some(left), Moment::At(time, _)) if time > left),
-        )
+        && !follows_recreation(record, moment)
 }
 
 impl Control {
@@ -73,7 +76,14 @@ impl Control {
                     .into(),
             ));
         }
-        let id = moment.tenant_among(&backups)?;
+        let id = match moment.tenant_among(&backups) {
+            Err(error) if record.is_some_and(|it| follows_recreation(it, moment)) => {
+                return Err(Error::Refused(format!(
+                    "the lost cluster's archive does not reach that far, and in this cluster {error}"
+                )));
+            }
+            id => id?,
+        };
         let tenant = match record.filter(|it| it.id == id) {
             Some(record) => Ok(reach(record, None)),
             // Any replicas that it has here are old too.

@@ -193,6 +193,9 @@ impl Cluster {
     async fn approach(&self, leader: &Arc<Leader>, shape: Shape) -> Reply {
         let Shape { lead, insistence, .. } = shape;
         let (partition, term) = (leader.partition(), leader.term());
+        // CHECKSUM-2. It would never take the lead, and the rest of the move must end.
+        let Ok(sound) = leader.sound_voters().await else { return Reply::Underway };
+        let lead = lead.filter(|it| sound.contains(it) || !leader.voters().contains(it));
         let goal = self.goal(leader, shape).await;
         if !self.newcomers_answer(leader, &goal).await {
             return Reply::Underway;

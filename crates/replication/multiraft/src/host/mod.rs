@@ -349,6 +349,8 @@ struct Deadlines {
     eviction: Moment,
     comparison: Moment,
     marks: Moment,
+    /// After a pause of its own, a peer's silence says nothing until then.
+    peers_heard: Moment,
 }
 
 impl Host {
@@ -418,6 +420,7 @@ impl Host {
     pub fn step(&mut self, now: Moment, event: Event) {
         if now - self.out.now >= PAUSE_MIN {
             self.rejoin.inventories.extend(self.out.peers.alive());
+            self.due.peers_heard = now + PAUSE_MIN;
         }
         self.out.now = now;
         match event {

@@ -53,7 +53,7 @@ impl Host {
         let caught_up_bytes = &mut self.taken_while_short.caught_up_bytes;
         let can_wait = |partition, bytes| {
             let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
-            let is_here = |it| it == self.out.me || self.out.is_alive(it);
+            let is_here = |it| self.out.is_alive(it) || self.out.now < self.due.peers_heard;
             if !replica.members().all().all(is_here) || replica.can_be_rebuilt_in(room) {
                 return false;
             } else if replica.is_large_for(room) {

@@ -686,19 +686,19 @@ impl Store for DurableStore {
     }
 }
 
+/// Whether an error of RocksDB's tells of a missing file or a bad sector. The latter from a write or a flush only stops the node.
+fn is_unreadable(error: &str) -> bool {
+    error.contains("No such file or directory")
+        || error.contains("Input/output error")
+            && ["While pread", "While reading file"].iter().any(|read| error.contains(read))
+}
+
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Error {
-        let text = error.as_ref();
-        let missing = || text.contains("No such file or directory");
-        // A bad sector. The same error from a write or a flush only stops the node.
-        let unreadable = || {
-            text.contains("Input/output error")
-                && ["While pread", "While reading file"].iter().any(|read| text.contains(read))
-        };
         match error.kind() {
             ErrorKind::Incomplete => Error::NotInMemory,
             ErrorKind::Corruption => Error::Damaged(format!("in the store: {error}")),
-            ErrorKind::IOError if missing() || unreadable() => {
+            ErrorKind::IOError if is_unreadable(error.as_ref()) => {
                 Error::Damaged(format!("in the store: {error}"))
             }
             _ => Error::Io(error.into_string()),

@@ -242,6 +242,7 @@ fn a_leader_that_is_accused_hands_over_and_is_not_elected_again() {
     once((Workload::Kv, 0), async |fleet| {
         reshape(&fleet, HOME, &[0, 1, 2]).await;
         accuse(&fleet, 0).await;
+        reshape(&fleet, HOME, &[0, 1, 2]).await;
         for _ in 0..6 {
             assert_eq!(read(&fleet, 0).await, Some(cells::single(b"original").to_vec()));
             restart_all(&fleet).await;
@@ -264,7 +265,13 @@ fn a_move_neither_copies_an_accused_replica_nor_compares_one_with_itself() {
             fleet.crash(2);
             fleet.outside.sleep(SETTLING).await;
             fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
-            fleet.stack.pursue_split(&fleet, 0).await;
+            let has_ended = async || {
+                let is_done = fleet.stack.pursue_split(&fleet, 0).await.is_some();
+                let is_called_off =
+                    matches!(alerts(&fleet, 0).await[..], [Difference::Copy { .. }]);
+                (is_done || is_called_off).then_some(())
+            };
+            fleet.insist("split", has_ended).await;
             assert_eq!(leader(&fleet, 0).await.layout().is_whole(), !is_accused);
             let found = session
                 .query("SELECT count(*) FROM memos WHERE note LIKE '%original'", false)

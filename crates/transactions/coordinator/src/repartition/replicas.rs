@@ -45,6 +45,8 @@ const OWN_VIEWS_MAX: usize = 4;
 const PIN_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that is silent holds a move up for this long, unless it has been chosen already.
 const PREFERENCE: Duration = Duration::from_millis(50);
+/// It hears of the pin at its leader's next tick.
+const LONE_FOLLOWER_PATIENCE: Duration = Duration::from_millis(300);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A read goes round a view's holders this often.
 const READ_ATTEMPTS: usize = 4;
@@ -411,9 +413,18 @@ impl Pinned {
         let next = Vec::from_iter(voters.extract_if(.., |it| *it == leader));
         readers.choose(&mut voters);
         let call = NodeCall::Pin(at, id);
-        for mut holders in [voters, next, last] {
+        let mut holders = Vec::new();
+        // The follower that is left may be silent, and the one that is shunned does not stand in for it.
+        let patience = (!last.is_empty() && !next.is_empty()).then_some(LONE_FOLLOWER_PATIENCE);
+        for (nodes, patience) in [(voters, patience), (next, None), (last, None)] {
+            let answer = coordinator.call_any(&nodes, &call);
+            let answer = match patience {
+                Some(patience) => coordinator.env.timeout(patience, answer).await.ok().flatten(),
+                None => answer.await,
+            };
             // The others keep it too, if they can, and stand by.
-            if let Some((first, contents)) = coordinator.call_any(&holders, &call).await {
+            holders.extend(nodes);
+            if let Some((first, contents)) = answer {
                 holders.sort_by_key(|&it| it != first);
                 return Ok(Pinned { coordinator: coordinator.clone(), id, holders, contents });
             }

@@ -616,6 +616,13 @@ fn a_flipped_bit_in_a_filter_is_found_in_a_copy_and_in_the_store() {
     // It is a link to the store's own.
     flip(&*export.bundle, bytes - FILTER_FROM_END as u64);
     assert!(matches!(verify(), Err(Error::Damaged(_))));
+    // The store has them open, and would miss them only at its next start.
+    store
+        .file_names()
+        .unwrap()
+        .iter()
+        .for_each(|it| std::fs::remove_file(store.db().path().join(it)).unwrap());
+    assert!(matches!(verify(), Err(Error::Damaged(_))));
 }
 
 /// FILL-6, S9.

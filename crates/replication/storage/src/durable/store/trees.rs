@@ -39,7 +39,7 @@ use rocksdb::{
 use super::leftovers::Sweeper;
 use super::listings::{Listing, Listings};
 use super::tuning::{Tuning, checking_options};
-use super::{BEYOND_ALL, STAMP_KEY, links};
+use super::{BEYOND_ALL, STAMP_KEY, is_unreadable, links};
 use crate::durable::damaged;
 use crate::durable::pacing::Pacer;
 use crate::{Error, FileId, Owner, Result, StoreFile};
@@ -179,7 +179,8 @@ fn checked<T>(call: impl FnOnce(*mut *mut c_char) -> T) -> Result<T> {
         ffi::rocksdb_free(failure.cast());
         text
     };
-    Err(if text.starts_with("Corruption") { Error::Damaged(text) } else { Error::Io(text) })
+    let is_damage = text.starts_with("Corruption") || is_unreadable(&text);
+    Err(if is_damage { Error::Damaged(text) } else { Error::Io(text) })
 }
 
 fn c_string(bytes: impl Into<Vec<u8>>) -> CString {

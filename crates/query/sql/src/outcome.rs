@@ -113,7 +113,8 @@ impl Portal {
             frame.snapshot.clone_from(&self.snapshot);
             if prepared.locks_rows() {
                 (*cursor, frame.rows_to_fetch) = (query.plan.open_for_fetches(), Some(1));
-                frame.skips_changed_rows = true;
+                // Any other calls its functions for such a row first, as PostgreSQL does.
+                frame.skips_changed_rows = prepared.bound.shape.has_untested_claims;
             }
         }
     }

@@ -61,7 +61,7 @@ impl Binder<'_> {
 
     /// PostgreSQL leaves out a row that the query's own functions have changed. This tests for that, if they may.
     pub(super) fn unless_changed(&mut self, claims: &[Claim]) -> Result<Option<Expr>> {
-        self.shape.skips_changed_rows |= !self.nests.may_write;
+        self.shape.has_untested_claims |= !self.nests.may_write;
         // The test would take the rows that WITH has changed for a function's.
         let is_written =
             |it: &Claim| self.shape.targets.contains(&self.catalog.root_of(it.row.table.oid));

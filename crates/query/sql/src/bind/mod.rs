@@ -471,7 +471,8 @@ impl<'a> Binder<'a> {
             (self.effects, self.nests.may_write, self.nests.may_read) = (true, true, true);
         }
         self.shape.footprint = self.footprint();
-        self.shape.skips_changed_rows &= self.nests.may_write && self.shape.targets.is_empty();
+        self.shape.skips_changed_rows =
+            self.shape.has_untested_claims && self.nests.may_write && self.shape.targets.is_empty();
         self.shape.has_plain_subqueries =
             !(self.shape.targets.is_empty() || self.writes || self.effects);
         for ty in self.parameters.clone().into_iter().flatten() {

@@ -43,6 +43,8 @@ pub struct Shape {
     pub has_plain_subqueries: bool,
     /// A subquery locks rows, which a function of the query around it may change first.
     pub skips_changed_rows: bool,
+    /// It locks rows, and has no test of its own for those that have been changed.
+    pub has_untested_claims: bool,
     /// Only a statement whose functions or triggers may write has one.
     pub(crate) footprint: Option<Footprint>,
 }

@@ -123,7 +123,8 @@ impl<'a, 's, 'k> Worker<'a, 's, 'k> {
         }
         self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
         let has_crossed = self.open.kv.has_read_elsewhere();
-        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement(has_crossed));
+        let has_met = has_crossed && self.open.kv.has_waited_elsewhere();
+        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement(has_crossed, has_met));
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.open.kv.certify().await.map_err(kv_error)?;
             // It has all its locks, so the next in the queue need not wait for its flush.

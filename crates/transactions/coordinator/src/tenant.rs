@@ -503,6 +503,11 @@ impl TenantTransaction {
         matches!(&self.kind, Kind::Split(split) if split.has_read_elsewhere())
     }
 
+    /// Whether it has waited for a lock at another partition than its anchor.
+    pub fn has_waited_elsewhere(&self) -> bool {
+        matches!(&self.kind, Kind::Split(split) if split.has_waited_elsewhere())
+    }
+
     pub fn split_layout(&self) -> Option<&Arc<Layout>> {
         if let Kind::Split(split) = &self.kind { Some(split.layout()) } else { None }
     }

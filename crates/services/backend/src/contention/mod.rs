@@ -94,6 +94,10 @@ pub(crate) struct Scheduling {
     divisions: u16,
     /// It has read at another partition.
     has_crossed: bool,
+    /// And has waited for a lock there.
+    has_met: bool,
+    /// The statement for which it took a serial lock only at its anchor.
+    kept_local: Option<Context>,
     split_layout: Option<Arc<Layout>>,
 }
 
@@ -186,6 +190,8 @@ impl Scheduling {
             entered_freely: ColumnSet::NONE,
             divisions: 1,
             has_crossed: false,
+            has_met: false,
+            kept_local: None,
             split_layout,
         }
     }
@@ -351,8 +357,8 @@ impl Scheduling {
         self.has_queried && !prediction.hazards.is_empty() && !can_sort
     }
 
-    pub fn end_statement(&mut self, has_crossed: bool) {
-        (self.is_cut_short, self.has_crossed) = (false, has_crossed);
+    pub fn end_statement(&mut self, has_crossed: bool, has_met: bool) {
+        (self.is_cut_short, self.has_crossed, self.has_met) = (false, has_crossed, has_met);
         self.serial_lock.iter_mut().for_each(|it| it.renew(std::iter::empty()));
     }
 
@@ -454,6 +460,7 @@ impl Scheduling {
         let Surroundings { coordinator, leader, env } = self.surroundings.clone();
         let (predictor, prepared, began) = (self.predictor.clone(), statement.prepared, env.now());
         let reach = self.reach(&prediction);
+        self.kept_local = (reach == SerialReach::Anchor).then_some(statement.context);
         let mut lock = coordinator.serial_lock(&leader, self.owner, reach);
         let mut is_guess = !self.expects_conflict(&prediction, prepared);
         let wait = 'asking: loop {
@@ -509,6 +516,9 @@ impl Drop for Scheduling {
         // It may have been a deadlock's victim, of a kind that the samples have missed.
         if self.is_cut_short && self.has_queried && !self.patience.is_zero() {
             self.predictor.watch_closely();
+        }
+        if let Some(context) = self.kept_local.filter(|_| self.has_crossed) {
+            self.predictor.model.write().locality.count_outing(context, self.has_met);
         }
         let Some(accesses) = self.accesses.take() else { return };
         let mut observation = accesses.into_observation(self.surroundings.env.now());

@@ -185,6 +185,15 @@ impl SplitTransaction {
         })
     }
 
+    pub fn has_waited_elsewhere(&self) -> bool {
+        self.cell.branches.try_lock().is_ok_and(|branches| {
+            branches
+                .members
+                .iter()
+                .any(|(&it, member)| it != self.router.anchor && member.has_waited())
+        })
+    }
+
     /// Stops looking for a better anchor, and says whether one was found.
     pub fn pin_anchor(&mut self) -> AnchorChoice {
         std::mem::replace(&mut self.router.mooring, AnchorChoice::Fast)

@@ -93,3 +93,41 @@ fn a_good_cut_does_not_make_rare_collisions_look_frequent() {
         assert!(waits < 50 * CLIENTS as u64 / 10, "{waits} waits");
     });
 }
+
+/// One transfer in seven is to the other branch, whose few accounts are always busy.
+#[test]
+fn those_that_seldom_cross_and_then_meet_others_take_turns_at_the_home() {
+    play(0, |story| async move {
+        let crowd = join_all((0..12).map(|_| story.connect())).await;
+        let script = "CREATE TABLE t (branch int, id int, n int, PRIMARY KEY (branch, id));
+            INSERT INTO t SELECT id / 3, id % 3, 0 FROM generate_series(0, 5) id";
+        ask(&crowd[0], script).await.unwrap();
+        let by_branch = DeclaredPlacement::By { columns: vec!["branch".into()], map: None };
+        let tables = [("t".into(), by_branch)].into_iter().collect();
+        story.split(Cut::Layout(Declaration { tables, ..Declaration::default() })).await;
+        let transfer = async |client: &Client| {
+            let [branch, one, step, odds] = [2, 3, 2, 7].map(|it| story.fleet.dice().below(it));
+            let ends = [(branch, one), (branch ^ usize::from(odds == 0), (one + 1 + step) % 3)];
+            let ends = ends.map(|(branch, id)| format!("WHERE branch = {branch} AND id = {id}"));
+            ask(client, "BEGIN").await?;
+            for statement in ["SELECT n FROM t", "UPDATE t SET n = n + 1"] {
+                for end in &ends {
+                    ask(client, &format!("{statement} {end}")).await?;
+                }
+            }
+            ask(client, "COMMIT").await
+        };
+        let requests = async |each| {
+            let before = story.requests(&["serial_lock"]);
+            let work = crowd.iter().map(async |client| {
+                for _ in 0..each {
+                    transfer(client).await.unwrap();
+                }
+            });
+            join_all(work).await;
+            story.requests(&["serial_lock"]) - before
+        };
+        requests(40).await;
+        assert!(requests(40).await >= 12 * 40 / 3);
+    });
+}

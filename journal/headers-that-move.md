@@ -24,5 +24,12 @@ The first transaction is now a writer, so the second could wait for it, directly
 Independent tests found [six bugs](bugs/moved-header-had-two-owners.md) in this. It was the second design of the shortcut to lose rows, so it was taken out and not patched.
 The header had two owners for a while, and each new feature had to know that.
 
+**Cost.** In four partitions, transactions of a header, an update and an entry cross in 75% of cases, where under 1% did. These are two alternate runs of `postings` with 40 firms, on a starved machine, so the rates are rough.
+
+| | cross | requests for each commit | commits a second |
+| --- | --- | --- | --- |
+| with it | 14%, 14% | 2.7, 2.7 | 67, 60 |
+| without | 65%, 64% | 9.0, 9.8 | 44, 49 |
+
 If it is built again, let it be one handover. The second transaction takes its locks. One request then checks that the first still has its own, and ends it.
 The rows come from the write buffer. That needs no digest and no timer, and costs one round trip.

@@ -25,5 +25,6 @@ Until the worker has been applied, new queries take locks. Another search counts
 
 ## Cost
 - A worker whose table has changed reads its range again before it commits. In a split database that is two rounds at least, and one more for a seal.
+  In two alternate runs of `outbox` in four partitions, a commit made 1.2 and 1.5 requests, where it had made 0.8. The machine was too starved to tell the rates apart.
 - A worker that has missed a job gets 40001 if someone has meanwhile read its rows, or has an open snapshot. So does one whose changes go to a replication slot. Producers then wait for the next searches, as they did in 0.2.0.
 - So does every such worker of a split database until format 15 is in force, and its workers race without an arbiter.

@@ -23,7 +23,8 @@ An index becomes stale, and the machinery for that does the rest. A value gets t
 Which of two rows with one key is meant, or what an orphan's parent was, only the tenant knows. So those get a warning on every statement, as generated columns do.
 A `NOT NULL` is kept, or new nulls would come in.
 
-A function that is only said to be immutable may follow the session's settings, and the audit has no session. So a difference counts only if it is the same under two quite other sets of settings.
+A function that is only said to be immutable may follow the session's settings, and the audit has no session. So it takes on the settings that are stored for the table's owner, and a difference counts only if it is the same under all others that matter.
+At first those were two sets, and [sound tables were condemned](bugs/audit-condemned-sound-tables.md). Now they are all that the tenant has stored, every offset from UTC, and each schema first on the path. A function that asks for a setting by name is not judged.
 
 ## Not done
 - A row that was lost leaves no trace, unless it had children.

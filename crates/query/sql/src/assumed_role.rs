@@ -194,6 +194,7 @@ impl rookery_function::Context for Context<'_> {
     }
 
     fn setting(&self, name: &str) -> Option<String> {
+        self.state.has_asked_for_setting.store(true, std::sync::atomic::Ordering::Relaxed);
         self.session.setting(name)
     }
 }

@@ -17,6 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
@@ -78,6 +79,8 @@ pub struct TransactionState {
     pub notifications: crate::notification::Notifications,
     pub(crate) described: crate::write::Described,
     pub(crate) tids: crate::tid::Tids,
+    /// Set when a function asks for one by its name: see `crate::ddl::certainty`.
+    pub(crate) has_asked_for_setting: AtomicBool,
     /// Each with how many it had taken before.
     pub(crate) advisory: BTreeMap<AdvisoryLock, usize>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.

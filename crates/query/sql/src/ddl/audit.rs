@@ -6,6 +6,7 @@
 //!
 //! AUDIT-1. Few tables have a flaw, so each is trusted until one is found. That is then saved at once.
 //! AUDIT-2. A formula that fails proves nothing, and nor does one whose result depends on the session's settings.
+//!          The first row of a batch that differs decides that for the others.
 //! AUDIT-3. A value is given the present shape of its type, as the change of that type should have done. No other is changed.
 
 use std::collections::BTreeSet;
@@ -16,10 +17,10 @@ use rookery_value::{Result, SqlState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{DdlContinuation, batch_rows, is_interruption};
+use super::certainty::{is_certain, take_on_those_of};
 use super::editor::{Editor, table_in};
 use super::job::{RowTest, Task};
 use super::orphans::first_broken;
-use super::unasked_build::holds_for_strangers;
 use super::verification::keys_of;
 use crate::catalog::{Audit, Flaw, Oid, Table, row};
 use crate::error::KvResult;
@@ -70,7 +71,9 @@ impl AuditStep {
         if !self.is_due(context) {
             return Ok(());
         }
-        let owner = context.restricted_to(context.catalog().owner(self.table));
+        let role = context.catalog().owner(self.table);
+        let owner = context.restricted_to(role);
+        take_on_those_of(owner.context, role);
         let rest = self.read_batch(owner.context, (store, range), failures).await;
         drop(owner);
         self.batches += 1;
@@ -232,25 +235,23 @@ async fn test_rows(
     }
     let required = table.columns.iter().filter(|it| it.not_null).map(|it| it.id).collect();
     let wanted = checks.iter().fold(writer.bound_inputs() | required, |all, it| all | it.1.inputs);
-    let mut values = vec![Value::Null; table.columns.len()];
+    let (mut values, mut judged) = (vec![Value::Null; table.columns.len()], flaws.clone());
     for (_, stored) in rows {
         context.take_turns(WRITE_STEPS).await;
         row::decode(table, stored, wanted, &mut values)?;
         let nulls = table.columns.iter().zip(&values).filter(|it| it.0.not_null && it.1.is_null());
         flaws.extend(nulls.map(|it| Flaw::Null(it.0.id)));
-        let mut note = |flaw, fails: &dyn Fn(&mut Context<'_>) -> bool| -> Result<()> {
-            if !flaws.contains(&flaw)
-                && fails(context)
-                && holds_for_strangers(context, table, fails)?
-            {
+        for (flaw, check) in
+            checks.iter().map(|it| (it.0, Some(&it.1))).chain([(Flaw::Misplaced, None)])
+        {
+            let fails = |context: &mut Context<'_>| match check {
+                Some(check) => (check.require(context, table, &values))
+                    .is_err_and(|it| it.state == SqlState::CHECK_VIOLATION),
+                None => writer.is_within_bounds(context, &values).is_ok_and(|is| !is),
+            };
+            if fails(context) && judged.insert(flaw) && is_certain(context, &fails).await? {
                 flaws.insert(flaw);
             }
-            Ok(())
-        };
-        note(Flaw::Misplaced, &|it| writer.is_within_bounds(it, &values).is_ok_and(|is| !is))?;
-        for (flaw, test) in &checks {
-            let is_broken = |error: rookery_value::Error| error.state == SqlState::CHECK_VIOLATION;
-            note(*flaw, &|it| test.require(it, table, &values).is_err_and(is_broken))?;
         }
     }
     for link in writer.parents.iter().filter(|it| it.key.validated && !it.depends_on_time_zone()) {
@@ -260,15 +261,16 @@ async fn test_rows(
 }
 
 /// AUDIT-2. Whether the row has these keys in any session.
-fn are_certain(
+async fn are_certain(
     context: &mut Context<'_>,
     (table, index): (&Table, &IndexWriter),
     (row_key, stored): (&[u8], &[u8]),
     keys: &[Vec<u8>],
 ) -> Result<bool> {
-    holds_for_strangers(context, table, &|context| {
+    let has_them = |context: &mut Context<'_>| {
         keys_of(context, table, index, row_key, stored).is_ok_and(|it| it.as_deref() == Some(keys))
-    })
+    };
+    Ok(index.index.formulas().next().is_none() || is_certain(context, &has_them).await?)
 }
 
 async fn have_entries(
@@ -286,10 +288,8 @@ async fn have_entries(
     for ((row_key, stored), keys) in rows.iter().zip(&all) {
         for key in keys {
             context.take_turns(WRITE_STEPS).await;
-            if !index.has_entry(context, key, row_key).await?
-                && are_certain(context, (table, index), (row_key, stored), keys)?
-            {
-                return Ok(false);
+            if !index.has_entry(context, key, row_key).await? {
+                return Ok(!are_certain(context, (table, index), (row_key, stored), keys).await?);
             }
         }
     }
@@ -316,9 +316,8 @@ async fn have_rows(
         };
         if let Some(keys) = keys_of(context, table, index, row_key, &stored)?
             && !keys.contains(key)
-            && are_certain(context, (table, index), (row_key, &stored), &keys)?
         {
-            return Ok(false);
+            return Ok(!are_certain(context, (table, index), (row_key, &stored), &keys).await?);
         }
     }
     Ok(true)

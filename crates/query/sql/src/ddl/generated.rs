@@ -12,6 +12,7 @@ use rookery_value::{Notice, Result, SqlState, Value, cell};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{DdlContinuation, batch_rows, is_interruption};
+use super::certainty::{is_certain, take_on_those_of};
 use super::editor::Editor;
 use crate::Context;
 use crate::catalog::{Catalog, ComparedColumns, Entry, Oid, Table, row};
@@ -59,7 +60,9 @@ impl ColumnComparison {
             limit: Some(batch_rows(failures)),
         };
         let batch = context.kv.scan(&mut scan).await.sql()?;
-        let owner = context.restricted_to(context.catalog().owner(self.table));
+        let role = context.catalog().owner(self.table);
+        let owner = context.restricted_to(role);
+        take_on_those_of(owner.context, role);
         self.differing.extend(differing(owner.context, &writer, columns, &batch).await?);
         drop(owner);
         self.rest = scan.range;
@@ -83,14 +86,14 @@ impl ColumnComparison {
     }
 }
 
-/// A formula that now fails on a row differs too.
+/// A formula that now fails on a row differs too. One whose function follows a setting is not judged.
 async fn differing(
     context: &mut Context<'_>,
     writer: &TableWriter,
     columns: ColumnSet,
     rows: &[Pair],
 ) -> Result<BTreeSet<ColumnId>> {
-    let (table, mut found) = (&*writer.table, BTreeSet::new());
+    let (table, mut found, mut judged) = (&*writer.table, BTreeSet::new(), BTreeSet::new());
     let as_stored = |value: &Value| {
         let mut bytes = Vec::new();
         (!value.is_null()).then(|| cell::encode(value, &mut bytes)).map(|()| bytes)
@@ -100,10 +103,18 @@ async fn differing(
         let mut values = vec![Value::Null; table.columns.len()];
         row::decode(table, stored, columns, &mut values)?;
         for (position, formula) in writer.generations() {
-            match formula.eval_row(context, &values) {
-                Ok(value) if as_stored(&value) == as_stored(&values[position]) => {}
+            let present = match formula.eval_row(context, &values).map(|it| as_stored(&it)) {
+                Ok(present) if present == as_stored(&values[position]) => continue,
                 Err(error) if is_interruption(&error) => return Err(error),
-                _ => _ = found.insert(table.columns[position].id),
+                present => present.ok(),
+            };
+            let is_the_same = |context: &mut Context<'_>| {
+                formula.eval_row(context, &values).ok().map(|it| as_stored(&it)) == present
+            };
+            if judged.insert(position)
+                && (formula.routines().is_empty() || is_certain(context, &is_the_same).await?)
+            {
+                found.insert(table.columns[position].id);
             }
         }
     }

@@ -12,6 +12,7 @@ mod archive;
 mod audit;
 mod backfill;
 mod body;
+mod certainty;
 mod collation;
 mod column;
 mod comment;

@@ -13,7 +13,7 @@ use crate::error::KvResult;
 use crate::write::{IndexWriter, WRITE_STEPS};
 
 /// Whatever a session has, one of these differs from it in each setting. No instant has one date in both zones.
-const STRANGERS: [[(&str, &str); 5]; 2] = [
+pub(super) const STRANGERS: [[(&str, &str); 5]; 2] = [
     [
         ("timezone", "Etc/GMT-14"),
         ("datestyle", "German, DMY"),
@@ -89,32 +89,6 @@ async fn rows_with_new_keys<'a>(
     Ok(changing)
 }
 
-fn take_on(context: &mut Context<'_>, settings: [(&str, &str); 5]) -> Result<()> {
-    for name in context.session.custom_settings() {
-        context.change_setting(&name, None, true)?;
-    }
-    for (name, value) in settings {
-        context.change_setting(name, Some(value), true)?;
-    }
-    Ok(())
-}
-
-/// Whether something about a row of `table` is so in quite other settings too.
-pub(super) fn holds_for_strangers(
-    context: &mut Context<'_>,
-    table: &Table,
-    holds: &dyn Fn(&mut Context<'_>) -> bool,
-) -> Result<bool> {
-    for settings in STRANGERS {
-        let stranger = context.restricted_to(context.catalog().owner(table.oid));
-        take_on(stranger.context, settings)?;
-        if !holds(stranger.context) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
 async fn depend_on_settings(
     context: &mut Context<'_>,
     table: &Table,
@@ -123,7 +97,12 @@ async fn depend_on_settings(
 ) -> Result<bool> {
     for settings in STRANGERS {
         let stranger = context.restricted_to(context.catalog().owner(table.oid));
-        take_on(stranger.context, settings)?;
+        for name in stranger.context.session.custom_settings() {
+            stranger.context.change_setting(&name, None, true)?;
+        }
+        for (name, value) in settings {
+            stranger.context.change_setting(name, Some(value), true)?;
+        }
         for (row, keys) in rows {
             stranger.context.take_turns(WRITE_STEPS).await;
             if keys_of(stranger.context, table, index, &row.0, &row.1)? != *keys {

@@ -58,3 +58,18 @@ fn the_flaws_of_an_earlier_releases_tables_are_mended_or_reported() {
         assert_eq!(warnings(url, table), "", "{table}");
     }
 }
+
+/// One index does lack an entry. Its table is the largest, and so the last to be read.
+#[test]
+fn a_table_whose_functions_follow_a_setting_is_not_condemned() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "settled");
+    let url = &cluster.run(&format!("db restore settled --from {}", backup.display()));
+    let storage = "select string_agg(relfilenode::text, ' ' order by oid) from pg_class where relname ~ '_idx$'";
+    let (before, found) =
+        (sql(url, storage), "select count(*) from indexed where louder(note) = 'MOVED'");
+    sql(url, "table visit");
+    eventually("the missing entry", || (sql(url, found) == "1").then_some(()));
+    sql(url, "update visit set id = id where false");
+    assert_eq!((sql(url, storage), warnings(url, "visit")), (before, String::new()));
+}

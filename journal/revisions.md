@@ -21,7 +21,8 @@ The last four bytes of an entry's row are its revision, and a change raises it f
 Nothing need be parsed or told apart, since a revision is only ever compared. Altered entries get one too, or a comment that came and went would bring the former bytes back.
 
 A change compares the revisions of the tables that it alters or reads, and not of those that it only holds. Otherwise changes of two subtables would overtake each other.
-One that passes beside writers also compares once it has its claims, when it can still start over.
+One that passes beside writers compares them once it has its claims, when it can still start over. At first it did so after the pass too, and [short changes beside it threw every pass away](bugs/pass-was-overtaken-by-a-revision.md).
+There it now asks only whether it would have to hold more entries in the present catalog, as it must for a new foreign key to rows that it takes away.
 
 The steps that open and close a log raise none. A log matters only to writers, who lock before they plan.
 

@@ -9,6 +9,7 @@ use rookery_value::{Error, ErrorKind, Notice, Result, SqlState};
 
 use super::dependency::computing_with;
 use super::job::{Job, Pass};
+use super::subtable::rebounded;
 use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Revision, Table};
@@ -159,12 +160,7 @@ impl<'a, 'c> Editor<'a, 'c> {
     /// The entries that it must lock in order to change these.
     pub(super) fn held_for(&self, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
         let (base, edited) = (&*self.base, &self.catalog);
-        let neighbours = changed.iter().flat_map(|&oid| neighbours(base, edited, oid));
-        let computing = computing_with(base, edited, changed);
-        let rebounded =
-            changed.iter().flat_map(|&oid| super::subtable::rebounded(base, edited, oid));
-        let mut held: BTreeSet<_> =
-            neighbours.chain(changed.iter().copied()).chain(computing).chain(rebounded).collect();
+        let mut held = &affected(base, edited, changed) | changed;
         held.extend(super::publication::recaptured(base, edited, changed));
         // SUB-2.
         held.extend(Vec::from_iter(
@@ -215,7 +211,9 @@ impl<'a, 'c> Editor<'a, 'c> {
             .chain(sources.iter().copied())
             .collect();
         self.context.rely_on_both(&supports, &reads).await?;
-        let used = changed.iter().chain(&sources).chain(&reads.entries);
+        // After a pass it cannot start over, and has no plan that reads subtables. Then only what it must hold by now counts.
+        let used =
+            changed.iter().chain(&sources).chain(&reads.entries).filter(|_| !self.has_written);
 
         let now = self.context.catalog();
         let interferes = |entry: &Entry| {
@@ -233,7 +231,7 @@ impl<'a, 'c> Editor<'a, 'c> {
             && (self.is_overtaken(held.iter().chain(&supports), used)
                 || !reads.agree(base, now)
                 || newer.any(interferes)
-                || !computing_with(now, edited, changed).is_subset(&held))
+                || !affected(now, edited, changed).is_subset(&held))
         {
             return Err(overtaken());
         }
@@ -551,6 +549,13 @@ pub(super) fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {
         Entry::Table(table) => Some(table),
         _ => None,
     }
+}
+
+/// The other entries whose users must not go on as if those were as `before`.
+fn affected(before: &Catalog, after: &Catalog, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+    let near =
+        |&oid: &Oid| [neighbours(before, after, oid), rebounded(before, after, oid)].concat();
+    changed.iter().flat_map(near).chain(computing_with(before, after, changed)).collect()
 }
 
 /// Its supports, and the types within those that it is declared with, since its values have their shapes too.

@@ -23,6 +23,24 @@ fn an_index_on_a_constant_loses_the_rows_that_are_deleted_while_it_is_built() {
 }
 
 #[test]
+fn a_pass_outlasts_a_change_that_has_only_held_its_table() {
+    on_both(|url| {
+        sql(url, TABLE);
+        sql(
+            url,
+            "create index by_a on t (a); create table child (id int references t); create table versions ()",
+        );
+        let mut migration = open_write(url, "insert into versions default values");
+        let holder = "lock table child in row share mode";
+        let other =
+            "select from t limit 1; create table staging (id int references t); drop table staging";
+        let outcome =
+            behind(url, holder, other, || migration.batch_execute("reindex index by_a; commit"));
+        assert_eq!(state(outcome), None);
+    });
+}
+
+#[test]
 fn a_change_does_not_wait_for_the_locks_of_its_own_transaction() {
     on_both(|url| {
         sql(url, TABLE);

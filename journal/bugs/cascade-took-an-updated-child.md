@@ -7,7 +7,7 @@
 **Cause.** A cascade read each child afresh, and [asked only whose it was](cascade-took-a-moved-child.md).
 
 **Fix.** If the table has `BEFORE` triggers, the cascade keeps before-images as any other statement does. It finds its children through those, and refuses one that has been updated since.
-One that a trigger has deleted is still passed over, where PostgreSQL gives 27000: that loses nothing, and programs may rely on it.
+One that a trigger has deleted was passed over at first, and [now gets 27000 too](corners-of-subtables-and-keys.md).
 
 **Test.** `tests/sql/cascade_triggers.slt`.
 

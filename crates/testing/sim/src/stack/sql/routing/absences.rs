@@ -125,7 +125,10 @@ const CASCADE: Unannounced = Unannounced {
         CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN DELETE FROM t WHERE code = -old.code; RETURN old; END';
         CREATE TRIGGER tidy BEFORE DELETE ON t FOR EACH ROW WHEN (old.code > 0) EXECUTE FUNCTION tidy()",
-    miss: "INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n, $n), ($n, $n, -$n); DELETE FROM cart WHERE id = $n",
+    // The cascade looks for the child that the trigger has deleted, and then fails.
+    miss: "DO 'BEGIN
+        INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n, $n), ($n, $n, -$n); DELETE FROM cart WHERE id = $n;
+        EXCEPTION WHEN triggered_data_change_violation THEN END'",
     hit: (
         "INSERT INTO cart VALUES ($n); INSERT INTO t VALUES ($n, $n); SAVEPOINT s; INSERT INTO log VALUES (0); ROLLBACK TO s;
         DELETE FROM cart WHERE id = $n; SELECT count(*) FROM t",

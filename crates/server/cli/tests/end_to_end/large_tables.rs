@@ -22,18 +22,16 @@ fn an_index_on_a_constant_loses_the_rows_that_are_deleted_while_it_is_built() {
     });
 }
 
+/// The child is the older, so the change waits for it before it asks for its own table.
 #[test]
 fn a_pass_outlasts_a_change_that_has_only_held_its_table() {
     on_both(|url| {
+        sql(url, "create table child (id int); create table versions ()");
         sql(url, TABLE);
-        sql(
-            url,
-            "create index by_a on t (a); create table child (id int references t); create table versions ()",
-        );
+        sql(url, "create index by_a on t (a); alter table child add foreign key (id) references t");
         let mut migration = open_write(url, "insert into versions default values");
         let holder = "lock table child in row share mode";
-        let other =
-            "select from t limit 1; create table staging (id int references t); drop table staging";
+        let other = "set statement_timeout = '20s'; select from t limit 1; create table staging (id int references t); drop table staging";
         let outcome =
             behind(url, holder, other, || migration.batch_execute("reindex index by_a; commit"));
         assert_eq!(state(outcome), None);

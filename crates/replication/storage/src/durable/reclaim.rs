@@ -3,7 +3,7 @@
 //! RocksDB drops such rows only when it compacts for some other reason. On a quiet node that is never,
 //! and the files of a dropped tenant or a replica that has moved would stay.
 //!
-//! RECLAIM-1. A range is compacted only once its deletion has been written, however long that is held up.
+//! RECLAIM-1. A range is compacted only once its deletion has been written and flushed, however long that is held up.
 //! RECLAIM-2. A compaction keeps what a snapshot can see. So if one from before the deletion was there,
 //!            the range is compacted again once that has ended.
 
@@ -74,7 +74,8 @@ impl Reclaimer {
         let last_level =
             if range.was_compacted { LastLevel::IsRewritten } else { LastLevel::Stays };
         if let Some(tree) = tree.filter(|it| !range.was_compacted || is_large(it, &range.keys))
-            && let Err(error) = trees.compact(&tree, Some(&range.keys), last_level)
+            && let Err(error) =
+                trees.flush().and_then(|()| trees.compact(&tree, Some(&range.keys), last_level))
         {
             tracing::warn!(%error, "cannot give back the room of rows that were dropped");
         }

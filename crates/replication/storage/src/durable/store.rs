@@ -17,6 +17,7 @@ mod crash_tests;
 mod edges;
 #[cfg(test)]
 mod file_tests;
+mod flushed;
 pub(crate) mod ingestion;
 pub(super) mod leftovers;
 mod links;

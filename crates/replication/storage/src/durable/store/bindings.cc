@@ -1,6 +1,6 @@
 // What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
 // the end of its flush (listings.rs), a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
-// Also opening a file by itself, hearing of links (links.rs), and changing the options of an open database.
+// Also opening a file by itself, hearing of links and flushes (links.rs, flushed.rs), and changing the options of an open database.
 
 #include <algorithm>
 #include <cstring>
@@ -10,6 +10,7 @@
 #include "rocksdb/convenience.h"
 #include "rocksdb/db.h"
 #include "rocksdb/file_system.h"
+#include "rocksdb/listener.h"
 #include "rocksdb/metadata.h"
 #include "rocksdb/sst_file_reader.h"
 #include "rocksdb/sst_partitioner.h"
@@ -169,7 +170,21 @@ struct WatchedLinks : rocksdb::FileSystemWrapper {
   }
 };
 
+struct WatchedFlushes : rocksdb::EventListener {
+  std::shared_ptr<void> state;
+  void (*has_flushed)(void*, uint64_t);
+  WatchedFlushes(std::shared_ptr<void> state, void (*it)(void*, uint64_t)) : state(std::move(state)), has_flushed(it) {}
+  void OnFlushCompleted(rocksdb::DB*, const rocksdb::FlushJobInfo& it) override {
+    has_flushed(state.get(), it.largest_seqno);
+  }
+};
+
 }  // namespace
+
+extern "C" void rookery_watch_flushes(rocksdb_options_t* options, void* state, void (*has_flushed)(void*, uint64_t),
+                                      void (*release)(void*)) {
+  options->rep.listeners.push_back(std::make_shared<WatchedFlushes>(std::shared_ptr<void>(state, release), has_flushed));
+}
 
 // It is always given the same function.
 extern "C" void rookery_watch_links(rocksdb_options_t* options, bool (*has_linked)(Text)) {

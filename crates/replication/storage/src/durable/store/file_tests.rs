@@ -686,3 +686,37 @@ fn a_manifest_is_begun_anew_before_it_grows_long() {
     let manifest = directory.path().join(manifest::name(directory.path()).unwrap());
     assert!(manifest.metadata().unwrap().len() < 10 << 20);
 }
+
+/// TREE-7. An earlier flush is running, and has the last of a young tree's memtables. The disk is slow, so that
+/// a wait which ends with that flush is seen to.
+#[test]
+fn a_flush_and_an_ingestion_wait_for_their_own_memtables_behind_an_earlier_flush() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), crate::tests::options());
+    let (disk, alarm) =
+        (Arc::new(Disk::new("fsync=20ms".parse().unwrap())), std::sync::mpsc::sync_channel(1).0);
+    let store =
+        DurableStore::open(directory.path(), &options, true, disk, Arc::default(), alarm).unwrap();
+    let put = |owner, number| {
+        let mut batch = StoreBatch::default();
+        batch.push(StoreWrite::Put { key: &key(owner, number), value: b"row" });
+        batch
+    };
+    let (default, mut unawaited) =
+        (store.shared.trees.routes().default.clone(), rocksdb::FlushOptions::default());
+    unawaited.set_wait(false);
+    (0..3).for_each(|_| store.write(put(1, 0)).and_then(|()| store.flush()).unwrap());
+    // RocksDB pairs trees and memtables by their addresses.
+    for (owner, ingests) in (2..8).zip([false, true].repeat(3)) {
+        store.separate_at_once(Owner(owner)).unwrap();
+        store.write(put(owner, 0)).unwrap();
+        store.db().flush_cfs_opt(&[] as &[&Tree], &unawaited).unwrap();
+        store.write(put(1, 1)).unwrap();
+        if ingests {
+            let mut file = SortedFile::default();
+            store.write_sorted(&mut file, put(1, 1)).and_then(|()| store.ingest(file)).unwrap();
+        } else {
+            store.flush().unwrap();
+        }
+        assert_eq!(default.count(c"rocksdb.num-immutable-mem-table"), 0);
+    }
+}

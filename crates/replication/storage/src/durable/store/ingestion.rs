@@ -106,11 +106,7 @@ impl DurableStore {
         self.prepare_to_ingest(&mut writer, &draft.first_key)?;
         self.shared.gaps.note_replacement(draft.owner, self.shared.rows.under_way());
         let routes = self.shared.trees.routes();
-        self.db().ingest_external_file_cf_opts(
-            routes.of(Some(draft.owner)),
-            &options,
-            vec![&draft.path],
-        )?;
+        self.shared.trees.ingest(routes.of(Some(draft.owner)), &options, &draft.path)?;
         self.shared.rows.finish_write();
         Ok(())
     }

@@ -86,10 +86,8 @@ impl DurableStore {
         if let Some(writer) = &mut writer {
             self.prepare_to_ingest(writer, &pieced.first_key)?;
         }
-        let (routes, paths) = (trees.routes(), vec![assembly.bundle.path(assembly.file)]);
-        trees.stall(|| {
-            self.db().ingest_external_file_cf_opts(routes.of(Some(owner)), &options, paths)
-        })?;
+        let (routes, path) = (trees.routes(), assembly.bundle.path(assembly.file));
+        trees.stall(|| trees.ingest(routes.of(Some(owner)), &options, &path))?;
         let _writer = writer.unwrap_or_else(|| self.writer.lock());
         self.shared.gaps.note_replacement(owner, self.shared.rows.under_way()); // S8
         self.shared.rows.finish_write();

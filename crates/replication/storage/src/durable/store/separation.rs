@@ -256,9 +256,7 @@ impl DurableStore {
             let mut options = IngestExternalFileOptions::default();
             options.set_move_files(true);
             options.set_snapshot_consistency(false);
-            trees.stall(|| {
-                self.db().ingest_external_file_cf_opts(copy, &options, vec![draft.path()])
-            })?;
+            trees.stall(|| trees.ingest(copy, &options, draft.path()))?;
         }
         let Some(mut writer) = self.replay_missed(copy, &start..&end)? else {
             return Ok(Some(false));

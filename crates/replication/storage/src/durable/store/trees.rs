@@ -15,37 +15,48 @@
 //!         them. Bounds that were worked out from its contents would overlap its neighbours', or hide later rows.
 //! TREE-6. RocksDB gives a flush up if any tree is dropped as it begins, and so a compaction, which begins with one.
 //!         Neither has been done then, and neither has failed. Both are asked for again.
+//! TREE-7. A flush counts as done only by evidence, and not since RocksDB's wait for it has ended (`flushed.rs`).
+//!         An ingestion fails if that wait ends early, and is asked for again.
 //!
 //! The bindings cannot import files, so this uses the C interface, and `bindings.cc`.
 
 #![allow(unsafe_code)]
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::null_mut;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64, AtomicUsize,
+    Ordering::{Acquire, Relaxed},
+};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use librocksdb_sys as ffi;
 use parking_lot::{Mutex, RwLock};
 use rocksdb::{
     AsColumnFamilyRef, AsRawPtr, BoundColumnFamily, ColumnFamilyDescriptor, DB,
-    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, Options, WriteBatch,
+    DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, IngestExternalFileOptions, Options,
+    WriteBatch,
 };
 
 use super::leftovers::Sweeper;
 use super::listings::{Listing, Listings};
 use super::tuning::{Tuning, checking_options};
-use super::{BEYOND_ALL, STAMP_KEY, is_unreadable, links};
+use super::{BEYOND_ALL, STAMP_KEY, flushed, is_unreadable, links};
 use crate::durable::damaged;
 use crate::durable::pacing::Pacer;
 use crate::{Error, FileId, Owner, Result, StoreFile};
 
 /// How RocksDB's error begins (TREE-6).
 const DROPPED: &str = "Column family dropped";
+
+const FLUSH_POLL: Duration = Duration::from_millis(1);
+/// After so many it is asked for again, which shows whether it has failed.
+const FLUSH_POLLS_MAX: usize = 1000;
 
 /// What a compaction does with the files that are at the last level already.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -400,8 +411,10 @@ pub struct Trees {
     routes: RwLock<Arc<Routes>>,
     /// They wait for a flush (TREE-3).
     retired: Mutex<Vec<Arc<Tree>>>,
-    /// Of all that have not been dropped, routed or not.
-    names: Mutex<BTreeSet<String>>,
+    /// All that have not been dropped, routed or not.
+    named: Mutex<BTreeMap<String, Weak<Tree>>>,
+    /// See [`flushed::watch`].
+    flushed: Arc<AtomicU64>,
     sweeper: Sweeper,
     last_number: AtomicU64,
     /// How many threads may be holding RocksDB's writers up, to change its files or trees.
@@ -439,11 +452,12 @@ impl Drop for Unrouted {
 }
 
 impl Trees {
-    pub fn open(directory: &Path, tuning: Tuning, pacer: Pacer) -> Result<Arc<Trees>> {
+    pub fn open(directory: &Path, mut tuning: Tuning, pacer: Pacer) -> Result<Arc<Trees>> {
         let names = match directory.join("CURRENT").try_exists()? {
             true => DB::list_cf(&Options::default(), directory)?,
             false => vec![DEFAULT_COLUMN_FAMILY_NAME.into()],
         };
+        let flushed = flushed::watch(&mut tuning.default);
         let describe = |name: &String| {
             let is_default = name == DEFAULT_COLUMN_FAMILY_NAME;
             let options = if is_default { &tuning.default } else { &tuning.own };
@@ -454,6 +468,7 @@ impl Trees {
         let db = Arc::new(db);
         let open = |name: &String| Some((name.clone(), Tree::opened(&db, name)?));
         let mut unrouted = BTreeMap::from_iter(names.iter().filter_map(open));
+        let named = unrouted.iter().map(|(name, it)| (name.clone(), Arc::downgrade(it))).collect();
         let Some(default) = unrouted.remove(DEFAULT_COLUMN_FAMILY_NAME) else {
             return damaged("in the store: its default tree is missing");
         };
@@ -480,7 +495,8 @@ impl Trees {
             routes: RwLock::new(Arc::new(routes)),
             retired: Mutex::new(unrouted.into_values().collect()),
             last_number: numbers.max().unwrap_or(0).into(),
-            names: Mutex::new(names.into_iter().collect()),
+            named: Mutex::new(named),
+            flushed,
             sweeper: Sweeper::default(),
             stalling: AtomicUsize::new(0),
             listings: Listings::default(),
@@ -522,13 +538,13 @@ impl Trees {
         let (routes, start) = (self.routes(), name_start(owner));
         let routed = [routes.own.get(&owner), routes.kept.get(&owner).map(|it| &it.1)];
         let is_routed = |name: &String| routed.iter().flatten().any(|it| it.name == *name);
-        self.names.lock().iter().any(|it| it.starts_with(&start) && !is_routed(it))
+        self.named.lock().keys().any(|it| it.starts_with(&start) && !is_routed(it))
     }
 
-    fn change_names(&self, change: impl FnOnce(&mut BTreeSet<String>) -> bool) {
-        let mut names = self.names.lock();
-        change(&mut names);
-        self.tuning.allow_for(names.len());
+    fn change_named<T>(&self, change: impl FnOnce(&mut BTreeMap<String, Weak<Tree>>) -> T) {
+        let mut named = self.named.lock();
+        change(&mut named);
+        self.tuning.allow_for(named.len());
     }
 
     /// Of the database as a whole.
@@ -554,9 +570,10 @@ impl Trees {
                 links::synced(files.len(), || Tree::import(&self.db, name, &options, folder, files))
             }
         })?;
-        self.change_names(|names| names.insert(tree.name.clone()));
+        let tree = Arc::new(tree);
+        self.change_named(|named| named.insert(tree.name.clone(), Arc::downgrade(&tree)));
         self.pacer.hurry(|| self.listings.outwait()); // TREE-1
-        Ok(Unrouted { tree: Some(Arc::new(tree)), trees: self.clone() })
+        Ok(Unrouted { tree: Some(tree), trees: self.clone() })
     }
 
     /// For work during some of which RocksDB takes no write, not even to refuse it.
@@ -596,20 +613,61 @@ impl Trees {
         Ok(())
     }
 
-    /// TREE-1 and TREE-3.
-    pub fn flush(&self) -> Result<()> {
-        let retired = std::mem::take(&mut *self.retired.lock());
-        let listing = self.listings.begin();
+    /// TREE-7. It blocks.
+    pub fn ingest(
+        &self,
+        tree: &Tree,
+        options: &IngestExternalFileOptions,
+        file: &Path,
+    ) -> Result<()> {
+        loop {
+            match self.db.ingest_external_file_cf_opts(tree, options, vec![file]) {
+                Err(error) if error.kind() == ErrorKind::TryAgain => std::thread::sleep(FLUSH_POLL),
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// Once it returns, every earlier write is in a file, or in a memtable that is to become one.
+    fn ask_for_flush(&self) -> Result<()> {
+        let _listing = self.listings.begin();
         // No list means all that there are now.
         while let Err(error) = self.db.flush_cfs_opt(&[] as &[&Tree], &FlushOptions::default()) {
             if error.kind() != ErrorKind::ColumnFamilyDropped {
                 return Err(error.into()); // TREE-6
             }
         }
-        drop(listing);
+        Ok(())
+    }
+
+    /// TREE-7. For a flush that was asked for after this write. Returns whether it has been seen to end.
+    fn await_flush(&self, sequence: u64) -> bool {
+        let mut trees = Vec::from_iter(self.named.lock().values().filter_map(Weak::upgrade));
+        let is_flushing = |it: &Tree| {
+            !it.is_dropped.load(Relaxed) && it.count(c"rocksdb.num-immutable-mem-table") > 0
+        };
+        for _ in 0..FLUSH_POLLS_MAX {
+            trees.retain(|it| is_flushing(it));
+            // The first may never be so in a busy store, nor the second after an ingestion.
+            if trees.is_empty() || self.flushed.load(Acquire) >= sequence {
+                return true;
+            }
+            std::thread::sleep(FLUSH_POLL);
+        }
+        false
+    }
+
+    /// TREE-1 and TREE-3.
+    pub fn flush(&self) -> Result<()> {
+        let retired = std::mem::take(&mut *self.retired.lock());
+        let sequence = self.db.latest_sequence_number();
+        self.ask_for_flush()?;
+        while !self.await_flush(sequence) {
+            self.ask_for_flush()?;
+        }
         for tree in retired {
             self.stall(|| tree.drop_from_database())?;
-            self.change_names(|names| names.remove(&tree.name));
+            self.change_named(|named| named.remove(&tree.name));
             self.sweeper.sweep_soon(&self.db);
         }
         Ok(())

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rookery_control::api::{
-    ChangeCell, Cut, Database, DatabaseDetail, MovePartition, NodeName, SplitDatabase, SplitState,
-    StartedSplit,
+    ChangeCell, Cut, Database, DatabaseDetail, FleetStatus, MovePartition, NodeName, SplitDatabase,
+    SplitState, StartedSplit,
 };
 use ureq::http::Method;
 
@@ -100,6 +100,11 @@ pub fn move_partition(
     })?;
     let moved = finished.partitions.iter().find(|it| it.id == *partition);
     check_arrival(order, moved.map_or(&[], |it| &it.replicas))?;
+    if let Some(moved) = moved.filter(|it| it.leader != *to)
+        && let Ok(fleet) = client.get::<FleetStatus>(&["fleet"])
+    {
+        check_lead(order, &moved.leader, &fleet.alerts)?;
+    }
     Ok(Output::new(&finished, format!("moved partition {partition} of {name} to node {to}")))
 }
 
@@ -137,6 +142,19 @@ fn check_arrival(
     Ok(())
 }
 
+/// For a move that has ended with another leader. A replica that was found to differ is not given the lead.
+fn check_lead(
+    MovePartition { partition, to }: &MovePartition,
+    leader: &NodeName,
+    alerts: &[String],
+) -> Result<()> {
+    let start = format!("The replicas of partition {partition} ");
+    match alerts.iter().find(|it| it.starts_with(&start)) {
+        Some(alert) => Err(anyhow!("node {leader} leads it, and not node {to}. {alert}")),
+        None => Ok(()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -152,6 +170,20 @@ mod tests {
         let abroad = Progress { is_in_same_cell: false, ..beside_another };
         let all = [beside_another, abroad, Progress { is_at_rest: true, ..abroad }];
         assert_eq!(all.map(Progress::is_over), [true, false, true]);
+    }
+
+    #[test]
+    fn a_move_fails_if_a_difference_has_kept_the_lead_from_its_node() {
+        let alerts = ["The replicas of partition 7 of database \"shop\" differed".to_owned()];
+        let check = |partition| {
+            check_lead(
+                &MovePartition { partition, to: NodeName::Index(3) },
+                &NodeName::Index(1),
+                &alerts,
+            )
+        };
+        assert!(check(7).unwrap_err().to_string().starts_with("node 1 leads it, and not node 3."));
+        assert!(check(70).is_ok());
     }
 
     #[test]

@@ -232,7 +232,8 @@ impl Context<'_> {
                     portal: Some(portal),
                     collations: plan.collations.clone(),
                     volatile: plan.minds_reading_ahead().then(|| plan.clone()),
-                    is_no_query: !plan.is_lazy(),
+                    is_no_query: !plan.is_lazy()
+                        || matches!(plan.statement().class, Class::Show(_)),
                     ..Rows::default()
                 },
                 _ => Rows::default(),

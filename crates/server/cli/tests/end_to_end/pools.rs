@@ -189,6 +189,23 @@ fn no_connection_is_ended_between_a_write_and_the_reset_that_follows_it() {
 }
 
 #[test]
+fn a_connection_that_only_reads_after_a_write_is_retired_whether_or_not_it_has_ever_reset() {
+    let shop = Shop::open();
+    let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
+    shop.cluster.run("db connections shop --retire always");
+    let mut staying = Vec::from([READ, "RESET ALL"].map(|first| {
+        let mut wire = Wire::open(&url);
+        assert!([first, ORDER].iter().all(|it| wire.query(it).ends_with("ready I")));
+        wire
+    }));
+    shop.move_leader((former + 1) % 3);
+    eventually("their ends", || {
+        staying.retain_mut(|wire| wire.query(READ) != RETIRED);
+        staying.is_empty().then_some(())
+    });
+}
+
+#[test]
 fn a_database_can_have_all_its_connections_retired_or_none() {
     let shop = Shop::open();
     let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));

@@ -1,4 +1,4 @@
-//! Whether a session that has written is still in the hands of the call that wrote (RETIRE-9).
+//! Whether a session is still in the hands of the call that it has answered (RETIRE-9).
 //!
 //! asyncpg's pool *resets* a connection as it takes it back, and if that fails, so does the call. It drops a connection
 //! that it finds closed. But if it lends one that has just been sent a FATAL, it loses that place in the pool for good.
@@ -13,8 +13,8 @@ use rookery_runtime::Env;
 
 /// A reset that has not come by then is not waited for.
 pub const RESET_PATIENCE: Duration = Duration::from_millis(500);
-/// A client that has written so often, and never reset, has shown that it does not.
-const WRITES_OF_PROOF: u8 = 2;
+/// After so many answers without a write or a reset, a query may fail in place of a write.
+const READS_MAX: u8 = 8;
 
 #[derive(Default)]
 pub struct Checkout {
@@ -23,8 +23,11 @@ pub struct Checkout {
     /// The query in hand is a reset.
     is_ending: bool,
     is_returned: bool,
-    /// The answers since the last reset that may have been to a commit.
-    writes: u8,
+    /// The last answer was to anything else.
+    is_lent: bool,
+    /// From its first write on. One that has gone on from there without a reset has shown that it makes none.
+    answers: u8,
+    reads: u8,
     patience: Option<BoxFuture<'static, ()>>,
 }
 
@@ -49,10 +52,10 @@ impl Checkout {
 
     pub fn note_answer(&mut self, may_have_committed: bool) {
         self.is_returned = std::mem::take(&mut self.is_ending);
-        self.writes = match self.is_returned {
-            true => 0,
-            false => self.writes.saturating_add(may_have_committed.into()),
-        };
+        self.is_lent = !self.is_returned;
+        self.answers = self.answers.saturating_add((may_have_committed || self.answers > 0).into());
+        let has_read = self.is_lent && !may_have_committed;
+        self.reads = if has_read { self.reads.saturating_add(1) } else { 0 };
     }
 
     /// Whether the last answer was to a reset, so that the pool has the connection back.
@@ -65,14 +68,18 @@ impl Checkout {
         self.is_returned && self.is_asyncpg
     }
 
-    /// Whether a reset may be about to follow a write.
+    /// Whether a reset may be about to follow.
     pub fn may_be_open(&self) -> bool {
-        self.writes > 0 && (self.resets || self.writes < WRITES_OF_PROOF)
+        if self.resets { self.is_lent } else { self.answers == 1 }
     }
 
     /// The same, unless the query in hand is that reset.
     pub fn goes_on(&self) -> bool {
         self.may_be_open() && !self.is_ending
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.reads >= READS_MAX
     }
 
     /// For a session that must end soon. Its patience runs from the first call.
@@ -98,10 +105,13 @@ mod tests {
         };
         assert!(!answer(&mut plain, "TABLE t", false));
         assert!(answer(&mut plain, "DELETE FROM t", true));
+        assert!(!answer(&mut plain, "TABLE t", false));
         assert!(!answer(&mut plain, "DELETE FROM t", true));
         assert!(answer(&mut pooled, "DELETE FROM t", true));
         assert!(!answer(&mut pooled, "UNLISTEN *;\nRESET ALL;", true));
         assert!((0..300).all(|_| answer(&mut pooled, "DELETE FROM t", true)));
-        assert!(answer(&mut pooled, "TABLE t", false));
+        assert!(!pooled.only_reads());
+        assert!((0..READS_MAX).all(|_| answer(&mut pooled, "TABLE t", false)));
+        assert!(pooled.only_reads());
     }
 }

@@ -202,7 +202,7 @@ impl Session {
         if is_due && self.takes_turn(Way::AtCheck) { Err(self.retired()) } else { Ok(()) }
     }
 
-    /// RETIRE-9. Ends the session in place of a write or a BEGIN, if it could not be ended behind the last answer.
+    /// RETIRE-9. Ends the session in place of a write, a BEGIN or one of many queries, if it could not be ended behind the last answer.
     pub fn retire_before_work(&self) -> Result<()> {
         let is_due = self.checkout.goes_on()
             && !self.block.is_explicit()

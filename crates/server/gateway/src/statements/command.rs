@@ -554,7 +554,8 @@ impl Session {
         // One message can hold any number of steps.
         if !self.has_parted {
             self.check_login().await?;
-            if self.checkout.may_be_open() && seems_to_write(&work) {
+            if self.checkout.may_be_open() && (self.checkout.only_reads() || seems_to_write(&work))
+            {
                 self.retire_before_work()?;
             }
         }

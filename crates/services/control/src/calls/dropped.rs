@@ -58,13 +58,20 @@ impl Control {
         });
         let request = DropRequest::Drop { name: name.to_owned(), id: record.id, held_bytes };
         self.order::<()>(&Request::Drops(request)).await?;
-        // WITHDRAW-3. Its leaders may be in another cell, which hears of the drop later.
-        if record.migration.is_some() {
-            self.withdrawer().fence(&record, self.withdrawer().ask_root(&record).await?).await?;
-        }
         match record.is_restoring() {
             true => self.tidy_after_purge(&record).await,
             false => self.tell_all(agent::Request::CatchUp).await,
+        }
+        // WITHDRAW-3. Its leaders may be in another cell, which hears of the drop later.
+        if record.migration.is_some() {
+            let withdrawer = self.withdrawer();
+            let fence =
+                async { withdrawer.fence(&record, withdrawer.ask_root(&record).await?).await };
+            fence.await.map_err(|error| {
+                Error::Unavailable(format!(
+                    "database {name:?} has been dropped, but its sessions may commit until the cell that it is leaving has heard: {error}"
+                ))
+            })?;
         }
         Ok(summary(&record))
     }

@@ -355,6 +355,29 @@ fn a_database_that_is_dropped_on_its_way_to_another_cell_frees_its_name_and_arri
 }
 
 #[test]
+fn no_session_commits_once_a_database_has_been_dropped_on_its_way_to_another_cell() {
+    for (seed, millis) in (0..).zip([0, 30, 300]) {
+        play(seed, (6, 3), async move |scene| {
+            let (fleet, home) = (&scene.fleet, scene.fleet.stack.partitions(0)[0]);
+            let from = scene.call(async |it| it.cell_of_tenant(&name(0)).await).await;
+            let to = CellId(1 - from.unwrap().unwrap().0);
+            let mut session = SqlSession::new(fleet, &scene.stack.listing, 0);
+            crate::stack::Session::enter_by(&mut session, fleet.leader_of(home).unwrap().0);
+            session.run_script("SELECT 1").await.unwrap();
+            let nodes = fleet.machines_in(to).into_iter().filter_map(|it| fleet.node(it));
+            nodes.for_each(|node| node.process.set_job_time_max(Duration::from_millis(100)));
+            let send = async move |it: Arc<Control>, name: String| {
+                it.change_cell(&name, ChangeCell { cell: to.0 }).await
+            };
+            scene.stack.about(fleet, name(0), send).await.unwrap().unwrap();
+            fleet.outside.sleep(Duration::from_millis(millis)).await;
+            scene.drop(&name(0)).await;
+            assert_ne!(session.state_after("DELETE FROM kept").await, "ok");
+        });
+    }
+}
+
+#[test]
 fn a_node_of_another_cell_whose_session_missed_a_database_serves_it_again_after_an_undrop() {
     play(0, (6, 3), async |scene| {
         let (fleet, listing) = (&scene.fleet, &scene.stack.listing);

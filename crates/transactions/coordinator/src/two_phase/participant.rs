@@ -298,7 +298,7 @@ impl Services {
             | Request::SequenceState(_)
             | Request::SequenceSet(..)
             | Request::ForgetCachedValues(_) => serve_sequence(&site, caller, request).await,
-            Request::StatusOf(id) => reply(leader.status_of(id).await),
+            Request::StatusOf(id) => reply(Box::pin(status_of(coordinator, &leader, id)).await),
             Request::HasExport(id, account) => {
                 reply(Ok(coordinator.exporter(leader.partition(), id, account).is_some()))
             }
@@ -387,6 +387,26 @@ async fn catalog_since(
         return Ok(None);
     }
     kv::Transaction::read_catalog(&mut leader.begin(None)?).await.map(Some)
+}
+
+/// A client is told of its rollback before the other partitions are, and may then ask at once.
+async fn status_of(
+    coordinator: &Coordinator,
+    leader: &Arc<Leader>,
+    id: TransactionId,
+) -> kv::Result<kv::TransactionStatus> {
+    const PATIENCE: Duration = Duration::from_secs(1);
+    const PAUSE: Duration = Duration::from_millis(1);
+    if let Some(owner) = leader.runner_of(id).filter(|it| it.anchor != leader.partition()) {
+        let dismissal = async {
+            let is_open = coordinator.ask(owner.anchor, &Request::IsOpen(owner)).await;
+            while is_open == Ok(false) && leader.runner_of(id).is_some() {
+                coordinator.env.sleep(PAUSE).await;
+            }
+        };
+        _ = coordinator.env.timeout(PATIENCE, dismissal).await;
+    }
+    leader.status_of(id).await
 }
 
 async fn prepare(

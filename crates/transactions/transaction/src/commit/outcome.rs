@@ -189,6 +189,11 @@ impl Leader {
         Ok(known.unwrap_or(Resolution::Aborted))
     }
 
+    /// The transaction that has this id, while it runs.
+    pub fn runner_of(&self, id: TransactionId) -> Option<crate::GlobalTxnId> {
+        self.lock().ok()?.transactions.running.get(&id).copied()
+    }
+
     pub async fn status_of(&self, id: TransactionId) -> kv::Result<TransactionStatus> {
         let give_up = self.env.now() + STUCK_AFTER;
         // Its client may have been told that a prepared transaction committed, so "in progress" is

@@ -6,6 +6,8 @@
 The backend checks that in one place, whose `match` names every action, so a new one forces a decision. A poll for notifications and a read of the stream are checked again before they are answered,
 since the login may have ended while they waited. The owner's check reads one flag unless something was revoked. A role's looks at the cached catalog, and takes a transaction only to load that, or to confirm a refusal.
 
+A transaction goes on at a leader that has handed over, and that hears of no more revocations. An independent test read and committed there after the call had been answered. So each of its steps now first asks the successor, for one more round trip.
+
 **Idle sessions.** None of these was measured.
 
 | | why not, or why |

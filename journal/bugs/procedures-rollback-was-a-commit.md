@@ -7,6 +7,7 @@
 **Cause.** ROLLBACK went back to a savepoint, made after the arguments and without waiting for their writes, and the transaction then committed.
 
 **Fix.** The savepoint is gone. The leader rolls the whole transaction back before it answers, and the reply's fate tells the gateway (B8). That needs no new format, and no round trip.
+An independent test found that a gateway of 0.3.0 then gave 40001 if the transaction had been open before that step. Until format 15 it is handed an empty transaction to commit.
 In a split database the next statement could then overtake the rollback on its way to the home, and hear `in progress`, as after a client's own `ROLLBACK`. The home now asks the anchor, and waits for a rollback that is on its way.
 
 **Test.** `tests/sql/procedures_that_commit.slt`, whole and split, and `no_move_changes_an_answer_of_a_split_tenant`, which runs it too.

@@ -153,6 +153,26 @@ impl Backend {
         })
     }
 
+    /// By the word of another leader than the step's. Its role is SQL's to check.
+    pub(crate) async fn admit_at(
+        &self,
+        partition: (PartitionId, &[NodeId]),
+        account: Account,
+        step: &Step<'_>,
+    ) -> Result<()> {
+        let login = step
+            .session
+            .password
+            .zip(step.address)
+            .filter(|_| self.cluster.format() >= Format::FIFTEEN);
+        let Some((password, address)) = login else { return Ok(()) };
+        let login = Login { password, role: Roles::OWNER, address, replicates: false };
+        match review(&self.cluster, account, partition, vec![login]).await.as_deref() {
+            Some([verdict]) => verdict.map_or(Ok(()), |it| Err(withdrawn(it))),
+            _ => Err(kv_error(rookery_kv::Error::LeaderLost)),
+        }
+    }
+
     /// [`Action::Review`].
     pub(crate) async fn review_logins(
         &self,
@@ -168,7 +188,7 @@ impl Backend {
     }
 }
 
-/// From a gateway: what has ended each of these, if anything has. `None` if no leader has said.
+/// What has ended each of these, if anything has. `None` if no leader has said.
 pub async fn review(
     cluster: &Cluster,
     account: Account,

@@ -12,6 +12,7 @@ use rookery_budget::{Budget, Reservation, Stop, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId, TenantId};
+use rookery_runtime::format::Format;
 use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment, boxed};
 use rookery_sql::{self as sql, kv_error};
@@ -339,7 +340,7 @@ impl Backend {
         draft: &mut Draft,
     ) -> Result<(), Failure> {
         let (id, leader) = (step.id, advisory_locks.leader);
-        if let Err(error) = check_login(leader, step) {
+        if let Err(error) = self.admit_step(leader, advisory_locks.account, step).await {
             let open = step.transaction.and_then(|it| self.withdraw(it));
             return Err(Box::pin(self.abort(open, error)).await);
         }
@@ -404,9 +405,43 @@ impl Backend {
         if stays {
             self.open_txns.put(step.transaction.unwrap_or(id), open);
         } else if reply.result.is_err() || reply.effects.rolls_back() {
-            Box::pin(self.roll_back(open)).await;
+            Box::pin(self.end_undone(open, advisory_locks, step, reply)).await?;
         }
         Ok(())
+    }
+
+    async fn end_undone(
+        &self,
+        open: Box<Open>,
+        advisory_locks: &mut AdvisoryLocks<'_>,
+        step: &Step<'_>,
+        reply: &mut Reply,
+    ) -> Result<(), Failure> {
+        self.roll_back(open).await;
+        // B8. A gateway of 0.3.0 would take one that it has open for lost, so it is given an empty one to commit.
+        if let (Some(transaction), true) = (step.transaction, reply.result.is_ok())
+            && self.cluster.format() < Format::FIFTEEN
+        {
+            self.open_txns
+                .put(transaction, self.begin(advisory_locks, step, self.env.now()).await?);
+            reply.fate = TxnOutcome::Open;
+        }
+        Ok(())
+    }
+
+    /// B6. A leader that has handed over, or whose partition a merge has left out, hears of no more revocations.
+    async fn admit_step(&self, leader: &Leader, account: Account, step: &Step<'_>) -> Result<()> {
+        check_login(leader, step)?;
+        if step.transaction.is_none() {
+            return Ok(());
+        }
+        let layout = leader.layout();
+        let present = match layout.scheme.partitions.contains(&leader.partition()) {
+            true if leader.has_moved() => leader.partition(),
+            true => return Ok(()),
+            false => layout.home(),
+        };
+        Box::pin(self.admit_at((present, &leader.voters()), account, step)).await
     }
 
     /// `None` leaves the commit to a later step. Otherwise it has the receipt, if the transaction `writes` (B2).

@@ -346,6 +346,15 @@ fn the_guard_has_no_file_of_its_node() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_ends_a_busy_session_that_has_reset() {
+    let shop = Shop::open();
+    let (mut busy, leader) = (Wire::open(&shop.by_name()), shop.cluster.leader("shop"));
+    assert!(["RESET ALL", ORDER].iter().all(|it| busy.query(it).ends_with("ready I")));
+    [1, 2].into_iter().for_each(|step| shop.cluster.signal((leader + step) % 3, Signal::STOP));
+    eventually("its end", || (busy.query("SHOW timezone") == RETIRED).then_some(()));
+}
+
+#[test]
 fn a_node_that_is_cut_off_ends_the_sessions_that_came_by_the_name() {
     let shop = Shop::open();
     let (url, leader) = (shop.by_name(), shop.cluster.leader("shop"));

@@ -12,7 +12,7 @@ use rookery_backend::resend::{is_among, words};
 use rookery_runtime::Env;
 
 /// A reset that has not come by then is not waited for.
-pub const RESET_PATIENCE: Duration = Duration::from_millis(500);
+const RESET_PATIENCE: Duration = Duration::from_millis(500);
 /// After so many answers without a write or a reset, a query may fail in place of a write.
 const READS_MAX: u8 = 8;
 

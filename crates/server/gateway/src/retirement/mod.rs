@@ -19,7 +19,7 @@
 //! RETIRE-9. No call fails for a write that has committed. While its `checkout` may be open, a session is ended only
 //!           in place of its next write, which does not run, or once it has fallen silent.
 //!
-//! A node that is cut off from a tenant can do nothing for its sessions, so it keeps only RETIRE-1 and
+//! A node that is cut off from a tenant can do nothing for its sessions, not even a reset, so it keeps only RETIRE-1 and
 //! ends all that came by the name.
 
 mod affinity;
@@ -39,7 +39,6 @@ use rookery_value::{Error, Result, SqlState};
 
 use self::affinity::Affinity;
 pub use self::checkout::Checkout;
-use self::checkout::RESET_PATIENCE;
 use self::habits::{ClientProfile, Driver, is_check};
 pub use self::pool::{Membership, Pools};
 use crate::session::Session;
@@ -243,9 +242,7 @@ impl Session {
             return Ok(());
         };
         pool.set_refusal(self.refuses_eviction());
-        let may_reset =
-            || self.checkout.may_be_open() && self.gateway.env.now() - *since < RESET_PATIENCE;
-        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off && !may_reset() {
+        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off {
             let message = "terminating connection because this node is cut off from its database";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
         }

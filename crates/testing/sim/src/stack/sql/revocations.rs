@@ -230,3 +230,25 @@ fn a_role_is_shown_nothing_by_a_leader_that_may_have_missed_a_revocation() {
         assert!(session.batch_execute("SELECT n FROM secrets").await.is_err());
     });
 }
+
+#[test]
+fn a_transaction_whose_leader_has_moved_ends_with_its_login() {
+    for (begin, next) in [
+        ("BEGIN READ ONLY; TABLE secrets", "TABLE secrets"),
+        ("BEGIN; DELETE FROM secrets", "COMMIT"),
+    ] {
+        play_on(1, 3, async move |it: Scene| {
+            let (fleet, listing) = (&*it.fleet, &it.stack.listing);
+            let session = listing.log_in(fleet, &listing.credentials(0), 0).await.unwrap();
+            session.batch_execute("CREATE TABLE secrets AS SELECT 42 AS n").await.unwrap();
+            session.batch_execute(begin).await.unwrap();
+            it.stack.move_leaders(fleet).await;
+            session.batch_execute("SELECT 1").await.unwrap();
+            let (machine, leader) = fleet.leader_of(fleet.stack.partitions(0)[0]).unwrap();
+            let whereabouts = Whereabouts { as_of: 1, ranges: Some(Vec::new()) };
+            let more = Revocations { whereabouts, ..Revocations::default() };
+            fleet.on(machine, async move |_| leader.withdraw(&more).await).await.unwrap().unwrap();
+            assert!(session.batch_execute(next).await.is_err(), "{begin}");
+        });
+    }
+}

@@ -8,6 +8,6 @@
 
 **Fix.** When it reviews its pools, it asks its own replica who has taken over. That sends no message.
 
-**Test.** `no_ping_of_pgx_fails_after_a_move`, with nothing but pings again.
+**Test.** `no_ping_of_pgx_fails_or_is_told_of_a_transaction_after_a_move`, with nothing but pings again.
 
 **Cost.** None.

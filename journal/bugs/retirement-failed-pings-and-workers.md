@@ -12,7 +12,7 @@ database's sessions.
 It is still made at a node that leads nothing of the database. Nothing on the wire tells such workers from deadpool, and without the guess those
 databases could not be packed.
 
-**Test.** `no_ping_of_pgx_fails_after_a_move`, `workers_that_each_keep_a_connection_keep_it_through_a_split`. The benchmark of a split counts closed
+**Test.** `no_ping_of_pgx_fails_or_is_told_of_a_transaction_after_a_move`, `workers_that_each_keep_a_connection_keep_it_through_a_split`. The benchmark of a split counts closed
 connections as errors again.
 
 **Cost.** A pool of tokio-postgres that makes no checks spreads after a split only as it renews its connections, unless the database says `always`.

@@ -27,7 +27,7 @@ use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, cells};
 use rookery_layout::{Destination, PartitionId, Placement};
 use rookery_runtime::format::{self, Format};
 use rookery_transaction::{GlobalTxnId, LocalTransaction};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -58,6 +58,8 @@ pub(crate) struct Claims {
     has_rivals: bool,
     /// CLAIM-3.
     has_met_an_ended_holder: bool,
+    /// The rows that such a one held. They may well be free, so no later row is claimed in their place (CLAIM-5).
+    doubtful: FxHashSet<(IndexId, Key)>,
     /// Those that it has scanned, and so has waited at for the commits from before it.
     pub scanned: BTreeSet<PartitionId>,
     /// See [`kv::Spread::set_validating`].
@@ -135,10 +137,12 @@ impl Router {
         (index, access): (IndexId, Access),
         keys: &[&[u8]],
     ) -> Option<PartitionId> {
-        let Claims { offers, has_rivals, has_lost_a_race, .. } = &self.claims;
+        let Claims { offers, has_rivals, has_lost_a_race, doubtful, .. } = &self.claims;
         let is_open = |key: &&[u8]| {
             self.prefetch.get(&lookup(index, key, access, Sees::EarlierStatements)).is_none()
                 && !self.claims.is_taken(index, key, access)
+                && doubtful.len() < ROWS_MAX
+                && !doubtful.contains(&(index, (*key).into()))
         };
         let is_contested = offers.is_watched && (*has_rivals || *has_lost_a_race);
         if !(is_contested
@@ -263,6 +267,9 @@ impl Router {
                 self.claims.note_taken(index, &key, access);
             } else {
                 self.claims.has_met_an_ended_holder = true;
+                if self.claims.doubtful.len() < ROWS_MAX {
+                    self.claims.doubtful.insert((index, key[..].into()));
+                }
             }
         }
     }
@@ -302,7 +309,7 @@ fn digest(index: IndexId, key: &[u8], access: Access) -> u64 {
 }
 
 impl RowClaims {
-    /// CLAIM-5. The answer also says who holds the rows that `others` have reserved.
+    /// CLAIM-5. The answer also says which of the rows that `others` have reserved are claimed, or have been since the watch began.
     pub async fn answer_beside(
         self,
         at: &mut LocalTransaction,
@@ -310,18 +317,28 @@ impl RowClaims {
         others: Vec<(ByteBuf, GlobalTxnId)>,
     ) -> kv::Result<Answer> {
         let RowClaims { index, access, .. } = self;
-        at.note_tried(self.keys.iter().map(|key| digest(index, key, access)));
-        let done = at.claimed_by_commits(index, access);
-        let (done, open): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|it| done.contains(&it.0));
-        for (key, worker) in &open {
-            at.claim_for(*worker, (index, key, digest(index, key, access)), access);
+        let (keys, done, mut held) =
+            (self.keys.clone(), at.claimed_by_commits(index, access), Held::new());
+        let is_held = |at: &LocalTransaction, key: &[u8]| {
+            at.claimants_of(index, [key].into_iter(), access).map(|it| !it.is_empty())
+        };
+        for (key, worker) in others {
+            // It was free when it was offered, so no holder need be asked after.
+            if done.contains(&key)
+                || at.claim_for(worker, (index, &key, digest(index, &key, access)), access)
+                || is_held(at, &key)?
+            {
+                held.push((key, Vec::new()));
+            }
         }
-        let mut held = at.claimants_of(index, open.iter().map(|it| &it.0[..]), access)?;
-        held.extend(done.into_iter().map(|it| (it.0, Vec::new())));
         let Answer::Claimed(sightings, more) = self.answer(at, ceilings, true).await? else {
             unreachable!("it was asked for")
         };
+        let is_claimed = |&(key, sighting): &(&ByteBuf, &Sighting)| {
+            matches!(sighting, Sighting::Locked(Some(_))) || more.iter().any(|it| it.0 == *key)
+        };
+        let claimed = keys.iter().zip(&sightings).filter(is_claimed);
+        at.note_tried(&Vec::from_iter(claimed.map(|it| digest(index, it.0, access))));
         Ok(Answer::Claimed(sightings, [held, more].concat()))
     }
 

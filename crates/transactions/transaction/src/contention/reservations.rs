@@ -4,7 +4,7 @@
 //! one only lets two workers go for the same row. It is no lock, so whoever would skip such a row first locks it for its owner.
 
 use rookery_kv::{Access, IndexId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::locks::LockRequest;
 use crate::{GlobalTxnId, LocalTransaction};
@@ -15,9 +15,9 @@ const ROWS_MAX: usize = 1 << 14;
 pub(crate) struct Reservations {
     /// By a digest of the row: its latest one's number and owner.
     rows: FxHashMap<u64, (u64, GlobalTxnId)>,
-    /// The reserved rows of this partition that their owners have come for.
-    tried: FxHashSet<(u64, GlobalTxnId)>,
-    /// How many calls have made some.
+    /// The reserved rows of this partition that were claimed when their owners had come for them, and when that was.
+    tried: FxHashMap<(u64, GlobalTxnId), u64>,
+    /// How many calls have made or tried some.
     pub count: u64,
 }
 
@@ -60,31 +60,33 @@ impl LocalTransaction {
         }
     }
 
-    /// It is about to claim these, so nobody need do that for it later.
-    pub fn note_tried(&self, rows: impl Iterator<Item = u64>) {
-        let tried = &mut self.leader.shared().reservations.tried;
+    /// It has come for these, and has them now, or has found that another does.
+    pub fn note_tried(&self, rows: &[u64]) {
+        let Reservations { tried, count, .. } = &mut self.leader.shared().reservations;
         if tried.len() >= ROWS_MAX {
             tried.clear();
         }
-        tried.extend(rows.map(|it| (it, self.owner())));
+        *count += 1;
+        tried.extend(rows.iter().map(|&it| ((it, self.owner()), *count)));
     }
 
     /// Locks a row that is free for the `worker` who has reserved it, and is still on its way here.
+    /// Says whether it has been claimed since this one's watch began, as far as that shows.
     pub fn claim_for(
         &self,
         worker: GlobalTxnId,
         (index, key, digest): (IndexId, &[u8], u64),
         access: Access,
-    ) {
-        if let Ok(mut shared) = self.leader.lock()
-            && shared.transactions.open.get(&worker).is_some_and(|it| !it.is_logged)
+    ) -> bool {
+        let Ok(mut shared) = self.leader.lock() else { return false };
+        if let Some(&tried) = shared.reservations.tried.get(&(digest, worker)) {
+            return self.reservations_at_watch.is_some_and(|since| tried > since);
+        }
+        shared.transactions.open.get(&worker).is_some_and(|it| !it.is_logged)
             && shared.check_unwounded(worker).is_ok()
             && shared.locks.is_writer(worker)
             && !shared.waiting.contains_key(&worker)
-            && !shared.reservations.tried.contains(&(digest, worker))
-        {
-            _ = shared.locks.try_acquire(worker, LockRequest::key(index, key, access));
-        }
+            && shared.locks.try_acquire(worker, LockRequest::key(index, key, access)).is_ok()
     }
 }
 

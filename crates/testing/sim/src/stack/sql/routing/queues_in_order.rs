@@ -1,6 +1,6 @@
 //! SKIP LOCKED passes over locked rows, and is serializable in all else.
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use rookery_control::api::Cut;
 use rookery_layout::{Declaration, DeclaredPlacement, Slot};
 use tokio_postgres::Client;
@@ -171,6 +171,28 @@ fn a_search_of_an_index_hears_of_a_row_that_lies_apart_from_its_entry() {
             let close = format!("INSERT INTO closed VALUES ({batch}); COMMIT");
             assert_eq!(ask(&worker, &close).await, Err("40001".into()), "{batch}");
             ask(&worker, "ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_worker_keeps_no_row_that_it_was_not_given_though_its_rivals_end_at_once() {
+    play(0, |it| async move {
+        let script = "CREATE TABLE t (id serial PRIMARY KEY, bank int);
+            INSERT INTO t (bank) SELECT generate_series(1, 100)";
+        let other = it.float(script).await;
+        let crowd = join_all((0..10).map(|_| it.connect())).await;
+        for ending in ["ROLLBACK", "COMMIT"].repeat(10) {
+            let work = crowd.iter().zip(0..).map(async |(worker, number)| {
+                it.wait(it.fleet.dice().below(8) as u64).await;
+                let end = if number % 2 == 0 { ending } else { "" };
+                let rows = ask(worker, &format!("BEGIN; {}; {end}", take(1 + number % 5))).await;
+                rows.map_or(0, |it| it.len()) * (number % 2)
+            });
+            let held: usize = join_all(work).await.into_iter().sum();
+            it.wait(500).await;
+            assert_eq!(ask(&other, &take(100)).await.unwrap().len(), 100 - held);
+            join_all(crowd.iter().map(|it| ask(it, "ROLLBACK"))).await;
         }
     });
 }

@@ -627,8 +627,10 @@ impl Context<'_> {
             self.note_query_after_searches();
         }
         self.state.searches.has_read_on |= !prepared.sizes.is_empty();
+        let is_beside_others = self.state.nesting.is_nested() && self.state.searches.has_used_table;
+        self.state.searches.has_used_table = is_beside_others || !prepared.sizes.is_empty();
         self.state.searches.stand_alone = !self.state.has_written
-            && !self.state.nesting.is_nested()
+            && !is_beside_others
             && prepared.bound.shape.targets.is_empty()
             && matches!(prepared.action, Action::Query(_))
             && prepared.sizes.len() == 1;

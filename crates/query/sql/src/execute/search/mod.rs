@@ -64,6 +64,8 @@ pub struct Searches {
     pub stand_alone: bool,
     /// A statement has used a table since the client was last answered.
     pub has_read_on: bool,
+    /// The client's statement has used a table, itself or in a function, and may go on to.
+    pub has_used_table: bool,
     pub own: OwnWrites,
     /// SEARCH-2. No search has begun or gone on since the watch began, but for the one that began it.
     is_settled: bool,
@@ -203,7 +205,8 @@ impl Search {
         let (index, ranges) = (look.plan.index(), look.ranges());
         let rows = look.plan.row.table.rows;
         let is_watched = matches!(&look.stretches[..], [Stretch::Range(range)] if number == 0 && context.kv.watch(index, range));
-        let is_trusting = is_watched && !context.is_wary(rows, Worker::Any);
+        let has_failed = context.is_wary(rows, Worker::Unanswered);
+        let is_trusting = is_watched && !context.is_wary(rows, Worker::Any) && !has_failed;
         context.state.searches.is_settled = is_watched;
         if !is_trusting {
             let is_remote = context
@@ -211,7 +214,7 @@ impl Search {
                 .spread()
                 .is_some_and(|it| ranges.iter().any(|range| it.is_remote(index, range)));
             let delay = if is_remote { EARLY_DELAY } else { Duration::ZERO };
-            look.note_claims(ranges, delay, context).await?;
+            look.note_claims(ranges, if has_failed { DELAY } else { delay }, context).await?;
         }
         context
             .kv
@@ -238,6 +241,9 @@ impl Search {
     /// For a phantom. An empty search that is run again unnoticed finds that row, and is then a batch.
     fn fail(&self, look: &Look, wariness: &Wariness) -> Error {
         let (table, was_answered) = (&look.plan.row.table, self.progress.lock().is_guarded);
+        if !was_answered && !self.has_limit && !self.progress.lock().claimed.is_empty() {
+            wariness.raise(table.rows, Worker::Unanswered, false);
+        }
         if was_answered || self.is_batch() {
             wariness.raise(table.rows, Worker::Any, was_answered);
         }
@@ -719,6 +725,9 @@ impl Context<'_> {
         let may_ask = is_unpreceded && !self.state.has_recorded_changes();
         if may_ask && self.kv.come_first(&produced).await.sql()? {
             return Ok(());
+        }
+        if !search.progress.lock().is_guarded {
+            self.cache.wariness.raise(look.plan.row.table.rows, Worker::Unanswered, false);
         }
         Err(search.fail(&look, &self.cache.wariness))
     }

@@ -20,6 +20,8 @@ pub(super) enum Worker {
     Any,
     /// Its search is no batch.
     Idle,
+    /// It has failed before its client was answered, so inserts must wait from its beginning. None is taken to at first.
+    Unanswered,
 }
 
 /// By the index that has each table's rows.
@@ -34,8 +36,8 @@ impl Wariness {
         if tables.len() >= TABLES_MAX {
             tables.clear();
         }
-        let left =
-            rookery_budget::uncharged(|| *tables.entry((rows, worker)).or_insert(FIRST_SEARCHES));
+        let at_first = if worker == Worker::Unanswered { 0 } else { FIRST_SEARCHES };
+        let left = rookery_budget::uncharged(|| *tables.entry((rows, worker)).or_insert(at_first));
         tables.insert((rows, worker), left.saturating_sub(partitions as u16));
         left > 0
     }

@@ -196,3 +196,24 @@ fn a_worker_keeps_no_row_that_it_was_not_given_though_its_rivals_end_at_once() {
         }
     });
 }
+
+#[test]
+fn producers_wait_for_a_lone_statement_that_they_have_made_fail() {
+    const DRAIN: &str = "DO $$ BEGIN PERFORM FROM t FOR UPDATE SKIP LOCKED; PERFORM pg_sleep(0.2);
+        UPDATE flag SET n = 1 WHERE id = 1; END $$";
+    whole_and_split(async |it, is_split| {
+        let (worker, producer) = batches(&it, is_split).await;
+        ask(&producer, ADD).await.unwrap();
+        let produce = async {
+            loop {
+                ask(&producer, ADD).await.unwrap();
+                it.wait(20).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            drained = ask(&worker, DRAIN) => assert_eq!(drained, Ok(Vec::new())),
+            () = produce => {}
+        }
+    });
+}

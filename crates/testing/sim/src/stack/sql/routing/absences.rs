@@ -41,17 +41,11 @@ async fn earn_proofs(it: &Story, client: &Client, are_chosen: bool) {
             run(client, &format!("INSERT INTO t VALUES ({key_text}, {})", key % BANKS)).await;
         }
     };
-    // Each anchor pays for a map by itself, and more as the table grows. So no one number of inserts is sure to earn it.
-    for _ in 0..4 {
-        insert(40).await;
-        it.wait(1000).await;
-        let before = it.requests(&["new_key"]);
-        let crossing = it.crossing(insert(BANKS)).await;
-        if if are_chosen { it.requests(&["new_key"]) > before } else { crossing == 0.0 } {
-            return;
-        }
-    }
-    panic!("an insert still asks all partitions");
+    insert(40).await;
+    it.wait(1000).await;
+    let before = it.requests(&["new_key"]);
+    let crossing = it.crossing(insert(BANKS)).await;
+    assert!(if are_chosen { it.requests(&["new_key"]) > before } else { crossing == 0.0 });
 }
 
 async fn unique_keys(it: Story, are_chosen: bool) {

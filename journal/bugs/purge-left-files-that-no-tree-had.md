@@ -8,6 +8,6 @@
 
 **Fix.** A range waits until its owner has no tree and no folder of files in passing, which now have the owner in their names (SHRED-3). Its files and the log are rewritten, a new manifest is begun, and it is done once a listing shows no file that no tree has (SHRED-4). Any dropped tree starts the same search. A replica that comes back forgets that it was shredded.
 
-**Test.** `a_range_is_shredded_only_once_no_copy_stray_file_or_manifest_has_it`, and `an_erased_owners_files_go_once_no_snapshot_has_them`, unchanged.
+**Test.** `a_range_is_shredded_only_once_no_copy_stray_file_or_manifest_has_it`, `no_file_or_descriptor_has_a_row_of_a_small_large_split_moved_or_restored_database`, and `an_erased_owners_files_go_once_no_snapshot_has_them`, unchanged.
 
 **Cost.** One more flush and a new manifest for each round of shredding. On a busy node it is done only when the compactions that were running have ended.

@@ -52,6 +52,7 @@ mod pools;
 mod portals;
 mod procedures;
 mod protocol;
+mod purges;
 mod random;
 mod reference;
 mod relayout;

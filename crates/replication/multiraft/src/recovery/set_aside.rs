@@ -298,6 +298,9 @@ impl SetAsideSurvey {
                     files.put(prefix.clone().then(key).bytes(), value)?;
                 }
                 [KEPT_TAG] => {
+                    // After a crash, the survey finds only an id that has rows.
+                    batch.push_under(prefix.bytes(), StoreWrite::Put { key: &[KEPT_TAG], value });
+                    store.write(std::mem::take(&mut batch))?;
                     let export = kept.take().map(NewFiles::finish).transpose()?.flatten();
                     let Export { bundle, files } =
                         export.ok_or_else(|| damaged("some rows are missing"))?;

@@ -154,7 +154,13 @@ fn a_replica_is_set_aside_with_the_files_that_its_log_has_yet_to_load() {
     set_aside(PARTITION, host.slots[&PARTITION].record(), log, &*store).unwrap();
     let (name, _) = store.list_set_aside().unwrap().pop_first().unwrap();
     store.discard_kept(OWNER, u64::MAX).unwrap();
-    let opened = SetAsideSurvey::take(&*store, &name, &[]).unwrap().open(store, &name, 1).unwrap();
+    let opened =
+        SetAsideSurvey::take(&*store, &name, &[]).unwrap().open(store.clone(), &name, 1).unwrap();
     let row = opened.view.get(Space::Committed(IndexId::FIRST_USER), b"restored", Reach::Disk);
     assert_eq!(row, Ok(Some(b"row".to_vec())));
+    for batches in 0..=store.unflushed_batches() {
+        let crashed = store.after_power_loss(batches);
+        StartupScan::take(log, &crashed).unwrap();
+        assert_eq!(crashed.kept_tag(Owner(opened.view.partition.0)), None, "after {batches}");
+    }
 }

@@ -28,3 +28,6 @@ A place that fails does not hold a restore up. Nothing is promised of such a pla
 
 A position beyond the record may also be a consumer's own choice: Debezium goes on from `pg_current_wal_lsn()` after a new snapshot. So it is taken in the term of the record, and if this leader gave it out.
 Otherwise the slot is only in doubt, and keeps its backlog.
+
+An independent test found two holes in those exceptions. A subscriber that retried was sooner or later told its own old position, so neither exception now ends a doubt.
+And a slot that was made again on old disks had a record of the present term, so a new slot's is now of the first.

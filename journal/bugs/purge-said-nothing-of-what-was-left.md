@@ -10,4 +10,4 @@
 
 **Test.** `a_purge_leaves_nothing_but_at_the_nodes_that_it_names_and_those_erase_it_when_they_are_back`.
 
-**Cost.** A purge takes as long as rewriting the files, up to 5 s. It still exits zero if what is left goes by itself: otherwise every purge would fail while any machine is off.
+**Cost.** A purge takes as long as rewriting the files, up to 15 s. It still exits zero if what is left goes by itself: otherwise every purge would fail while any machine is off.

@@ -91,10 +91,15 @@ impl Editor<'_, '_> {
             _ => self.lookups().note_whole(&self.base),
         }
         // The tables come last, since their writers wait from then on.
-        let tables = BTreeSet::from_iter(self.base.captured_differently(&self.catalog));
-        self.claim_large(&tables).await?;
-        lock(self.context, Replication::ENTRY).await?;
-        self.lock_patiently(tables).await
+        let mut entries = BTreeSet::from_iter(self.base.captured_differently(&self.catalog));
+        self.claim_large(&entries).await?;
+        if is_alike {
+            // Only the capture is switched, and no client's DDL is to wait behind that for an idle writer.
+            entries.insert(Replication::ENTRY);
+        } else {
+            lock(self.context, Replication::ENTRY).await?;
+        }
+        self.lock_patiently(entries).await
     }
 
     /// It must be the role's own.

@@ -292,6 +292,8 @@ impl Encoder {
         let encoding = self.settings.encoding;
         // Text is always allowed, and is all that can be converted.
         let binary = ty.filter(|_| self.is_binary && encoding == Encoding::Utf8);
+        // Each PostgreSQL numbers its configurations in its own way.
+        let binary = binary.filter(|it| it.element().unwrap_or(*it) != Type::Regconfig);
         out.put_slice(&[if binary.is_some() { b'b' } else { b't' }, 0, 0, 0, 0]);
         let start = out.len();
         match binary {

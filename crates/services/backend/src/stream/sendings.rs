@@ -6,6 +6,7 @@
 //! SENT-2. From format 15, the home records how far a round goes before any of it is sent. Old disks begin a term. So a
 //!         position beyond a record of an earlier term is of another history, unless this leader has just told it to somebody.
 //!         So is one beyond any record, if the tenant was restored or salvaged: its consumer may be older than its slot.
+//!         For that reason a new slot's record is of no term, unless its tenant has only had one.
 //! SENT-3. The home's disks may be current and another partition's old. So the commits up to that record must still add up to it.
 //! SENT-4. A slot that has failed either is *in doubt*, and shown as lost. Its consumer may only have been mistaken, so
 //!         it keeps its backlog, and is sound again once it has sent a round.
@@ -41,6 +42,9 @@ pub struct Reach {
     pub position: Lsn,
 }
 
+/// A partition is born in term one, and elects its first leader in the next.
+pub(super) const FOUNDING_TERM: u64 = 2;
+
 pub(super) fn diverged(what: String) -> Error {
     Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, what)
         .with_detail("The database may have lost commits that were sent, and given their positions to others.")
@@ -75,7 +79,8 @@ impl Home<'_> {
             let confirmed = slots.held_by(name, holder)?.progress.as_ref().map(|it| it.confirmed);
             let Some(sending) = sendings.get_mut(name) else { return Ok(Ok(None)) };
             let sent = sending.reach.position.max(confirmed.unwrap_or_default());
-            if from <= sent || was_told || has_one_history && sending.term == self.leader.term() {
+            let is_own_choice = was_told || has_one_history && sending.term == self.leader.term();
+            if from <= sent || is_own_choice && !sending.is_in_doubt {
                 return Ok(Ok(Some(sending.reach)));
             }
             sending.is_in_doubt = true;

@@ -14,7 +14,7 @@ use rookery_transaction::Leader;
 use rookery_value::{Error, Lsn, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::sendings::{Reach, Sending, Sendings, eras_of};
+use super::sendings::{FOUNDING_TERM, Reach, Sending, Sendings, eras_of};
 use super::{Checkpoint, position_of};
 use crate::Backend;
 use crate::step::Attachment;
@@ -211,7 +211,7 @@ impl Home<'_> {
     pub async fn start(&self, name: &str, holder: Holder, snapshot: StreamSnapshot) -> Result<()> {
         let (timestamp, position) = (snapshot.timestamp, position_of(snapshot.streamed_bytes));
         let restart = Checkpoint { timestamp, position, after: eras_of(&self.glance().await?) };
-        let (reach, term) = (Reach { timestamp, position }, self.leader.term());
+        let (reach, term) = (Reach { timestamp, position }, self.leader.term().min(FOUNDING_TERM));
         self.change_with_sendings(|slots, sendings| {
             let slot = slots.held_by(name, holder)?;
             slot.progress.get_or_insert(Progress { confirmed: position, restart });

@@ -21,6 +21,14 @@ pub struct Forebear {
     pub attested_at: Option<UnixMicros>,
 }
 
+impl Forebear {
+    /// Whether it is another branch or place of that archive's cluster, and was in use for longer.
+    pub fn is_after(&self, other: &Address, attested_at: Option<UnixMicros>) -> bool {
+        let [own, others] = [&self.archive, other].map(|it| it.name().split('.').nth(1));
+        own == others && self.archive != *other && self.attested_at > attested_at
+    }
+}
+
 fn sign_of(cluster: u32) -> String {
     format!("{cluster:08x}{SUFFIX}")
 }

@@ -6,7 +6,7 @@
 //! An archive may also be of the fleet's own *past*: a former branch or place, or that of a cluster which it descends
 //! from. What the fleet lacks of its tokens and quotas has then been removed since. So it gives only databases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
@@ -14,6 +14,7 @@ use jiff::Timestamp;
 use rookery_backup::{Address, Forebear, Moment, lineage_id};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
+use rookery_runtime::format::Format;
 
 use super::CHANGE_PATIENCE;
 use crate::api::{
@@ -23,10 +24,12 @@ use crate::credentials::Inheritance;
 use crate::directory::{
     Archive, ArchiveRequest, ArchivedDirectory, ArchivedTenant, Fate, List, NewTenant, Request,
 };
-use crate::record::{Change, TenantRecord};
+use crate::record::{Change, LoginKey, TenantRecord};
 use crate::{Control, Error, Result};
 
 const DATABASES_PER_CALL: usize = 16;
+const ENDED_LATER: &str = "a later archive of that cluster, from which this one was restored, shows that it has been \
+                           dropped since; `rookery db restore` restores it by its address";
 const UNATTESTED_MICROS_MAX: i64 = 15_000_000;
 const RECORDS_AT_ONCE: usize = 64;
 
@@ -90,13 +93,31 @@ impl Control {
             }
             Box::pin(self.restore_addresses(latest, &lists)).await?;
         }
+        let survivors = Box::pin(self.survivors_of(&archive, attested_at)).await?;
         let named = List::databases(lists);
+        let has_survived = |it: &ArchivedTenant| {
+            survivors.as_ref().is_none_or(|all| all.contains(&it.login_key()))
+        };
         let count = named.len();
         let next = named.iter().filter(|it| Some(it.0) > order.after.as_ref());
-        let restore = |(_, namesakes)| {
-            self.order_restore((&archive, left_at), Vec::as_slice(namesakes), moment)
+        let restore = async |(name, namesakes): (&String, &Vec<ArchivedTenant>)| {
+            if !namesakes.iter().any(has_survived) {
+                return Some(OrderedRestore {
+                    name: name.clone(),
+                    failure: Some(ENDED_LATER.into()),
+                });
+            }
+            // What the fleet has is later than all that such an archive says of it.
+            if (survivors.is_some() || self.is_own(&archive))
+                && let Ok(Some(seen)) = self.tenants.search(name, None, CHANGE_PATIENCE).await
+                && namesakes.iter().any(|it| it.login_key() == seen.record.login_key())
+                && !seen.record.is_restoring()
+            {
+                return Some(OrderedRestore { name: name.clone(), failure: None });
+            }
+            self.order_restore((&archive, left_at), namesakes, moment).await
         };
-        let restores = Vec::from_iter(next.take(DATABASES_PER_CALL).map(restore));
+        let restores = Vec::from_iter(next.take(DATABASES_PER_CALL).map(&restore));
         let ordered = join_all(restores).await;
         if matches!(ordered.first(), Some(None)) {
             return Err(Error::Unavailable(STILL_READING.into()));
@@ -108,6 +129,29 @@ impl Control {
         let used_until_unix_seconds =
             attested_at.filter(|_| order.after.is_none()).map(|it| it.0 / 1_000_000);
         Ok(FleetRestore { count, databases, used_until_unix_seconds })
+    }
+
+    /// The URLs that the archive's cluster still listed later, if the fleet has been restored from a later archive of it.
+    async fn survivors_of(
+        &self,
+        archive: &Address,
+        attested_at: Option<UnixMicros>,
+    ) -> Result<Option<BTreeSet<LoginKey>>> {
+        if self.cluster.format() < Format::FIFTEEN {
+            return Ok(None);
+        }
+        let request = Request::Archive(ArchiveRequest::Forebears);
+        let mut later: Vec<Forebear> =
+            self.agent.ask_directory(self.agent.root(), &request, CHANGE_PATIENCE).await?;
+        later.retain(|it| it.is_after(archive, attested_at));
+        let Some(last) = later.into_iter().max_by_key(|it| it.attested_at) else { return Ok(None) };
+        let lists = self.backups.read_lists(&last.archive).await?.into_iter();
+        // A list that is damaged or gone shows nothing.
+        let lists: Option<Vec<_>> = lists.map(|it| List::decode(&it.ok()?).ok()).collect();
+        let logins = |lists| {
+            List::databases(lists).into_values().flatten().map(|it| it.login_key()).collect()
+        };
+        Ok(lists.filter(|it| !it.is_empty()).map(logins))
     }
 
     /// Whether the fleet has, or has had, a database with one of their URLs.
@@ -249,7 +293,6 @@ impl Control {
         let record = match seen.filter(|it| it.record.verifier.salt() == old.verifier.salt()) {
             // It has been rewound since, or was restored by a build that recorded nothing of that.
             Some(seen) if !is_as_restored(&seen.record) => return Ok(()),
-            Some(seen) if seen.record.id == old.id && self.is_own(archive) => return Ok(()),
             Some(seen) => seen.record.clone(),
             None => {
                 self.check_not_ended(archive, old).await?;

@@ -69,6 +69,8 @@ pub enum ArchiveRequest {
     HasEnded(LoginKey),
     /// `()`, once it is recorded that the cluster is restored from there. From format 10 on.
     NoteForebear(backup::Forebear),
+    /// `Vec<Forebear>`: all of those. From format 15 on.
+    Forebears,
 }
 
 impl ArchiveRequest {
@@ -85,6 +87,7 @@ impl ArchiveRequest {
             | ArchiveRequest::RestoreOnce(_)
             | ArchiveRequest::HasEnded(_)
             | ArchiveRequest::NoteForebear(_)
+            | ArchiveRequest::Forebears
             | ArchiveRequest::MendGap { .. } => false,
         }
     }
@@ -196,6 +199,7 @@ impl DirectoryLeader {
             ArchiveRequest::RestoreOnce(change) => reply(self.restore_once(*change).await),
             ArchiveRequest::HasEnded(login) => reply(self.has_ended(login).await),
             ArchiveRequest::NoteForebear(it) => reply(self.note_forebear(&it).await),
+            ArchiveRequest::Forebears => reply(self.forebears().await),
             ArchiveRequest::Unpruned => {
                 reply(Ok([self.stalled().await, unpruned(&self.agent().mirror)].concat()))
             }

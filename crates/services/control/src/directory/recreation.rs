@@ -31,6 +31,10 @@ impl DirectoryLeader {
         rows.commit().await
     }
 
+    pub(super) async fn forebears(&self) -> Result<Vec<Forebear>> {
+        Rows::snapshot(&self.leader)?.scan(FOREBEARS, KeyRange::ALL, SHARED, None).await
+    }
+
     /// Runs until the term ends.
     pub(super) async fn keep_noting_successions(&self) {
         let (env, mut noted, mut pause) = (self.cluster().env(), None, SUCCESSION_POLL);
@@ -49,10 +53,8 @@ impl DirectoryLeader {
     }
 
     async fn note_successions(&self, Archive { policy, .. }: &Archive) -> Result<()> {
-        let (mut rows, mut outcome) = (Rows::snapshot(&self.leader)?, Ok(()));
-        let all: Vec<Forebear> = rows.scan(FOREBEARS, KeyRange::ALL, SHARED, None).await?;
-        drop(rows);
-        for forebear in &all {
+        let mut outcome = Ok(());
+        for forebear in &self.forebears().await? {
             let noted =
                 self.directory.backups.note_succession(forebear, policy.cluster, &policy.root);
             outcome = outcome.and(noted.await);

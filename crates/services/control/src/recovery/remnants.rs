@@ -22,8 +22,8 @@ use crate::node::node_sync::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 use crate::record::{LoginKey, TenantRecord};
 use crate::{Control, Result};
 
-/// A quiet node needs about a second. One that has a long reader may need hours.
-const ERASURE_PATIENCE: Duration = Duration::from_secs(5);
+/// A quiet node needs about a second, or six just after a split. One that has a long reader may need hours.
+const ERASURE_PATIENCE: Duration = Duration::from_secs(15);
 const ERASURE_POLL: Duration = Duration::from_millis(100);
 /// So often a node asks about the log of a database that is in another cell.
 const LOG_ENQUIRY_PAUSE: Duration = Duration::from_secs(300);

@@ -7,7 +7,7 @@ use rookery_kv::{Access, IndexId, Wait};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Context;
-use crate::catalog::{Name, Oid};
+use crate::catalog::{Name, Oid, Replication};
 use crate::ddl::editor::{Editor, lock, table_in};
 use crate::error::KvResult;
 
@@ -78,7 +78,8 @@ impl Editor<'_, '_> {
     pub(in crate::ddl) async fn lock_patiently(&mut self, entries: BTreeSet<Oid>) -> Result<()> {
         let (mut order, mut attempts) = (Vec::from_iter(entries), Attempts::default());
         let context = &mut *self.context;
-        order.retain(|&oid| table_in(context.catalog(), oid).is_some());
+        order
+            .retain(|&oid| oid == Replication::ENTRY || table_in(context.catalog(), oid).is_some());
         loop {
             context.await_writes().await?;
             let savepoint = context.kv.savepoint();

@@ -80,7 +80,7 @@ fn a_restore_from_the_fleets_own_past_revives_no_token_and_no_purged_database() 
         succeed(&bank, remains).await;
         bank.restore_from("/vault").await;
         bank.restore_from("/former").await;
-        assert_eq!(bank.labels().await, ["kept"]);
+        assert_eq!((bank.labels().await, bank.names().await), (vec!["kept".into()], vec![name(0)]));
     };
     play(1, successor, |_, _| {});
 }

@@ -108,8 +108,28 @@ fn a_consumer_that_is_ahead_of_old_disks_is_refused_and_one_that_skips_ahead_is_
 
         let present = shop.present().await;
         shop.post(50..52).await;
-        assert_eq!(shop.hear("everything", present, shop.present().await).await.unwrap().0, 2);
+        let end = shop.present().await;
+        assert!(
+            shop.hear("everything", present, end).await.is_err(),
+            "no coincidence ends a doubt"
+        );
+        shop.value(&format!(
+            "SELECT end_lsn FROM pg_replication_slot_advance('feed', '{present}')"
+        ))
+        .await;
+        assert_eq!(shop.hear("everything", present, end).await.unwrap().0, 2);
         assert_eq!(shop.value(STATUS).await, "reserved");
+
+        shop.copy("feed").await.unwrap();
+        shop.post(52..54).await;
+        let told = shop.present().await;
+        shop.post(54..57).await;
+        assert_eq!(shop.hear("everything", told, shop.present().await).await.unwrap().0, 3);
+
+        let start = shop.copy("feed").await.unwrap().position;
+        shop.post(57..67).await;
+        let heard = shop.hear("everything", Lsn(start.0 + 200), shop.present().await).await;
+        assert!(heard.is_err(), "its consumer may be older than the disks' return");
     });
 }
 
@@ -202,5 +222,20 @@ fn commits_that_share_no_partition_come_in_their_real_order_whatever_the_clocks_
             }
         }
         assert!(steps.is_sorted(), "{steps:?}");
+    });
+}
+
+#[test]
+fn a_table_is_made_while_the_end_of_the_capture_waits_for_an_idle_writer() {
+    play(0, async |shop, _| {
+        shop.copy("feed").await.unwrap();
+        let mut writer = shop.connect().await.unwrap();
+        writer.query("BEGIN; INSERT INTO letter VALUES (1, 'x')").await.unwrap();
+        shop.value("SELECT pg_drop_replication_slot('feed')").await;
+        shop.fleet.outside.sleep(Duration::from_secs(3)).await;
+        let mut other = shop.connect().await.unwrap();
+        other.query("SET lock_timeout = '2s'; CREATE TABLE unrelated (id int)").await.unwrap();
+        writer.query("COMMIT").await.unwrap();
+        shop.expect_no_cost().await;
     });
 }

@@ -260,9 +260,13 @@ fn a_move_neither_copies_an_accused_replica_nor_compares_one_with_itself() {
             let mut session = connect(&fleet, 3, MEMOS).await;
             reshape(&fleet, HOME, &[0, 1, 2]).await;
             fleet.outside.sleep(SETTLING).await;
-            (0..4).for_each(|_| assert!(tamper(&fleet, 1, "original", "tampered")));
+            let holders = leader(&fleet, 0).await.voters().into_iter().map(Fleet::machine_named_in);
+            let followers = Vec::from_iter(holders.filter(|&it| it != 0));
+            // The session enters by the last machine.
+            let (down, wrong) = (followers[0].min(followers[1]), followers[0].max(followers[1]));
+            (0..4).for_each(|_| assert!(tamper(&fleet, wrong, "original", "tampered")));
             assert!(!is_accused || fleet.verify(HOME).await.len() == 1);
-            fleet.crash(2);
+            fleet.crash(down);
             fleet.outside.sleep(SETTLING).await;
             fleet.stack.order_split(0, Cut::by_row(vec![0, 1]));
             let has_ended = async || {
@@ -277,7 +281,7 @@ fn a_move_neither_copies_an_accused_replica_nor_compares_one_with_itself() {
                 .query("SELECT count(*) FROM memos WHERE note LIKE '%original'", false)
                 .await;
             assert_eq!(found.unwrap()[0], [Some("4".into())]);
-            fleet.start(2);
+            fleet.start(down);
             session.run_script("DROP TABLE memos").await.unwrap();
             assert_eq!(fleet.verify(HOME).await, []);
             split(&fleet, Cut::by_row(vec![0, 1])).await;

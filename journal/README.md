@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 [docs/](../README.md#pages) describes the product as it is. The mended bugs have [a list of their own](bugs/README.md).
 
 ## Replication, and disks that cannot be trusted
+- [Replicas that lead only as a last resort](leaders-of-last-resort.md)
 - [Raft groups with no timers](groups-that-sleep.md)
 - [What a tenant waits for when it wakes](waking.md)
 - [A hundred thousand replicas in a gibibyte](a-hundred-thousand-replicas.md)
@@ -30,6 +31,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rolling only from the last release](rolling-from-the-last-release.md)
 
 ## Transactions
+- [SKIP LOCKED, with proof](skip-locked-with-proof.md)
 - [Locks, and the view that comes with them](locks-and-views.md)
 - [Locking the rows that a scan finds](locking-what-a-scan-finds.md)
 - [Locking names](locking-names.md)
@@ -90,6 +92,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Limits that lock nobody out](limits-that-lock-nobody-out.md)
 
 ## SQL
+- [Every older table is read once](auditing-tables.md)
+- [What a change locks, it writes](revisions.md)
 - [Correcting a result that may be stored](corrected-results.md)
 - [Values, and a numeric of our own](values-and-numerics.md)
 - [Two stored forms of a value](keys-and-cells.md)
@@ -127,6 +131,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Telling what we lack from what is misspelt](unsupported-or-misspelt.md)
 
 ## Sessions and connections
+- [Ending a login for everything that it has opened](ending-logins.md)
 - [One round trip for a statement, and no session at the leader](one-trip-per-statement.md)
 - [Advisory locks and temporary tables, when the leader keeps no session](what-a-session-owns.md)
 - [Sessions are found by asking every node, at a price](seeing-sessions.md)
@@ -139,6 +144,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Whom to trust, when nobody hands out certificates](whom-to-trust.md)
 
 ## The control plane
+- [What a running fleet believes of its place, and a consumer of its position](what-a-running-fleet-believes.md)
 - [Every node mirrors the directory](directory-mirror.md)
 - [Creating a tenant is one transaction](provisioning.md)
 - [Creating a database without its whole cell, and living beside a dead zone](creating-without-the-cell.md)

@@ -49,3 +49,48 @@ What is slower only in certain work, and was not measured unless it says so:
 ## Formats
 There are three new ones, 2 to 4. This build reads the disks and backups of all earlier ones, but works beside no earlier build: **the upgrade stops the whole fleet, and there is no way back** but a backup.
 Indexes whose expressions may have changed their meaning [are built again](bugs/stale-indexes.md) at their table's first write. [docs/formats.md](../docs/formats.md) has the steps.
+
+## Since 0.3.0
+These follow from the code, and were not measured unless a figure is given. Format 15 is new, and a fleet of 0.3.0 or 0.2.0 is upgraded node by node.
+
+**Stores and replicas**
+- A new tree waits for the flushes that are under way.
+- A round of shredding takes one more flush and a new manifest. On a busy node it is done only when the compactions that were running have ended.
+- A node that missed a restore is `up` only after its copy. An accused leader's handover ends its open transactions. Where only an accused replica, or one without its rows, can lead, the election waits 2 s.
+- A start reads one more row for each replica, and the unapplied entries of those under 1 MiB. A slow scrub takes 80 ms more for each file.
+
+**Changes of the schema**
+- A change of the schema writes each entry that it locks, and each entry is four bytes longer. A reader that gave way to such a change, a `GRANT` or the first slot too, gets 40001 if it then writes.
+- A cascade into a partitioned table waits for a change of any subtable. Preparing a statement with untyped parameters waits for a change of its tables.
+- A writer that waits for what a migration has read is aborted in the migration's place.
+- After a move, each round of a pass takes one more round trip.
+- The audit reads every older table once, with a lookup for each entry and foreign key. It then locks the table once, so an open transaction that has read that table and then writes gets 40001.
+
+**Headers and locks**
+- Headers: in four partitions, 75% of transactions of a header, an update and an entry cross, where under 1% did. `postings` with 40 firms, two alternate runs on a starved machine: 14% crossed and now 64 to 65%; 2.7 requests a commit and now 9 to 10; 60 to 67 commits a second and now 44 to 49. The autopilot seldom splits such a database.
+- `SKIP LOCKED`: a worker whose table has changed reads its range again before it commits. `outbox` in four partitions makes 1.2 to 1.5 requests a commit, and made 0.8. The rates could not be told apart.
+- A worker that has missed a job gets 40001 if someone has meanwhile read its rows, if a snapshot from since its search is still open, or if its changes go to a replication slot. Producers then wait up to half a second for the next searches, as in 0.2.0.
+- A node that panics while a peer is silent ends up to two seconds later.
+- A kind of transaction whose crossing runs often wait takes its serial lock at the home, until its leader or the layout changes. The script's split transfers made 1,472 and 1,545 commits, where one earlier run had made 2,047, on a starved machine.
+- After a lone `SKIP LOCKED` statement has failed, producers wait up to half a second for the next two searches.
+
+**Sessions and logins**
+- In a transaction of a role other than the owner, each step after the first that returns rows, or has not written, waits for a round trip to a follower, unless it came through a follower.
+- Each step of a transaction that was open during a leader's move first asks the successor about its login, for one more round trip, and gets 40001 if that has no leader for 5 s.
+- `pg_xact_status` of a transaction that runs at another partition than the home takes one more round trip.
+- pgx's connections stay behind after a move, and are forwarded.
+- A request to another node is about 20 bytes longer, and takes one more allocation at each end. With names, a step reads the clock once or twice more.
+- A node that stops waits up to 0.5 s longer for a session whose pool may be about to reset it.
+- In a pipeline, an unprepared statement whose text is not ASCII begins a new step.
+
+**Backups, purges and the change stream**
+- Under a schedule, a restore or a rewind takes longer by one backup. A rewind is backed up twice.
+- While a split database has a slot, a change of a published table that is anchored outside the home takes two more round trips, and fails while the home has no leader.
+- A consumer costs one request and one small commit for each round with changes, at most 100 a second.
+- A purge waits up to 15 s for the files to be rewritten. Measured on a loaded machine: 1.5 to 2.2 s, and 5.7 s just after a split. An emptied node stays `emptying` until its own are.
+- A cell reads the head of its list every 10 s.
+
+**SQL, roles and imports**
+- Each field that is read from a row value has its name compared.
+- A role's open reader gets 40001 when any view that it may read is replaced.
+- An import checks foreign keys twice.

@@ -5,6 +5,39 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 [One table](what-021c5893-admitted.md) says what became of each fault that 021c5893 admitted.
 
 ## Lost rows, commits, databases or backups
+- [A replica that was known to differ was copied, and could lead](accused-replica-was-copied.md)
+- [A large commit was cut short in the backlog](backlog-entry-was-cut-short.md)
+- [A backup left out an index that outlived a temporary function](backup-left-out-what-outlived-a-temporary-function.md)
+- [A cascade moved a row past a change of its new subtable](cascade-passed-a-change-of-a-subtable.md)
+- [A copy of a partitioned table lacked a subtable's rows](copy-lacked-a-subtable.md)
+- [postgres_fdw overwrote another row](ctid-stood-for-a-key.md)
+- [A drop without `CASCADE` took the columns of partitioned tables](drop-took-a-partitioned-tables-column.md)
+- [A false status made psycopg commit what it rolled back](false-status.md)
+- [A flush missed a tree that was made while it waited](flush-missed-a-new-tree.md)
+- [A flush was called done while it was still running](flush-returned-early.md)
+- [An import of files synced the manifest before its folder](import-synced-its-folder-late.md)
+- [A type was changed under a new table that had it within another](inner-type-changed-under-a-new-table.md)
+- [`latest` of a dropped database was from before its rewind](latest-of-a-dropped-database-was-before-its-rewind.md)
+- [A passing I/O error had a sound backup removed](listing-left-files-out.md)
+- [A header that moved lost rows, and stored wrong ones](moved-header-had-two-owners.md)
+- [A subscriber skipped commits after a rewind](new-slot-took-a-position-from-before-a-rewind.md)
+- [Another cluster's backup passed for a database's own](other-clusters-backup-passed-for-the-own.md)
+- [A pass over a large table went by the former catalog](pass-saw-the-former-catalog.md)
+- [A procedure's ROLLBACK was a commit](procedures-rollback-was-a-commit.md)
+- [Removing a former key stopped backups and the archive](removed-key-stopped-backups.md)
+- [A renamed publication skipped changes in silence](renamed-publication-skipped-changes.md)
+- [A rewound database served with nothing to restore it from](rewound-database-served-without-a-backup.md)
+- [A row in a variable outlived its type, and its bits were stored as another's](row-outlived-its-type.md)
+- [A second cluster with another key stopped the first one's archive](second-key-stopped-the-archive.md)
+- [The file of a replica that was set aside lacked a restore's rows, and a split's](set-aside-file-lacked-the-kept-rows.md)
+- [A subscriber skipped new commits after the database had lost others](slot-reused-positions.md)
+- [An aggregate's step became strict, and its first input was stored as its state](strict-step-took-another-type.md)
+- [A subtable's row was cast to its table's type by position](subtable-row-was-cast-by-position.md)
+- [A subtable was truncated, dropped or detached under a new foreign key](subtable-was-emptied-under-a-new-key.md)
+- [`SET SCHEMA` published a table behind the writer of a subtable](table-was-published-behind-its-writer.md)
+- [An update of a partitioned table deleted the children of its row](update-through-the-root-deleted-children.md)
+- [A write ran after the guard had reset its connection](write-ran-after-its-reset.md)
+- [A write that waited for a change of type stored another value](write-was-read-by-the-former-type.md)
 - [A backup of old disks passed for the latest](backup-of-old-disks-passed-for-the-latest.md)
 - [`fleet restore` lacked databases that old disks never had, and revived one that had changed cells](lists-took-absence-for-an-end.md)
 - [Machines that all restarted on snapshots were not held against the archive](new-branch-had-no-witness.md)
@@ -123,6 +156,16 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A damaged node deleted its newest files before it halted](cut-of-a-manifest-deleted-files.md)
 
 ## Another's rows, and credentials that had ended
+- [A stranger's list replaced a running fleet's tokens](foreign-list-replaced-the-tokens.md)
+- [The guard kept the log's files, and purged rows in them](guard-kept-the-logs-files.md)
+- [A machine that was off held up every purge, and kept rows](machine-that-was-off-held-up-purges.md)
+- [Only a statement had its login checked](only-steps-had-their-login-checked.md)
+- [A purge left rows in files that no tree had, and keys in the manifest](purge-left-files-that-no-tree-had.md)
+- [A purge said nothing of what it had left](purge-said-nothing-of-what-was-left.md)
+- [A role's open transaction outlasted a REVOKE](reader-outlasted-a-revocation.md)
+- [`fleet restore` from a former branch revived what had been revoked](restore-of-the-past-revived-what-had-ended.md)
+- [A role's password opened a copy in another cluster](role-password-opened-another-clusters-copy.md)
+- [Roles got more than PostgreSQL gives them](roles-got-more-than-in-postgresql.md)
 - [Old disks put revoked tokens and passwords back in the archive's list](old-disks-listed-ended-credentials.md)
 - [A secret that could be guessed was taken](guessable-secret-was-taken.md)
 - [A client on a private address got its rows in the clear](private-client-went-without-tls.md)
@@ -176,6 +219,10 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A formula called an extension's function that was revoked](formula-called-a-revoked-function.md)
 
 ## Nodes that ended, or passed their memory or disk
+- [A bad bit in a filter stopped every node, or every rebuild](filters-were-never-verified.md)
+- [A start read a manifest of up to a gigabyte into memory](manifest-grew-past-the-memory.md)
+- [A rollback of a load of text keys stopped the node](stretched-span-kept-its-weight.md)
+- [A statement that ended one node could end the next](warning-of-a-panic-needed-a-worker.md)
 - [A panic outside a statement's guard ended the node, and then the next leader](panics-outside-the-guard.md)
 - [A step that ended its leader with a panic was sent to the next](fatal-panic-is-sent-on.md)
 - [A backup kept what depended on temporary objects](dangling-references-in-backups.md)
@@ -233,6 +280,24 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A failed write of the log ended in a panic](failed-write-of-the-log-panicked.md)
 
 ## Wrong answers
+- [A large transaction held advisory locks that it never took](advisory-locks-were-spanned.md)
+- [`= off` switched an option on](bare-word-switched-an-option-on.md)
+- [Newer built-in names took a tenant's calls](built-in-names-took-a-tenants-calls.md)
+- [Triggers saw the rows of writes to other tables of their tree](cascade-was-a-statement-for-each-subtable.md)
+- [Smaller differences in subtables, keys and publications](corners-of-subtables-and-keys.md)
+- [What earlier releases had left wrong in a table stayed, in silence](earlier-flaws-stayed-in-silence.md)
+- [A pipeline that changed its encoding stored other letters](encoding-changed-in-a-pipeline.md)
+- [An import missed what a dump leaves unsaid](import-missed-what-a-dump-leaves-unsaid.md)
+- [An index on a constant kept the rows that were deleted while it was built](index-on-a-constant-kept-deleted-rows.md)
+- [`LOCK TABLE` on a view stopped no writer](lock-of-a-view-locked-no-table.md)
+- [A locking cursor skipped the call of a function](locking-cursor-skipped-a-call.md)
+- [Loops and nested blocks that end their transaction differed from PostgreSQL's](loops-and-blocks-that-commit.md)
+- [A `regclass` was sent as its writer would see it](names-were-recorded-by-the-writers-settings.md)
+- [A reader did not notice that a subtable had got new storage](reader-missed-a-change-of-a-subtable.md)
+- [`SKIP LOCKED` allowed write skew, and showed half of a commit](skip-locked-skipped-its-validation.md)
+- [A unique key that changed rows during a split was never deleted](split-stranded-a-unique-key.md)
+- [A split database's stream was ordered by its leaders' clocks](split-stream-went-by-the-clocks.md)
+- [A parameter without a type picked another function than in PostgreSQL](untyped-parameter-picked-another-function.md)
 - [A new index lacked the rows that changed partitions while it was built](pass-missed-a-row-that-changed-partitions.md)
 - [The console showed zeros for what it did not know, and other small untruths](console-showed-what-it-did-not-know.md)
 - [The catalog answered constants where tools filter and join](catalog-answered-constants.md)
@@ -393,6 +458,13 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A moment with no clean cut was ordered by the clocks](missing-cut-counted-as-clocks-in-step.md)
 
 ## Waits that did not end, or ended too late
+- [A change of a large table never ended once its leader had moved](change-waited-at-a-former-leader.md)
+- [Dropping the last slot held up all DDL](end-of-the-capture-held-up-ddl.md)
+- [`SKIP LOCKED` took minutes behind 65,536 held rows](held-rows-were-forgotten-early.md)
+- [A migration waited for its own lock](migration-waited-for-its-own-lock.md)
+- [A node was `up`, and was elected, without the rows of a restore](node-was-up-without-its-rows.md)
+- [A new leader offered a snapshot that no files could meet](offer-that-no-files-could-meet.md)
+- [A replica that had replayed a split could never be copied, nor catch up](twin-files-could-not-be-exported.md)
 - [A deadlock through a change of a large table lasted for ever](deadlock-through-a-transaction-apart.md)
 - [A former root listed a lost cell again, which then never left](former-root-listed-a-lost-cell-again.md)
 - [A salvage forgot a drop](salvage-forgot-a-drop.md)
@@ -469,6 +541,19 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [An idle database kept taking clean cuts](clean-cuts-never-ended.md)
 
 ## Needless or untrue errors, and other promises
+- [The audit condemned tables whose functions follow a setting](audit-condemned-sound-tables.md)
+- [A consumer that read in batches freed no backlog](batch-consumer-freed-no-backlog.md)
+- [A check against `now()` could not be added to a busy table](check-against-the-time-failed-on-new-rows.md)
+- [Transfers were aborted once their serial lock was local](local-serial-lock-let-crossers-meet.md)
+- [A database's log lacked DDL that had committed](log-lacked-committed-ddl.md)
+- [A lone statement with `SKIP LOCKED` starved beside producers](lone-search-starved-beside-producers.md)
+- [A migration that first searched its table never committed](migration-lost-to-every-insert.md)
+- [Short changes that only held a large table threw its pass away](pass-was-overtaken-by-a-revision.md)
+- [Retirement failed a call whose write had committed](retirement-failed-a-committed-write.md)
+- [40001, and a lost portal, after a procedure's commits](retry-after-a-procedures-commit.md)
+- [A role's right password failed during a suspension](right-password-failed-in-a-suspension.md)
+- [A worker of `SKIP LOCKED` kept rows that it was not given](worker-kept-rows-past-a-reserved-one.md)
+- [A worker of `SKIP LOCKED` was aborted for no conflict](worker-lost-its-watch.md)
 - [Nothing said that a fleet had no backups](nothing-said-that-backups-were-off.md)
 - [A purge reported success while its rows stayed in a set-aside directory](purge-hid-what-it-left.md)
 - [The alert that replicas differ was lost in a crash](alert-of-a-difference-was-lost-in-a-crash.md)

@@ -54,7 +54,9 @@ Indexes whose expressions may have changed their meaning [are built again](bugs/
 These follow from the code, and were not measured unless a figure is given. Format 15 is new, and a fleet of 0.3.0 or 0.2.0 is upgraded node by node.
 
 **Stores and replicas**
-- A new tree waits for the flushes that are under way.
+- A new tree waits for the flushes that are under way. A flush takes as long as it really does.
+- A split's comparison reads the leader if the other follower is silent for 300 ms.
+- A node with a short disk takes no backlog for 2 s after it was paused.
 - A round of shredding takes one more flush and a new manifest. On a busy node it is done only when the compactions that were running have ended.
 - A node that missed a restore is `up` only after its copy. An accused leader's handover ends its open transactions. Where only an accused replica, or one without its rows, can lead, the election waits 2 s.
 - A start reads one more row for each replica, and the unapplied entries of those under 1 MiB. A slow scrub takes 80 ms more for each file.

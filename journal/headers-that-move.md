@@ -33,3 +33,13 @@ The header had two owners for a while, and each new feature had to know that.
 
 If it is built again, let it be one handover. The second transaction takes its locks. One request then checks that the first still has its own, and ends it.
 The rows come from the write buffer. That needs no digest and no timer, and costs one round trip.
+
+## What it costs on eight nodes
+`postings`, as `scripts/scale-out` runs it split: eight nodes pinned to one core each, a round trip of 1 ms, and stretches of 8 s. These are quick builds, two runs each in turn, with other work on the machine's other cores.
+
+| | tps with 128 clients | with 384 | cross | requests for each commit | processor time for each, ms |
+| --- | --- | --- | --- | --- | --- |
+| with it (595e66c2) | 1,659, 1,907 | 1,659, 2,140 | 4 to 6% | 1.0 to 1.4 | 3.6 to 4.6 |
+| without (56dbfc4f) | 1,096, 1,190 | 599, 546 | 75 to 77% | 9.7 to 11.5 | 6.5 to 8.4 |
+
+So such orders lose over a third of their rate, and two thirds or more in a crowd. With 384 clients, eight nodes do about as much as the tenant did whole (350 to 710 tps).

@@ -127,3 +127,39 @@ The shipped build of a00696fe on three nodes, with seed 71 and trials of 10 s. O
 - A waking tenant's median is 17 ms at 1 ms. At 3 ms it is 29 on both sides, and a quarter to a third of their transactions are late. The login was not shortened.
 
 **The fewest nodes for 40,000 tps** were not sought again. An earlier build took five with seed 1, and PostgreSQL eight. Both were marginal, and both were over the limit after losing the busiest.
+
+## The fifth question
+At Larkspur's full count, under a load that rises from 40,000 to 72,000 tps, 0.3.0 misses where 0.2.0 did not. Is it the autopilot, and what is left without it?
+
+    printf '%s\n' 40000 40000 50000 60000 72000 >rates
+    rookery-bench fleet larkspur --side rookery --part time --nodes-min 9 --rates-from rates --seconds 15 --seed 8501
+
+## The fifth table: 56dbfc4f
+The shipped build, on an otherwise idle virtual machine with 32 Xeon cores of 2.8 GHz. It is slower than the fourth table's: a transaction takes 230 to 310 µs, and not 143. One run with the autopilot on, and one with it off. The first trial only warms up.
+
+| | limit | off, 40,000 tps | off, 50,000 | on, 40,000 | on, 50,000 | on, 60,000 | on, 72,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| tenants over 50 ms | 0 | 0 of 230 | 100 of 267 | 36 of 230 | 65 of 267 | 113 of 293 | 315 of 320 |
+| a read, ms: p50, p90, p99 | 2 | 4.6, 6.3, 9.5 | 6.0, 12, 126 | 5.2, 8.0, 15 | 6.3, 9.5, 16 | 6.4, 10, 268 | 9.3, 129, 823 |
+| a payment | 8 | 18, 23, 28 | 23, 44, 173 | 20, 27, 43 | 24, 32, 49 | 24, 33, 314 | 33, 175, 857 |
+| **its stages, typical / slowest 1%** | | | | | | | |
+| waiting for a connection | 0 | 0.7 / 1.8 | 0.8 / 145 | 0.8 / 22 | 0.8 / 11 | 0.8 / 477 | 1.1 / over 655 |
+| BEGIN | 1 | 1.7 / 4.1 | 2.4 / 10 | 2.0 / 7.0 | 2.4 / 8.5 | 2.4 / 11 | 3.8 / 9.9 |
+| UPDATE | 2 | 3.9 / 7.2 | 5.3 / 15 | 4.5 / 12 | 5.6 / 14 | 5.7 / 16 | 8.1 / 15 |
+| INSERT | 1 | 3.9 / 7.4 | 5.3 / 22 | 4.5 / 12 | 5.7 / 14 | 5.7 / 21 | 8.2 / 19 |
+| COMMIT | 4 | 7.5 / 11 | 9.2 / 18 | 8.4 / 20 | 9.6 / 18 | 9.6 / 19 | 12 / 19 |
+| a waking tenant's typical login | | 28 | 31 | 34 | 34 | 38 | 52 |
+| **the median node's cores, %** | | | | | | | |
+| computing | | 42 | 56 | 56 | 64 | 66 | 77 |
+| in the kernel, mostly sending | | 11 | 13 | 13 | 14 | 14 | 16 |
+| waiting | | 48 | 31 | 30 | 21 | 21 | 8 |
+| the busiest node waits | | 27 | 6 | 17 | 10 | 11 | 2 |
+| tps led: the least and the most | | 2,454; 6,746 | 3,098; 8,424 | 3,928; 4,729 | 4,625; 6,056 | 5,955; 7,500 | 6,804; 9,120 |
+| µs for a transaction | | 247 | 254 | 314 | 289 | 240 | 230 |
+
+Setting the fleet up took 58 s, and auditing it 5. With the autopilot off the host stole a tenth of the time at 60,000 tps, so that trial and the next are left out.
+
+- **The autopilot's moves are the cause at 40,000 tps.** Without it every tenant keeps the limit, though one node leads 2.7 times what another does. With it a transaction takes a quarter more of the processor, and 36 tenants are over.
+- **Never moving is no cure.** Without it the two fullest nodes run out at 50,000 tps, with four others 37% idle or more.
+- **Why the last were last.** With the autopilot on, half or more of each trial's late transactions up to 60,000 tps were at one node, which led no more than the mean and was the busiest all the same. The tail is its pools' queue.
+- **The rest is waiting.** With half of the cores idle a payment takes 18 ms for a limit of 8. Each of its three crossings takes over 2 ms where the wire takes 1, and one of them is not in the limit.

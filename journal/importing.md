@@ -18,3 +18,18 @@ One run of `scripts/import-under-load`, a quick build on a busy machine: scale 1
 after 103 s. Clients could write again 1.2 s after `--finish` began, and both sides were equal.
 
 Wrong guess: that `pg_dump --schema-only` has all but the tables' rows. It leaves materialized views empty.
+
+## Keeping the source read-only
+`default_transaction_read_only` is only a default, and [lib/pq overrides it](bugs/import-left-its-source-writable.md) in every transaction. The choices were made on paper.
+
+| way | why not |
+| --- | --- |
+| revoke `CONNECT`, or the privileges to write | the application is often the owner, and the import needs the owner's login to go on after a failure. A superuser ignores both |
+| `ALLOW_CONNECTIONS false` | it binds all, and stops every kind of write. But it cannot be set from within the database, nobody can read there or compare, and the import cannot come back |
+| `CHECK (false) NOT VALID` | it stops no `DELETE` |
+| a trigger on each table, **chosen** | it binds every role, and with `ENABLE ALWAYS` a session that poses as a replica. It stays behind |
+
+The triggers read the database's setting. So the way back that 0.3.0 documented, which resets only that, still reopens the source. Revoking `CREATE`, or the use of sequences, would have broken it.
+
+What is left needs rights that an owner lacks. Only a superuser can refuse DDL or large objects, and whoever can alter a table can also drop its trigger. `nextval` fires nothing.
+The last comparison covers the schema and the sequences, but ends with the command.

@@ -17,6 +17,7 @@ use ureq::http::StatusCode;
 
 use crate::client;
 
+pub const APPLICATION: &str = "rookery db import";
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 /// With these, both sides write every value alike, and read what the other wrote.
 pub const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC';
@@ -46,7 +47,7 @@ impl Server {
                 _ => format!("{name}={value}"),
             });
         let mut config: Config = format!("{address}?{}", Vec::from_iter(own).join("&")).parse()?;
-        config.connect_timeout(CONNECT_PATIENCE).application_name("rookery db import");
+        config.connect_timeout(CONNECT_PATIENCE).application_name(APPLICATION);
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }

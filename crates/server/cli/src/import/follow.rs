@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{PgLsn, ToSql};
-use postgres_protocol::escape::escape_identifier;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::Import;
 use super::changes::Script;
@@ -205,7 +205,12 @@ impl<'a, 'b> Follower<'a, 'b> {
         Omissions { faults: self.source.faults()?, notes: Vec::new() }.forbid_faults()?;
         self.advance_to(end)?;
         let checksums = compare(&mut self.source.client, self.target, self.tables)?; // IMPORT-5
-        self.target.batch_execute(&format!("BEGIN; {}", self.source.sequences()?.concat()))?;
+        let sequences = self.source.sequences()?;
+        let set = sequences.iter().map(|(name, (value, is_called))| {
+            format!("SELECT pg_catalog.setval({}, {value}, {is_called});", escape_literal(name))
+        });
+        self.target.batch_execute(&format!("BEGIN; {}", String::from_iter(set)))?;
+        Progress::note_sequences(self.target, &sequences)?;
         schema.create(Stage::Last, self.target)?;
         let omissions = schema.bring_rules(self.target)?; // IMPORT-8
         omissions.forbid_faults()?;

@@ -8,6 +8,7 @@ use postgres::error::SqlState;
 use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize};
 
+use super::guards::{self, GUARD, IS_READ_ONLY};
 use super::progress::SCHEMA_CHANGED;
 use super::source::{KEY, NAME, RELATIONS, Source, Table};
 
@@ -39,6 +40,9 @@ struct Note {
     /// The source did so before the import had it.
     #[serde(default)]
     was_read_only: bool,
+    /// Its guards are this import's, and not those that an earlier one has left.
+    #[serde(default)]
+    has_added_guards: bool,
     /// It is durable before the new database's record of the import is removed.
     is_finished: bool,
 }
@@ -233,29 +237,34 @@ impl Source<'_> {
         Ok(())
     }
 
-    /// Returns once no session is left that could write by default.
+    /// Returns once no client can write a row, and all that was written has committed or is rolled back.
     pub fn refuse_writes(&mut self) -> Result<()> {
         ensure!(
             self.notes(false)?.iter().all(|it| !it.refuses_writes),
             "another import has made the source read-only; finish that one first, or cancel it"
         );
-        let is_read_only = self.is_read_only()?;
+        let (is_read_only, has_guards) = (self.is_read_only()?, self.has_guards()?);
         let alter = self.alter_database("SET default_transaction_read_only = on")?;
-        self.change(&alter, |it| {
+        self.change(&format!("{alter}; {}", guards::arming()), |it| {
             it.was_read_only |= is_read_only && !it.refuses_writes;
+            it.has_added_guards |= !has_guards;
             it.refuses_writes = true;
         })?;
-        ensure!(
-            self.end_sessions()?,
-            "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend"
-        );
-        let prepared =
-            self.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")?;
-        ensure!(
-            prepared.is_empty(),
-            "the source has prepared transactions; commit them or roll them back"
-        );
-        Ok(())
+        loop {
+            ensure!(
+                self.end_sessions()?,
+                "cannot end the source's sessions; stop its clients, or grant this role pg_signal_backend"
+            );
+            let prepared = self
+                .texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")?;
+            ensure!(
+                prepared.is_empty(),
+                "the source has prepared transactions; commit them or roll them back"
+            );
+            if self.guard_tables()? {
+                return self.change("", |_| {});
+            }
+        }
     }
 
     /// Ends those that may have read the database's settings by now. Returns whether it was allowed to end them all.
@@ -293,10 +302,7 @@ impl Source<'_> {
 
     /// For a session that begins now.
     pub fn is_read_only(&mut self) -> Result<bool> {
-        let query = "SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) s
-            WHERE datname = current_database() AND setrole = 0
-                AND substring(s FROM '^default_transaction_read_only=(.*)')::bool";
-        Ok(!self.client.query(query, &[])?.is_empty())
+        Ok(self.client.query_one(&format!("SELECT {IS_READ_ONLY}"), &[])?.get(0))
     }
 
     /// Whether this import has made it so. Somebody may have undone that since.
@@ -312,6 +318,10 @@ impl Source<'_> {
     /// Undoes [`Source::refuse_writes`]. Call it only on proof that there has been no switch.
     pub fn allow_writes(&mut self) -> Result<()> {
         let Some(note) = self.note()?.filter(|it| it.refuses_writes) else { return Ok(()) };
+        let drops_guards = note.has_added_guards && self.has_guards()?;
+        if drops_guards {
+            self.commit(&guards::disarming())?;
+        }
         if !note.was_read_only {
             let reset = self.alter_database("RESET default_transaction_read_only")?;
             self.commit(&reset)?;
@@ -321,7 +331,15 @@ impl Source<'_> {
                 );
             }
         }
-        self.change("", |it| (it.refuses_writes, it.was_read_only) = (false, false))
+        if drops_guards {
+            for table in self.guarded_tables()? {
+                self.commit(&exclusively(&table, &format!("DROP TRIGGER {GUARD} ON {table}")))?;
+            }
+            self.commit(&format!("DROP SCHEMA {GUARD} CASCADE"))?;
+        }
+        self.change("", |it| {
+            (it.refuses_writes, it.was_read_only, it.has_added_guards) = (false, false, false)
+        })
     }
 
     fn alter_database(&mut self, action: &str) -> Result<String> {
@@ -357,10 +375,14 @@ fn lacks_identity() -> String {
     format!("relreplident <> 'f' AND (relreplident = 'n' OR NOT EXISTS (SELECT FROM {KEY}))")
 }
 
-/// Its commit waits for no standby, since the table would be locked meanwhile.
 fn set_identity(table: &str, identity: &str) -> String {
+    exclusively(table, &format!("ALTER TABLE {table} REPLICA IDENTITY {identity}"))
+}
+
+/// Its commit waits for no standby, since the table would be locked meanwhile.
+fn exclusively(table: &str, statement: &str) -> String {
     format!(
         "LOCK ONLY {table} IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '{EXCLUSIVE_WAIT_MAX}';
-         SET LOCAL synchronous_commit = local; ALTER TABLE {table} REPLICA IDENTITY {identity}"
+         SET LOCAL synchronous_commit = local; {statement}"
     )
 }

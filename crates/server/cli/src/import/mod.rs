@@ -8,7 +8,7 @@
 //! IMPORT-2. How far the import has come is kept in the new database, and commits with the rows. So the
 //!           same command goes on after any failure, from any machine.
 //! IMPORT-3. Foreign keys and triggers are created last, since the source's changes hold their effects.
-//! IMPORT-4. The source is read-only before its last changes are taken.
+//! IMPORT-4. The source is read-only before its last changes are taken, and no client can write a row there then.
 //! IMPORT-5. Clients are sent to the new database only once all its rows have been compared with those
 //!           of the read-only source. Its phase records that, and never goes back.
 //! IMPORT-6. The new database is dropped, or the source made writable again, only on proof that no
@@ -21,6 +21,7 @@ mod changes;
 pub mod connection;
 mod follow;
 mod footprint;
+mod guards;
 mod lookout;
 mod patience;
 mod pgoutput;
@@ -57,6 +58,8 @@ use source::{Locale, Source};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
 const SIZE_BYTES_MIN: u64 = 1_000_000_000;
+const UNGUARDED_SCHEMA: &str = "this role may not create event triggers, so run no migration at the source: \
+    one that begins READ WRITE could still change its schema";
 
 #[derive(Args)]
 pub struct Import {
@@ -169,11 +172,11 @@ impl Import {
             None => self.prepare(api, &created, (source, &mut target), &schema)?,
         };
         *reached = Stage::Prepared;
-        let checksums = if let Phase::Switched(checksums) = progress.phase {
+        let checksums = if let Phase::Switched(checksums) = &progress.phase {
             // It may have been reopened since, or a standby that had not heard may have taken its place.
             source.refuse_writes()?;
-            check_unchanged(source, &checksums)?;
-            checksums
+            self.check_unchanged((source, &mut target), &progress, checksums)?;
+            checksums.clone()
         } else {
             source.allow_writes()?;
             let lookout = Lookout::post(source)?;
@@ -201,11 +204,37 @@ impl Import {
         };
         *reached = Stage::Switched;
         eprintln!("the source is read-only, and clients can now use {}", created.url);
-        let unchanged = check_unchanged(source, &checksums);
+        if !source.is_schema_guarded()? {
+            eprintln!("{UNGUARDED_SCHEMA}");
+        }
+        let unchanged = self.check_unchanged((source, &mut target), &progress, &checksums);
         schema.validate_foreign_keys(&mut target).and(unchanged)?;
         source.note_finished()?;
         Progress::remove(&mut target)?;
         Ok(Some(created))
+    }
+
+    /// The new database may have changed since the switch, so the source is compared with what both then had.
+    fn check_unchanged(
+        &self,
+        (source, target): (&mut Source, &mut postgres::Client),
+        progress: &Progress,
+        at_switch: &Checksums,
+    ) -> Result<()> {
+        let finds = "the last comparison finds that the source's";
+        let tables = source.tables()?;
+        let now = rows::checksums("reading the source once more", &mut source.client, &tables)?;
+        if let Some(tables) = rows::differing(at_switch, &now) {
+            bail!("{finds} rows of {tables} differ from those that were imported");
+        }
+        let is_alike = progress.check_schema(&Schema::dump(source, self)?).is_ok();
+        ensure!(is_alike, "{finds} schema differs from the one that was imported");
+        if let Some(at_switch) = Progress::sequences(target)?
+            && let Some(names) = rows::differing(&at_switch, &source.sequences()?)
+        {
+            bail!("{finds} sequences {names} have moved since they were imported");
+        }
+        Ok(())
     }
 
     fn begin(&self, api: &Client, source: &mut Source) -> Result<String> {
@@ -351,18 +380,6 @@ impl Import {
         }
         Ok(())
     }
-}
-
-/// The new database may have changed since the switch, so the source is compared with what both then had.
-fn check_unchanged(source: &mut Source, at_switch: &Checksums) -> Result<()> {
-    let tables = source.tables()?;
-    let now = rows::checksums("reading the source once more", &mut source.client, &tables)?;
-    if let Some(tables) = rows::differing(at_switch, &now) {
-        bail!(
-            "the last comparison finds that the source's rows of {tables} differ from those that were imported"
-        );
-    }
-    Ok(())
 }
 
 /// Says what a failure has left at the source, if it has left anything.

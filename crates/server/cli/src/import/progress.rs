@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use postgres::Client;
+use postgres::error::SqlState;
 use serde::{Deserialize, Serialize};
 
 use super::rows::Checksums;
 use super::schema::{Schema, Stage};
-use super::source::{Snapshot, Table};
+use super::source::{Sequences, Snapshot, Table};
 
 pub const SCHEMA: &str = "rookery_import";
 
@@ -116,6 +117,21 @@ impl Progress {
         Ok(target
             .execute(&format!("INSERT INTO {SCHEMA}.copied VALUES ($1, $2)"), &[&oid, &snapshot])
             .map(drop)?)
+    }
+
+    /// As the source has them at the switch, with which it commits.
+    pub fn note_sequences(target: &mut Client, sequences: &Sequences) -> Result<()> {
+        target.batch_execute(&format!("CREATE TABLE {SCHEMA}.sequences (at_switch text)"))?;
+        let insert = format!("INSERT INTO {SCHEMA}.sequences VALUES ($1)");
+        Ok(target.execute(&insert, &[&serde_json::to_string(sequences)?]).map(drop)?)
+    }
+
+    /// `None` if an earlier release has switched.
+    pub fn sequences(target: &mut Client) -> Result<Option<Sequences>> {
+        match target.query_one(&format!("TABLE {SCHEMA}.sequences"), &[]) {
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(None),
+            row => Ok(Some(serde_json::from_str(row?.get(0))?)),
+        }
     }
 
     pub fn remove(target: &mut Client) -> Result<()> {

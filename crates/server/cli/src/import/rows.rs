@@ -111,8 +111,11 @@ pub fn checksums(doing: &str, client: &mut Client, tables: &[Table]) -> Result<C
     checksums_under(&bar_for(doing, tables.iter()), client, tables)
 }
 
-/// The names of the tables that are not the same in both.
-pub fn differing(one: &Checksums, other: &Checksums) -> Option<String> {
+/// The names of those that are not the same in both.
+pub fn differing<T: PartialEq>(
+    one: &BTreeMap<String, T>,
+    other: &BTreeMap<String, T>,
+) -> Option<String> {
     let names = BTreeSet::from_iter(one.keys().chain(other.keys()).map(String::as_str));
     let names = Vec::from_iter(names.into_iter().filter(|&it| one.get(it) != other.get(it)));
     (!names.is_empty()).then(|| names.join(", "))

@@ -11,6 +11,7 @@ use postgres::error::{DbError, SqlState};
 use rookery_auth::{hash, hex};
 
 use super::connection::is_transient;
+use super::guards::{GUARD, is_guard};
 use super::progress::SCHEMA;
 use super::rules::{self, Omissions, Rule};
 use super::source::Source;
@@ -249,7 +250,13 @@ fn take_publications(objects: &mut Vec<Object>) -> Vec<Rule> {
 impl Schema {
     fn objects(source: &Source) -> Result<Vec<Object>> {
         let mut command = Command::new("pg_dump");
-        command.args(["--schema-only", "--no-owner", "--no-subscriptions"]);
+        command.args([
+            "--schema-only",
+            "--no-owner",
+            "--no-subscriptions",
+            "--exclude-schema",
+            GUARD,
+        ]);
         command.args([
             "--no-tablespaces",
             "--no-security-labels",
@@ -282,7 +289,7 @@ impl Schema {
     pub fn dump(source: &mut Source, import: &Import) -> Result<Schema> {
         let mut objects = Schema::objects(source)?;
         // Default privileges are read from the catalog, which says whose they are.
-        objects.retain(|it| !it.title.starts_with("default acl "));
+        objects.retain(|it| !it.title.starts_with("default acl ") && !is_guard(&it.sql));
         let (mut rules, of_extensions) =
             (take_publications(&mut objects), source.functions_of_extensions()?);
         for Object { title, sql, .. } in objects.extract_if(.., |it| it.title.starts_with("acl ")) {

@@ -1,9 +1,11 @@
 //! The PostgreSQL database that is imported, and what an import reads of it.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use postgres::Client;
 use postgres::types::PgLsn;
-use postgres_protocol::escape::{escape_identifier, escape_literal};
+use postgres_protocol::escape::escape_identifier;
 use rookery_auth::{hash, hex};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,8 @@ pub struct Column {
     /// No UPDATE may name it.
     pub is_always_identity: bool,
 }
+
+pub type Sequences = BTreeMap<String, (i64, bool)>;
 
 pub struct Locale {
     pub tag: String,
@@ -285,19 +289,15 @@ impl Source<'_> {
         Ok(tables)
     }
 
-    /// Statements that set each sequence as it is here.
-    pub fn sequences(&mut self) -> Result<Vec<String>> {
+    /// Each with its last value, and whether that has been drawn.
+    pub fn sequences(&mut self) -> Result<Sequences> {
         let names = self.texts(&format!("SELECT {NAME} FROM {RELATIONS} WHERE relkind = 'S'"))?;
-        let set = |name: String| {
+        let read = |name: String| {
             let row =
                 self.client.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[])?;
-            let (value, is_called): (i64, bool) = (row.get(0), row.get(1));
-            Ok(format!(
-                "SELECT pg_catalog.setval({}, {value}, {is_called});",
-                escape_literal(&name)
-            ))
+            Ok((name, (row.get(0), row.get(1))))
         };
-        names.into_iter().map(set).collect()
+        names.into_iter().map(read).collect()
     }
 }
 

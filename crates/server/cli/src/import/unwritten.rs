@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::guards::GUARD;
 use super::rules::Rule;
 use super::source::{NAME, RELATIONS, Source};
 
@@ -61,7 +62,7 @@ impl Source<'_> {
                      (SELECT 'SET ' || it FROM unnest(proconfig) it WHERE it ~ '^search_path=' AND it <> 'search_path=\"\"'),
                      (SELECT string_agg(format('DROP TABLE pg_temp.%I;', it), '') FROM {TRANSITIONS}))
              FROM {RELATIONS} JOIN pg_trigger ON tgrelid = c.oid JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
-             WHERE lanname = 'plpgsql' AND tgenabled IN ('O', 'A') AND NOT EXISTS (
+             WHERE lanname = 'plpgsql' AND tgenabled IN ('O', 'A') AND tgname <> '{GUARD}' AND NOT EXISTS (
                  SELECT FROM pg_inherits JOIN pg_trigger above ON above.tgrelid = inhparent WHERE inhrelid = c.oid AND above.tgfoid = p.oid)"
         ))
     }

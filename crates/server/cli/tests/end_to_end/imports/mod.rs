@@ -1,5 +1,6 @@
 //! `rookery db import`, from a real PostgreSQL. `scripts/import-under-load` does it at scale.
 
+mod guards;
 mod interrupted;
 mod rules;
 mod sources;
@@ -37,6 +38,9 @@ const CHANGES: [&str; 8] = [
 const LEFT_BEHIND: &str =
     "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)
     + (SELECT count(*) FROM pg_class WHERE relreplident = 'f')";
+/// As docs/importing.md has it.
+const REOPEN: &str = "SET default_transaction_read_only = off; COMMIT; ALTER DATABASE old RESET default_transaction_read_only";
+const DROP_GUARDS: &str = "DROP SCHEMA rookery_read_only CASCADE";
 
 fn source() -> (Postgres, String) {
     let postgres = Postgres::start_with(&["--wal_level=logical"]);
@@ -105,9 +109,10 @@ fn a_database_is_imported_while_it_changes_and_the_importer_and_a_node_are_kille
         success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
         contents(&copy)
     };
+    assert_eq!(try_sql(&old, CHANGES[0]).unwrap_err().code().unwrap().code(), "25006");
+    sql(&old, &format!("{REOPEN}; {DROP_GUARDS}"));
     assert_same(&respelt("found", &new), &respelt("expected", &old));
     assert_eq!(sql(&old, LEFT_BEHIND), "0");
-    assert_eq!(try_sql(&old, CHANGES[0]).unwrap_err().code().unwrap().code(), "25006");
     assert_eq!(
         try_sql(&new, "INSERT INTO child (parent) VALUES (-1)").unwrap_err().code().unwrap().code(),
         "23503"

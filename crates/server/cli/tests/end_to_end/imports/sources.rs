@@ -365,7 +365,7 @@ fn calling_an_import_off_stops_no_statement_at_the_source() {
 }
 
 /// Switches over, and fails when it first writes to the source after that. Returns the new URL.
-fn switch_and_fail(cluster: &Cluster, postgres: &Postgres, import: &str) -> String {
+pub fn switch_and_fail(cluster: &Cluster, postgres: &Postgres, import: &str) -> String {
     let url = postgres.url("postgres", "old") + "?options=-cdefault_transaction_read_only%3Doff";
     sql(
         &url,
@@ -407,12 +407,13 @@ fn a_write_at_the_source_after_the_switch_is_reported_by_every_finish() {
     let new = switch_and_fail(&cluster, &postgres, &import);
     try_sql(&new, "INSERT INTO t VALUES (2)").unwrap();
     let write =
-        |it| connect(&old).unwrap().batch_execute(&format!("BEGIN READ WRITE; {it}; COMMIT"));
-    write("INSERT INTO t VALUES (3)").unwrap();
+        |it: &str| connect(&old).unwrap().batch_execute(&format!("BEGIN READ WRITE; {it}; COMMIT"));
+    let unguarded = "ALTER TABLE t DISABLE TRIGGER USER";
+    write(&format!("{unguarded}; INSERT INTO t VALUES (3)")).unwrap();
     for _ in 0..2 {
         assert!(failure(&cluster, &format!("{import} --finish")).contains("public.t differ"));
     }
-    write("DELETE FROM t WHERE n = 3").unwrap();
+    write(&format!("{unguarded}; DELETE FROM t WHERE n = 3")).unwrap();
     write("ALTER DATABASE old RESET default_transaction_read_only").unwrap();
     assert_eq!(cluster.run(&format!("{import} --finish")), new);
     assert!(is_read_only(&old));

@@ -1,6 +1,8 @@
 //! What SQL has to do with the change stream: the messages that writers record for it (`write/capture.rs`), and
 //! what a statement can ask of its slots. How those are kept is the business of whoever implements [`Slots`].
 
+use std::collections::BTreeMap;
+
 use futures::future::BoxFuture;
 use rookery_kv::{ColumnId, Transaction, cells};
 use rookery_runtime::format::{self, Format, FormatError};
@@ -10,11 +12,16 @@ use serde_bytes::Bytes;
 
 use crate::Cache;
 pub use crate::catalog::Actions;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Oid, Replication};
 pub use crate::ddl::CaptureStep;
 
 pub const PLUGIN: &str = "pgoutput";
 const SLOT_NAME_BYTES_MAX: usize = 63;
+/// The [`Relation`] of this oid is no table's, and has no changes. It lists publications that are giving up their names.
+pub const FAREWELL: Oid = Replication::ENTRY;
+
+/// By publication, its tables. Each has the oid that was drawn as it became a member, and a later one has a higher oid.
+pub type Memberships = BTreeMap<String, BTreeMap<Oid, Oid>>;
 
 /// From format 13. A transaction's messages need nothing else to be understood, so no former catalog is kept.
 #[derive(Serialize, Deserialize)]
@@ -182,6 +189,30 @@ impl Cache {
         let catalog = &self.current(kv).await?.catalog;
         require_publications(catalog, wanted)?;
         Ok(catalog.replication().publications.iter().map(|it| (it.0.clone(), it.1.oid)).collect())
+    }
+
+    /// Those of the `wanted` publications, and of those that are empty.
+    pub async fn memberships(
+        &self,
+        kv: &mut dyn Transaction,
+        wanted: &[String],
+    ) -> Result<Memberships> {
+        let catalog = &self.current(kv).await?.catalog;
+        let all = catalog.replication().publications.iter();
+        let empty = all.filter(|it| !it.1.has_all_tables && it.1.members.is_empty());
+        let mut memberships = Memberships::from_iter(empty.map(|it| (it.0.clone(), [].into())));
+        for table in catalog.tables() {
+            let line = catalog.ancestors(table.oid).map(|it| &**it).chain([&**table]);
+            let line = Vec::from_iter(line.flat_map(|it| [it.oid, it.schema]));
+            for it in catalog.publications_of(table) {
+                if let Some(name) = wanted.iter().find(|name| *name == it.name) {
+                    let since = line.iter().filter_map(|oid| it.publication.members.get(oid)).min();
+                    let since = *since.unwrap_or(&it.publication.oid);
+                    memberships.entry(name.clone()).or_default().insert(table.oid, since);
+                }
+            }
+        }
+        Ok(memberships)
     }
 
     /// See [`crate::catalog::Replication::capture`].

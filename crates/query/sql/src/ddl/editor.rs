@@ -12,7 +12,9 @@ use super::job::{Job, Pass};
 use super::subtable::rebounded;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Revision, Table};
+use crate::catalog::{
+    BLOCK_IDS, Catalog, Entry, Lookups, Name, Oid, Relation, Replication, Revision, Table,
+};
 use crate::context::{may_show_catalog, overtaken};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
@@ -286,6 +288,9 @@ impl<'a, 'c> Editor<'a, 'c> {
             }
         }
         self.context.adopt(self.catalog.clone(), &changed);
+        if changed.contains(&Replication::ENTRY) {
+            Box::pin(self.context.capture_farewells(&before)).await?;
+        }
         for &oid in &changed {
             if let Some(Entry::Table(_)) = self.catalog.entry(oid) {
                 // Its formulas may have stopped making sense.

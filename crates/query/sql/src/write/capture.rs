@@ -15,7 +15,7 @@ use crate::Context;
 use crate::catalog::{Actions, Catalog, Oid, ReplicaIdentity, Table};
 use crate::error::KvResult;
 use crate::expr::is_identical;
-use crate::stream::{Column, Message, Relation, StandIn, cell_id};
+use crate::stream::{Column, FAREWELL, Message, Relation, StandIn, cell_id};
 use crate::system::{Names, has_names};
 
 /// PostgreSQL describes the types from this oid on to a consumer.
@@ -226,6 +226,23 @@ impl TableWriter {
 }
 
 impl Context<'_> {
+    /// Records the names that publications have had until now, by which alone an earlier format has recorded changes.
+    pub(crate) async fn capture_farewells(&mut self, before: &Catalog) -> Result<()> {
+        let (old, new) = (before.replication(), self.catalog().replication());
+        let given_up = old.publications.iter().filter(|(name, publication)| {
+            new.publications.get(*name).is_none_or(|it| it.oid != publication.oid)
+        });
+        let (publications, ids): (Vec<_>, Vec<_>) =
+            given_up.map(|(name, it)| ((name.clone(), it.actions, None), it.oid)).unzip();
+        if ids.is_empty() || old.capture.is_none() || self.session.format() < Format::FIFTEEN {
+            return Ok(());
+        }
+        let (schema, name, identity, columns) = Default::default();
+        let relation = Relation { schema, name, identity, columns, publications };
+        let encoded = format::encode_in(Format::FIFTEEN, &(relation, ids));
+        record(self, &Message::Relation(FAREWELL, Bytes::new(&encoded))).await
+    }
+
     /// For tables that it holds.
     pub(crate) async fn capture_truncation(
         &mut self,

@@ -19,6 +19,7 @@ use rookery_transaction::{
 use rookery_value::{Error, Lsn, Result, SqlState};
 use tokio::sync::mpsc;
 
+use super::former_names::{self, FormerNames};
 use super::sendings::diverged;
 use super::{Checkpoint, Encoder, Lease, Reach, Route, StreamAsk, position_of};
 
@@ -175,13 +176,53 @@ impl<'a> Follower<'a> {
     async fn go_on(&mut self, known: Option<Lsn>, output: &mut Output<'_>) -> Result<bool> {
         for _ in 0..ATTEMPTS_MAX {
             let Some(cut) = self.route.ask(StreamAsk::Cut(known)).await? else { return Ok(false) };
-            match self.round(&cut, Some(output)).await {
+            match self.send_round(&cut, output).await {
                 Ok(has_read) => return Ok(has_read),
                 Err(Failure::Other(error)) => return Err(error),
                 Err(Failure::Trimmed) => {}
             }
         }
         Err(incomplete())
+    }
+
+    async fn send_round(
+        &mut self,
+        cut: &StreamCut,
+        output: &mut Output<'_>,
+    ) -> Result<bool, Failure> {
+        output.encoder.former_names = None;
+        let outcome = self.round(cut, Some(output)).await;
+        if !std::mem::take(&mut output.encoder.lacks_former_names) {
+            return outcome;
+        }
+        let mut names = self.find_farewells(cut).await?;
+        names.memberships =
+            output.lease.announce(Reach::NONE).await?.and_then(former_names::appended);
+        output.encoder.former_names = Some(names);
+        self.round(cut, Some(output)).await
+    }
+
+    /// NAME-1. A farewell is far shorter than a fragment.
+    async fn find_farewells(&self, cut: &StreamCut) -> Result<FormerNames, Failure> {
+        let span = Span { after: self.at.timestamp, up_to: cut.timestamp.max(self.at.timestamp) };
+        let (epochs, survey) = (self.epochs(cut), Mutex::default());
+        let logs = Backlogs { route: self.route, span, survey: &survey, last: BTreeMap::new() };
+        let mut reader =
+            Reader::new(logs, DeletionsInMemory::default(), &epochs, span, MEMORY_BYTES);
+        let (mut names, mut position, mut is_first) =
+            (FormerNames::default(), self.at.position, true);
+        while let Some(mut commit) = reader.next().await? {
+            while let Some(piece) = commit.next().await? {
+                for bytes in piece.writes.iter().map(fragment_of) {
+                    position.0 += bytes.len() as u64;
+                    let Some(fragment) = Fragment::of(bytes) else { continue };
+                    if std::mem::replace(&mut is_first, fragment.is_last) && fragment.is_last {
+                        names.note(fragment.bytes, position);
+                    }
+                }
+            }
+        }
+        Ok(names)
     }
 
     /// The entries that a round reads.

@@ -21,6 +21,7 @@
 //! STREAM-7. A change goes to a consumer that names one of its publications, as that was called then or is called now.
 
 mod follower;
+mod former_names;
 mod lease;
 mod pgoutput;
 mod sendings;
@@ -109,7 +110,7 @@ pub enum StreamAsk {
     Tend,
     /// `Option<Reach>`, if the consumer may go on from this position. From format 15 on, like the next two.
     Resume { slot: String, holder: Holder, from: Lsn },
-    /// `Vec<(String, Oid)>`: all publications. The slot may then send up to `reach`.
+    /// `Vec<(String, Oid)>`: all publications. The slot may then send up to `reach`. [`Reach::NONE`] asks for their tables too.
     Announce { slot: String, holder: Holder, publications: Vec<String>, reach: Reach },
     /// `()`
     Doubt { slot: String, holder: Holder },

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use bytes::BufMut;
 use rookery_runtime::{UnixMicros, format};
 use rookery_sql::catalog::Oid;
-use rookery_sql::stream::{Actions, Message, Relation, StandIn, no_such_publication};
+use rookery_sql::stream::{Actions, FAREWELL, Message, Relation, StandIn};
 use rookery_transaction::Timestamp;
 use rookery_value::{self as value, Encoding, Lsn, Result, Settings, Type, Value};
 
 use super::follower::incomplete;
+use super::former_names::FormerNames;
 use crate::wire::{close_frame, frame, open_frame};
 
 /// PostgreSQL gives no transaction a lower id.
@@ -25,6 +26,9 @@ pub struct Encoder {
     publications: Vec<String>,
     /// All that the database had when it was last asked. Before format 15 it is not.
     present: Option<Vec<(String, Oid)>>,
+    /// The present round's. It has failed for want of them if it `lacks_former_names`.
+    pub(super) former_names: Option<FormerNames>,
+    pub(super) lacks_former_names: bool,
     is_binary: bool,
     settings: Settings,
     tables: BTreeMap<Oid, Table>,
@@ -82,6 +86,8 @@ impl Encoder {
         Encoder {
             publications,
             present: None,
+            former_names: None,
+            lacks_former_names: false,
             is_binary,
             settings,
             tables: BTreeMap::new(),
@@ -93,32 +99,44 @@ impl Encoder {
     pub(super) fn heed(&mut self, present: Option<Vec<(String, Oid)>>) {
         if self.present != present {
             self.present = present;
-            self.tables.values_mut().for_each(|it| it.encoded.clear());
+            self.reconsider();
         }
     }
 
-    /// STREAM-7, of a publication as it was recorded. Before format 15 that was without its id.
-    fn wants(&self, name: &String, id: Option<Oid>) -> bool {
-        let mut present = self.present.iter().flatten();
-        self.publications.contains(name)
-            || present.any(|it| Some(it.1) == id && self.publications.contains(&it.0))
+    fn reconsider(&mut self) {
+        self.tables.values_mut().for_each(|it| it.encoded.clear());
     }
 
-    /// For a relation without ids. A publication that has gone may have become the consumer's, and have had more for it.
-    fn check_none_is_renamed(&self, relation: &Relation, actions: Actions) -> Result<()> {
-        let Some(present) = &self.present else { return Ok(()) };
-        for (name, own, _) in &relation.publications {
-            if Actions::from_iter([actions, *own]) != actions
-                && present.iter().all(|it| it.0 != *name)
-            {
-                let hint = format!(
-                    "An earlier release has recorded changes for it. If it was renamed, give it that name \
-                     again and subscribe to it. If it was dropped, run CREATE PUBLICATION {name}."
-                );
-                return Err(no_such_publication(name).with_hint(hint));
-            }
+    /// STREAM-7, of a publication as it was recorded: whether it is the consumer's `own`.
+    fn is_called(&self, own: &String, (name, id): (&String, Option<Oid>)) -> bool {
+        own == name || self.present.iter().flatten().any(|it| Some(it.1) == id && it.0 == *own)
+    }
+
+    fn wants(&self, recorded: (&String, Option<Oid>)) -> bool {
+        self.publications.iter().any(|own| self.is_called(own, recorded))
+    }
+
+    /// For the publications of a relation that was recorded without theirs. It gives none if they make no difference.
+    fn infer_ids(&mut self, table: Oid, relation: &Relation, at: Lsn) -> Result<Vec<Option<Oid>>> {
+        let names = relation.publications.iter().map(|it| &it.0);
+        let Some(present) = &self.present else { return Ok(Vec::new()) };
+        if names.clone().all(|it| self.publications.contains(it)) {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let Some(former) = &self.former_names else {
+            self.lacks_former_names = true;
+            return Err(incomplete());
+        };
+        let ids = Vec::from_iter(names.clone().map(|it| former.bearer(it, at, present)));
+        let recorded = names.zip(ids.iter().copied());
+        let is_unnamed = |own: &&String| !recorded.clone().any(|it| self.is_called(own, it));
+        let unnamed = Vec::from_iter(self.publications.iter().filter(is_unnamed));
+        let all = relation.publications.iter().map(|it| it.1).zip(recorded.clone());
+        let actions: Actions = all.clone().filter(|it| self.wants(it.1)).map(|it| it.0).collect();
+        let mut with_more = all.filter(|it| Actions::from_iter([actions, it.0]) != actions);
+        let doubt =
+            with_more.find_map(|(_, (name, id))| former.suspect((name, id), table, &unnamed));
+        doubt.map_or(Ok(ids), Err)
     }
 
     /// Takes a message that ends at `end`, of a commit that ends at `commit_end`.
@@ -133,7 +151,9 @@ impl Encoder {
         // No message is as short as three bytes.
         let [begin_at, change_at, commit_at] = [end.0 - 3, end.0 - 2, commit_end.0 - 1].map(Lsn);
         let (action, mut tables) = match &message {
-            Message::Relation(oid, encoded) => (self.note_relation(*oid, encoded)?, Vec::new()),
+            Message::Relation(oid, encoded) => {
+                (self.note_relation(*oid, encoded, end)?, Vec::new())
+            }
             Message::Insert { table, .. } => (Actions::INSERT, vec![*table]),
             Message::Update { table, .. } => (Actions::UPDATE, vec![*table]),
             Message::Delete { table, .. } => (Actions::DELETE, vec![*table]),
@@ -177,16 +197,20 @@ impl Encoder {
         Ok(())
     }
 
-    fn note_relation(&mut self, oid: Oid, encoded: &[u8]) -> Result<Actions> {
-        if self.tables.get(&oid).is_none_or(|it| it.encoded != encoded) {
+    fn note_relation(&mut self, oid: Oid, encoded: &[u8], at: Lsn) -> Result<Actions> {
+        if oid == FAREWELL {
+            self.reconsider();
+        } else if self.tables.get(&oid).is_none_or(|it| it.encoded != encoded) {
             let (relation, ids) = Relation::decode(encoded).map_err(|_| incomplete())?;
+            let ids = match ids.is_empty() {
+                true => self.infer_ids(oid, &relation, at)?,
+                false => ids.into_iter().map(Some).collect(),
+            };
             let all = relation.publications.iter().enumerate();
-            let wanted = all.filter(|(at, it)| self.wants(&it.0, ids.get(*at).copied()));
+            let wanted =
+                all.filter(|(at, it)| self.wants((&it.0, ids.get(*at).copied().flatten())));
             let wanted = wanted.map(|it| it.1);
             let actions = wanted.clone().map(|it| it.1).collect();
-            if ids.is_empty() {
-                self.check_none_is_renamed(&relation, actions)?;
-            }
             let stand_in = wanted.filter_map(|it| it.2.clone()).max();
             let description = self.description(oid, &relation, stand_in.as_ref())?.into();
             let table =

@@ -22,8 +22,8 @@ use rookery_transaction::Timestamp;
 use rookery_value::{Error, Lsn, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::Checkpoint;
 use super::slots::{Holder, Home};
+use super::{Checkpoint, former_names};
 
 /// By slot. From format 15, like the next two.
 pub(super) type Sendings = BTreeMap<String, Sending>;
@@ -40,6 +40,11 @@ pub(super) struct Sending {
 pub struct Reach {
     pub(super) timestamp: Timestamp,
     pub position: Lsn,
+}
+
+impl Reach {
+    /// No slot's record is before it.
+    pub(super) const NONE: Reach = Reach { timestamp: Timestamp(0), position: Lsn(0) };
 }
 
 /// A partition is born in term one, and elects its first leader in the next.
@@ -110,7 +115,15 @@ impl Home<'_> {
         })
         .await?;
         let mut transaction = self.leader.begin(None).map_err(kv_error)?;
-        self.attachment.cache.publications(&mut transaction, publications).await
+        let cache = &self.attachment.cache;
+        let mut all = cache.publications(&mut transaction, publications).await?;
+        if reach == Reach::NONE {
+            former_names::append(
+                cache.memberships(&mut transaction, publications).await?,
+                &mut all,
+            );
+        }
+        Ok(all)
     }
 
     /// SENT-4.

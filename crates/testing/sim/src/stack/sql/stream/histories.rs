@@ -3,6 +3,8 @@
 use rookery_control::Control;
 use rookery_control::api::{BackupSchedule, Consent, Cut, RewindDatabase, SplitDatabase};
 
+use rookery_runtime::format::Format;
+
 use super::*;
 
 const STATUS: &str = "SELECT wal_status FROM pg_replication_slots";
@@ -66,6 +68,76 @@ fn a_renamed_publication_gives_what_was_recorded_under_its_former_name() {
         assert_eq!(shop.hear("warehouse", start, end).await.unwrap().0, 5);
         assert_eq!(shop.hear("purses", start, end).await.unwrap().0, 0);
         assert!(shop.hear("everything", start, end).await.unwrap_err().starts_with("42704"));
+    });
+}
+
+/// It gets the position of a slot, whose backlog has no ids until the cluster is upgraded.
+fn play_before_ids(story: impl AsyncFnOnce(&Shop, Lsn) + Send + 'static) {
+    let in_fourteen = |it: SqlStack| it.in_format(Format::FOURTEEN, 3);
+    play_with(0, Some(3), in_fourteen, async |shop, _| {
+        story(shop, shop.copy("feed").await.unwrap().position).await
+    });
+}
+
+impl Shop {
+    async fn upgrade(&self) {
+        for machine in self.stack.listing.machines.lock().values() {
+            machine.formats.lock().newest = Format::NEWEST;
+        }
+        self.stack.control(&self.fleet, async |it| it.upgrade().await).await.unwrap().unwrap();
+        self.rest().await;
+    }
+
+    async fn run(&self, statements: &str) {
+        self.value(&format!("{statements}; SELECT 1")).await;
+    }
+
+    /// Or else the SQLSTATE.
+    async fn count(&self, publication: &str, start: Lsn) -> Result<usize, String> {
+        let heard = self.hear(publication, start, self.present().await).await;
+        heard.map(|it| it.0).map_err(|it| it[..5].into())
+    }
+}
+
+/// NAME-1.
+#[test]
+fn what_an_earlier_format_has_recorded_follows_a_publication_whose_name_is_given_again() {
+    play_before_ids(async |shop, start| {
+        shop.run("CREATE PUBLICATION purses FOR TABLE purse").await;
+        shop.run("UPDATE purse SET visits = 1 WHERE id = 0; INSERT INTO letter VALUES (-1, repeat('x', 300000))").await;
+        shop.post(0..3).await;
+        shop.run("ALTER PUBLICATION purses ADD TABLE letter").await;
+        shop.upgrade().await;
+        shop.run("BEGIN; ALTER PUBLICATION purses RENAME TO undone; ROLLBACK").await;
+        shop.run("ALTER PUBLICATION everything RENAME TO passing").await;
+        shop.run("ALTER PUBLICATION passing RENAME TO warehouse").await;
+        shop.run("CREATE PUBLICATION everything FOR ALL TABLES").await;
+        shop.post(3..5).await;
+        shop.run("ALTER PUBLICATION warehouse DROP TABLE letter").await;
+        shop.run("ALTER PUBLICATION everything RENAME TO late").await;
+        for (publication, count) in [("warehouse", 7), ("purses", 3), ("late", 2)] {
+            assert_eq!(shop.count(publication, start).await, Ok(count), "{publication}");
+        }
+    });
+}
+
+/// NAME-2. That release also let `trial` be renamed to `heir`, which would have left the same.
+#[test]
+fn what_an_earlier_format_has_recorded_for_a_dropped_publication_stops_only_one_that_may_be_its_heir()
+ {
+    play_before_ids(async |shop, start| {
+        shop.run("CREATE TABLE u (id int); CREATE PUBLICATION trial FOR TABLE u, letter").await;
+        shop.run("INSERT INTO u VALUES (1)").await;
+        shop.post(0..2).await;
+        shop.run("DROP PUBLICATION trial; CREATE PUBLICATION heir FOR TABLE u").await;
+        shop.upgrade().await;
+        assert_eq!(shop.count("everything", start).await, Ok(2));
+        assert_eq!(shop.count("heir", start).await, Err("42704".into()));
+        shop.run("CREATE PUBLICATION trial FOR TABLE purse").await;
+        assert_eq!(shop.count("heir", start).await, Err("42704".into()));
+        assert_eq!(shop.count("heir,trial", start).await, Ok(3));
+        shop.run("ALTER PUBLICATION trial DROP TABLE purse").await;
+        assert_eq!(shop.count("heir", start).await, Ok(0));
     });
 }
 

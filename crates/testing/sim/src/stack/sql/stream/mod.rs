@@ -270,6 +270,15 @@ fn play_on(
     machines: Option<usize>,
     story: impl AsyncFnOnce(&Shop, Arc<Crowd>) + Send + 'static,
 ) {
+    play_with(seed, machines, |it| it, story);
+}
+
+fn play_with(
+    seed: u64,
+    machines: Option<usize>,
+    adjust: impl FnOnce(SqlStack) -> SqlStack,
+    story: impl AsyncFnOnce(&Shop, Arc<Crowd>) + Send + 'static,
+) {
     let world = World::new(seed);
     let outside = Process::new(&world, String::new());
     let mut scenario = Scenario::draw(Workload::Sql, &world.dice);
@@ -279,7 +288,7 @@ fn play_on(
     scenario.faults.extend(vec![Fault::Relayout; 1 + scenario.faults.len() / 3]);
     (scenario.tenants, scenario.partitions, scenario.rounds) = (1, 4, scenario.rounds.min(2));
     scenario.machines = machines.unwrap_or(scenario.machines);
-    let stack = SqlStack::new(1, scenario.machines);
+    let stack = adjust(SqlStack::new(1, scenario.machines));
     let fleet = Fleet::new(&outside, scenario.machines, Box::new(stack.clone()));
     let (crowd, (are_writers_done, heard)) =
         (Crowd::new(fleet.clone(), scenario), Default::default());

@@ -12,6 +12,8 @@
 //! CHECKSUM-4. A routine slice is taken only at a leader that is awake, and whose tenant has done something
 //!             since the last (R8). All of a node's together take a hundredth of one thread's time,
 //!             and its ordered slices a tenth. Waiting for the disk or for a thread counts as time.
+//! CHECKSUM-5. A difference ends no pass, since another replica may be wrong further on. The rest is compared at
+//!             once, as if it had been ordered.
 
 mod uncompared;
 
@@ -164,7 +166,22 @@ impl Cluster {
                     tracing::debug!(partition = %leader.partition(), %error, "a check is put off");
                 }
             }
+            self.finish_urgent_passes().await;
             self.env.sleep(next_look - self.env.now()).await;
+        }
+    }
+
+    /// CHECKSUM-5. A pass needs all voters, so it is enough that the first sees to it.
+    async fn finish_urgent_passes(&self) {
+        let differing = Vec::from_iter(self.differences().await.into_iter().map(|it| it.0));
+        for (partition, members) in self.members(differing).await {
+            while members.voters.iter().min() == Some(&self.network.me())
+                && self.read_checks(partition).await.is_ok_and(|it| it.is_urgent())
+                && let Ok(pass) =
+                    self.verify(partition, &members.voters, false, VIEW_WAIT_MAX).await
+                && !pass.is_done
+                && pass.silent.is_empty()
+            {}
         }
     }
 
@@ -221,7 +238,7 @@ impl Cluster {
             leader.open().await?;
             let mut progress = Verification::default();
             checks = self.compare_slice(leader, checks, false, &mut progress).await?;
-            is_due = checks.pass.is_some() && progress.silent.is_empty();
+            is_due = checks.pass.is_some() && !checks.is_urgent() && progress.silent.is_empty();
         }
         Ok(())
     }
@@ -235,7 +252,9 @@ impl Cluster {
         let begin = |checks: &mut Checks| {
             checks.pass = begins.then(|| Pass::new(true)).or(checks.pass.take())
         };
-        let is_under_way = |checks: &Checks| checks.pass.as_ref().is_some_and(|it| it.is_ordered);
+        let is_under_way = |checks: &Checks| {
+            checks.is_urgent() || checks.pass.as_ref().is_some_and(|it| it.is_ordered)
+        };
         let mut checks = leader.change_checks(begin).await?;
         while is_under_way(&checks) {
             checks = self.compare_slice(leader, checks, true, &mut progress).await?;
@@ -298,17 +317,19 @@ impl Cluster {
             false => tracing::error!(%partition, ?at, ?nodes, "the replicas of a partition differ"),
         }
         progress.bytes += own.bytes as u64;
+        // Slices that differ can end at different rows, and none is to be passed over.
+        let next = answers.iter().filter_map(|it| it.1.next.clone()).min();
         let record = |latest: &mut Checks| {
+            let is_compared = latest.pass == checks.pass && progress.silent.is_empty();
             latest.activity = activity;
             if !is_alike {
-                latest.note(Difference::Replicas { at, nodes });
-                (latest.pass, latest.ended_at) = (None, now);
-            } else if latest.pass == checks.pass {
-                latest.pass = own.next.map(|next| Pass { next, ..pass });
-                if latest.pass.is_none() {
-                    latest.ended_at = now;
-                    latest.differences.retain(|_| !pass.is_ordered); // CHECKSUM-2
-                }
+                latest.pass.get_or_insert(Pass::new(false));
+                latest.accuse(at, nodes, &voters); // CHECKSUM-5
+            }
+            match next {
+                _ if !is_compared => {}
+                Some(next) => latest.pass.get_or_insert(pass).next = next,
+                None => latest.end_pass(now), // CHECKSUM-2
             }
         };
         leader.change_checks(record).await

@@ -93,7 +93,9 @@ impl Control {
         let blockers = report.blocked_by.iter().map(|name| ([("peer", escaped(name))], 1.0));
         let blockers = blockers.chain(report.blocked_by.is_empty().then(|| ([("peer", String::new())], 0.0)));
         let latencies = Histogram(self.cluster.latencies().read());
-        let differences = self.cluster.differences().await;
+        let mut differences = self.cluster.differences().await;
+        differences.sort_by_key(|it| (it.0, matches!(it.1, Difference::Copy { .. })));
+        differences.dedup_by_key(|it| (it.0, matches!(it.1, Difference::Copy { .. })));
         let differing = differences.iter().filter(|it| matches!(it.1, Difference::Replicas { .. })).count();
 
         page.0.register("node", "Which node this is", Info::new(labels.map(|(it, value)| (it, escaped(&value)))));

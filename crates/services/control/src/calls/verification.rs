@@ -86,7 +86,8 @@ impl Agent {
                 names.sort();
                 format!(
                     "The replicas of partition {} of {owner} differed at entry {}: no majority agreed with node {}. \
-                     Nothing was erased. See \"When copies differ\" in docs/operating.md",
+                     Nothing was erased. Let `rookery fleet verify` end before you replace one, since it may name another. \
+                     See \"When copies differ\" in docs/operating.md",
                     partition.0,
                     at.index,
                     names.join(" or node ")

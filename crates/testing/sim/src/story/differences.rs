@@ -307,3 +307,75 @@ fn a_replica_that_an_earlier_build_may_have_left_wrong_is_compared_at_the_start(
         assert_eq!(fleet.verify(HOME).await, []);
     });
 }
+
+/// The replicas of two machines are wrong, the first in the first slice of any pass, and the second in the last.
+async fn spoil_two(fleet: &Fleet, [early, late]: [usize; 2]) {
+    write(fleet, &[0], b"early").await;
+    for key in 0..45 {
+        write(fleet, &[1, key], &[0; 200_000]).await;
+    }
+    write(fleet, b"key", b"original").await;
+    fleet.outside.sleep(SETTLING).await;
+    assert!(tamper(fleet, early, "early", "wrong") && tamper(fleet, late, "original", "tampered"));
+}
+
+fn named(differences: Vec<Difference>) -> Vec<Vec<usize>> {
+    let machines = |it| match it {
+        Difference::Replicas { nodes, .. } => {
+            nodes.into_iter().map(Fleet::machine_named_in).collect()
+        }
+        Difference::Copy { .. } => Vec::new(),
+    };
+    differences.into_iter().map(machines).collect()
+}
+
+/// CHECKSUM-5.
+#[test]
+fn no_repair_copies_a_replica_that_is_wrong_beyond_the_first_difference() {
+    for (early, late, sound) in [(2, 1, 0), (1, 0, 2)] {
+        once((Workload::Kv, 0), async move |fleet| {
+            fleet.large_rows_min.get_or_init(|| 1);
+            restart_all(&fleet).await;
+            reshape(&fleet, HOME, &[0, 1, 2]).await;
+            spoil_two(&fleet, [early, late]).await;
+            let found = named(fleet.verify(HOME).await);
+            fleet.outside.sleep(SETTLING).await;
+            reshape(&fleet, HOME, &[sound, late, 3]).await;
+            assert!(!tamper(&fleet, 3, "tampered", "tampered"), "the wrong row was copied");
+            assert_eq!(found, [[early], [late]]);
+            assert_eq!(named(fleet.verify(HOME).await), [[late]]);
+            reshape(&fleet, HOME, &[sound, early, 3]).await;
+            assert_eq!(fleet.verify(HOME).await, []);
+            discard(&fleet).await;
+        });
+    }
+}
+
+/// CHECKSUM-2.
+#[test]
+fn an_ordered_pass_acquits_one_replica_while_another_still_differs() {
+    once((Workload::Kv, 0), async |fleet| {
+        spoil_two(&fleet, [1, 2]).await;
+        assert_eq!(named(fleet.verify(HOME).await), [[1], [2]]);
+        assert!(tamper(&fleet, 2, "tampered", "original"));
+        assert_eq!(named(fleet.verify(HOME).await), [[1]]);
+        discard(&fleet).await;
+        assert_eq!(fleet.verify(HOME).await, []);
+    });
+}
+
+/// CHECKSUM-5. The tenant is used once.
+#[test]
+fn a_routine_pass_that_finds_a_difference_goes_to_its_end_though_its_tenant_is_idle() {
+    once((Workload::Kv, 0), async |fleet| {
+        spoil_two(&fleet, [0, 1]).await;
+        fleet.check_interval.get_or_init(|| Duration::from_secs(1));
+        restart_all(&fleet).await;
+        write(&fleet, &[2], b"").await;
+        fleet.outside.sleep(Duration::from_secs(150)).await;
+        assert_eq!(named(alerts(&fleet, 2).await), [[0], [1]]);
+        assert!(fleet.leader_of(HOME).is_none(), "an idle tenant is kept awake");
+        discard(&fleet).await;
+        assert_eq!(fleet.verify(HOME).await, []);
+    });
+}

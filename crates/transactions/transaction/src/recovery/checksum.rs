@@ -23,6 +23,8 @@ use crate::{IndexKey, Leader};
 const CHECKS: IndexId = IndexId(12);
 /// What a row costs to read besides its bytes. Replicas must agree on it, so it belongs to the format.
 const ROW_OVERHEAD_BYTES: usize = 64;
+/// The term of a difference that the pass under way has yet to find again.
+const UNCONFIRMED: u64 = 0;
 
 /// How the checks of a partition stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub struct Checks {
     pub ended_at: UnixMicros,
     /// The [`Leader::activity`] at the last slice.
     pub activity: u64,
-    /// The latest of each kind.
+    /// The latest for each set of replicas, and that of a move.
     pub differences: Vec<Difference>,
 }
 
@@ -78,13 +80,44 @@ impl Checks {
         view.as_ref().map_or(Ok(Checks::default()), Checks::read)
     }
 
-    /// The nodes whose replicas were found to differ.
+    fn dissenters(&self) -> impl Iterator<Item = &Vec<NodeId>> {
+        self.differences.iter().filter_map(|it| match it {
+            Difference::Replicas { nodes, .. } => Some(nodes),
+            Difference::Copy { .. } => None,
+        })
+    }
+
+    /// The nodes whose replicas were found to differ. A slice without a majority says less than one with.
     pub fn accused(&self) -> Vec<NodeId> {
-        let nodes = self.differences.iter().flat_map(|it| match it {
-            Difference::Replicas { nodes, .. } => &nodes[..],
-            Difference::Copy { .. } => &[],
+        let fewest = self.dissenters().map(Vec::len).min();
+        self.dissenters().filter(|it| Some(it.len()) == fewest).flatten().copied().collect()
+    }
+
+    /// Some replica is accused, and the others have yet to be compared to the end.
+    pub fn is_urgent(&self) -> bool {
+        self.pass.is_some() && self.dissenters().next().is_some()
+    }
+
+    /// An ordered pass goes on as one that is not, whose end no release takes for an acquittal.
+    pub fn accuse(&mut self, at: Position, mut nodes: Vec<NodeId>, voters: &[NodeId]) {
+        let is_first = self.pass.as_mut().is_some_and(|it| std::mem::take(&mut it.is_ordered));
+        nodes.sort();
+        self.differences.retain_mut(|it| {
+            let Difference::Replicas { at, nodes: known } = it else { return true };
+            if is_first {
+                at.term = UNCONFIRMED;
+            }
+            *known != nodes && known.iter().all(|it| voters.contains(it))
         });
-        nodes.copied().collect()
+        self.differences.push(Difference::Replicas { at, nodes });
+    }
+
+    /// Once all its slices have been compared.
+    pub fn end_pass(&mut self, now: UnixMicros) {
+        let acquits_all = self.pass.take().is_some_and(|it| it.is_ordered);
+        let is_unconfirmed = |it: &Difference| matches!(it, Difference::Replicas { at, .. } if at.term == UNCONFIRMED);
+        self.differences.retain(|it| !acquits_all && !is_unconfirmed(it));
+        self.ended_at = now;
     }
 
     pub fn note(&mut self, difference: Difference) {

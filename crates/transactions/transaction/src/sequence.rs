@@ -212,6 +212,8 @@ impl Leader {
         // That one is seldom drawn from twice, and a return would cost another commit.
         let least = if id == SequenceId::CATALOG { 1 } else { BLOCK_VALUES_MIN };
         let size = match old {
+            // What is left may have been returned already, for a handover that a drawing transaction is carried through.
+            _ if self.shared().drain.is_closed => 1,
             Some(old) if now - old.reserved_at < BLOCK_LIFE => (old.size * 2).min(BLOCK_VALUES_MAX),
             Some(old) => (old.size / 2).max(least),
             None => least,

@@ -340,7 +340,9 @@ impl SplitTransaction {
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
         self.router.prefetch.clear();
-        (self.router.claims, self.spares) = Default::default();
+        self.router.claims = Default::default();
+        // A statement within a function has not given its spare values back.
+        self.spares.outdate();
         self.unsent.push_back(Unsent::Mark(mark));
     }
 

@@ -246,3 +246,25 @@ fn values_keep_their_order_while_the_home_is_cut_off_from_its_followers() {
         });
     }
 }
+
+/// A leader gives back what is left of its block before it hands over, and the transactions that it carries draw on meanwhile.
+#[test]
+fn a_transaction_that_is_carried_through_moves_leaves_no_gap() {
+    play(0, async |it| {
+        let client = it.connect().await;
+        ask(&client, "CREATE SEQUENCE plain").await.unwrap();
+        let moving = it.rearrange("mmmmmm").shared();
+        let work = async {
+            let mut last = 0;
+            while moving.peek().is_none() {
+                ask(&client, "BEGIN").await.unwrap();
+                for _ in 0..50 {
+                    last += 1;
+                    assert_eq!(number(&client, "SELECT nextval('plain')").await, last);
+                }
+                ask(&client, "COMMIT").await.unwrap();
+            }
+        };
+        join(work, moving.clone()).await;
+    });
+}

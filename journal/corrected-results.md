@@ -19,6 +19,11 @@ A new formula is refused where that costs little (`initcap`, `ts_headline`). `CH
 **The locale C.** A `citext` is compared, hashed and made a key with no database at hand, so following C would take a second type. Queries that kept to ASCII would miss the vectors that triggers have stored.
 So a database of that locale cannot begin to use the three, and one that has begun goes on. The catalog shows which it is, so that needs no format either.
 
+**Later corrections are plain ones,** since format 15 has every older table read once anyway: stems, JSON paths, SQL/JSON, and a literal's match against a `citext`. That reading marks an index stale,
+a check `NOT VALID`, and has a generated column compared. It trusts a table meanwhile, so `catalog/corrections.rs` keeps queries from the indexes that may hold such a result until it has ended.
+A search by a query's stems must agree with the stored ones, which ruled out a choice by where the call stands. The gaps: a node of 0.3.0 misses the new stems in a mixed fleet,
+a unique index on such a result may admit a twin before the reading, which then reports it, and a `tsvector` that a trigger stored keeps its stems.
+
 **Checked** against PostgreSQL 15.20, with 3,000 random calls each.
 
 | | differed before | after the first correction | now |

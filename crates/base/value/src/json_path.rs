@@ -28,6 +28,7 @@ pub const STARTS_WITH: &str = "starts with";
 const COMPARISON: u8 = 2;
 const SIGN: u8 = 5;
 const METHODS: [&str; 6] = ["abs", "ceiling", "double", "floor", "size", "type"];
+const ABSENT_METHODS: &str = "bigint boolean date decimal integer keyvalue number string time time_tz timestamp timestamp_tz";
 
 pub struct JsonPath {
     pub is_strict: bool,
@@ -442,7 +443,7 @@ impl Parser<'_> {
                     let template = self.sees("\"").then(|| self.string()).transpose()?;
                     self.expect(")").map(|()| Step::Datetime(template))?
                 }
-                name if name == "keyvalue" => {
+                name if ABSENT_METHODS.split(' ').any(|it| it.eq_ignore_ascii_case(&name)) => {
                     return Err(Error::unsupported(format!("the jsonpath method {name}()")));
                 }
                 name => {

@@ -30,8 +30,8 @@ pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::{Context, TreeMember};
 pub use effort::Effort;
 pub use library::{
-    SORT_KEY_VERSION, check_json_path, check_locale, disagreement, ilike_under,
-    indeterminate_collation, is_hashable, is_ordered_set, makes_lexemes, may_disagree,
+    CORRECTED_LANGUAGES, SORT_KEY_VERSION, check_json_path, check_locale, disagreement,
+    ilike_under, indeterminate_collation, is_hashable, is_ordered_set, makes_lexemes, may_disagree,
     partition_hash, quote_identifier, trigrams, trigrams_of_pattern,
 };
 pub use overload::{Choice, choose, choose_named, instantiate};

@@ -3,11 +3,11 @@
 use std::cmp::Ordering;
 
 use rookery_budget::Lazy;
-use rookery_value::{Result, Value};
+use rookery_value::{Result, Type, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Accumulator, Call, Context, Rows, Signature, library};
+use crate::{Accumulator, Call, Context, Pattern, Rows, Signature, library};
 
 static REGISTRY: Lazy<Registry> = Lazy::new(|| {
     let mut registry = Registry::default();
@@ -191,5 +191,11 @@ pub fn signatures_named(name: &str) -> impl Iterator<Item = &'static Signature> 
 
 /// Those that a tenant's own function cannot hide: not the ones that came after it may have been made.
 pub fn prevailing_signatures(name: &str) -> impl Iterator<Item = &'static Signature> + use<> {
-    overloads(name).iter().filter(|it| it.first_format < 13).map(AsRef::as_ref)
+    // Every format has had `min` and `max` of bytes, which came with PostgreSQL 18.
+    let is_later = |it: &Function| {
+        it.first_format >= 13
+            || matches!(it.signature.name, "min" | "max")
+                && it.signature.result == Pattern::Exactly(Type::Bytea)
+    };
+    overloads(name).iter().filter(move |it| !is_later(it)).map(AsRef::as_ref)
 }

@@ -73,6 +73,8 @@ pub struct TransactionState {
     pub(crate) nesting: Nesting,
     /// What the outermost function that is running has done so far.
     pub(crate) routine_work: u64,
+    /// The fields that it has added or renamed.
+    pub(crate) namings: Vec<crate::routine::Naming>,
     /// While calls return for a COMMIT, or are entered again after it.
     pub(crate) suspension: Option<Box<crate::routine::Suspension>>,
     /// For the caller to take, and send along with the commit.
@@ -562,6 +564,7 @@ impl Context<'_> {
     /// C2. The caller holds the `changed` entries, and has written them.
     pub(crate) fn adopt(&mut self, catalog: Catalog, changed: &BTreeSet<Oid>) {
         let before = self.generation().clone();
+        self.note_namings([&before.catalog, &catalog], changed);
         let generation = Generation::new(before.version, catalog);
         let narrows =
             changed.iter().any(|&it| before.catalog.is_narrowed_in(&generation.catalog, it));

@@ -20,6 +20,22 @@ use crate::{ast, guard};
 /// The one word that this parser reserves, and that is a plain name in PostgreSQL 15.
 pub(crate) const LATER_KEYWORD: &str = "system_user";
 
+/// These came with SQL/JSON and MERGE's RETURNING, and in PostgreSQL 15 can also name a function or a parameter.
+const JSON_KEYWORDS: [&str; 12] = [
+    "json",
+    "json_array",
+    "json_arrayagg",
+    "json_exists",
+    "json_object",
+    "json_objectagg",
+    "json_query",
+    "json_scalar",
+    "json_serialize",
+    "json_table",
+    "json_value",
+    "merge_action",
+];
+
 /// The parser allocates with `malloc`, and cannot be stopped, so it is charged ahead.
 const PARSER_BYTES_PER_BYTE: usize = 6;
 const PARSER_BYTES_PER_TOKEN: usize = 600;
@@ -87,15 +103,19 @@ pub(crate) fn parse(text: &str, measure: &guard::Measure) -> Result<Vec<ast::Nod
     let working_memory = working_memory.unwrap_or_else(|stop| stop.unwind());
     let stand_in = measure.has_later_keyword.then(|| StandIn::for_text(text));
     let text = stand_in.as_ref().map_or_else(|| text.to_owned(), |it| it.put_in(text));
-    let text = CString::new(text).map_err(|_| {
-        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
-        Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
-    })?;
-    let outcome = Outcome::of(&text);
-    let encoded = outcome.tree().map_err(|mut error| {
-        stand_in.inspect(|it| error.message = error.message.replace(it.name(), LATER_KEYWORD));
-        error
-    })?;
+    let outcome = Outcome::of(&terminated(&text)?);
+    let as_in_15;
+    let encoded = match outcome.tree() {
+        Ok(encoded) => encoded,
+        Err(_) if let Some(tree) = without_json_keywords(&text) => {
+            as_in_15 = tree;
+            &as_in_15
+        }
+        Err(mut error) => {
+            stand_in.inspect(|it| error.message = error.message.replace(it.name(), LATER_KEYWORD));
+            return Err(error);
+        }
+    };
     drop((working_memory, text));
     let _encoded = reserve(encoded.len()).unwrap_or_else(|stop| stop.unwind());
     guard::check_tree(encoded)?;
@@ -107,6 +127,35 @@ pub(crate) fn parse(text: &str, measure: &guard::Measure) -> Result<Vec<ast::Nod
         Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
     })?;
     Ok(decoded.stmts.into_iter().filter_map(|raw| raw.stmt?.node).collect())
+}
+
+fn terminated(text: &str) -> Result<CString> {
+    CString::new(text).map_err(|_| {
+        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+        Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+    })
+}
+
+/// The encoded tree of a text that has some of [`JSON_KEYWORDS`] as names, if it is sound so.
+///
+/// It is parsed twice, with other initials for those. The trees then differ just where the initials are.
+fn without_json_keywords(text: &str) -> Option<Vec<u8>> {
+    let names = Lexer::new(text).filter(|token| JSON_KEYWORDS.iter().any(|it| token.is_word(it)));
+    let starts = Vec::from_iter(names.map(|it| it.start));
+    starts.first()?;
+    let parse = |[for_j, for_m]: [&str; 2]| {
+        let mut changed = text.to_owned();
+        for &at in &starts {
+            let is_j = text[at..].starts_with(['j', 'J']);
+            changed.replace_range(at..=at, if is_j { for_j } else { for_m });
+        }
+        Some(Outcome::of(&terminated(&changed).ok()?).tree().ok()?.to_vec())
+    };
+    let (mut tree, other) = (parse(["q", "w"])?, parse(["z", "z"])?);
+    for (byte, _) in tree.iter_mut().zip(other).filter(|it| *it.0 != it.1) {
+        *byte = if *byte == b'q' { b'j' } else { b'm' };
+    }
+    Some(tree)
 }
 
 /// A name that the parser is given in place of [`LATER_KEYWORD`]. It is just as long, where quotes

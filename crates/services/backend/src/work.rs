@@ -547,10 +547,12 @@ impl<'a, 's, 'k> Worker<'a, 's, 'k> {
 
     async fn select_row(&mut self, text: &str) -> Result<Vec<Value>> {
         // The client never saw this text, so a position in it would mislead.
-        let prepared = self.prepare(text, &[]).await.map_err(|mut error| {
+        let unplaced = |mut error: Error| {
             error.position = None;
             error
-        })?;
+        };
+        let prepared = self.prepare(text, &[]).await.map_err(unplaced)?;
+        self.sql().0.admit_arguments(&prepared).await.map_err(unplaced)?;
         if !prepared.is_pure_read() {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }

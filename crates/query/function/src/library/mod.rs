@@ -36,7 +36,7 @@ pub use aggregate::is_ordered_set;
 pub use collation::{SORT_KEY_VERSION, check_locale, indeterminate_collation};
 pub use corrected::{disagreement, ilike_under, may_disagree};
 pub use json::path::check_json_path;
-pub use search::makes_lexemes;
+pub use search::{CORRECTED_LANGUAGES, makes_lexemes};
 pub use string::{is_hashable, partition_hash, quote_identifier};
 pub use trigram::{trigrams, trigrams_of_pattern};
 

@@ -124,7 +124,7 @@ impl Binder<'_> {
         let is_of_citext = match types[..] {
             [Type::Citext, Type::Citext | Type::Unknown, ..] => true,
             // Stored text keeps the meaning that indexes hold.
-            [Type::Unknown, Type::Citext, ..] => self.is_transient(),
+            [Type::Unknown, Type::Citext, ..] => self.is_fresh(),
             _ => false,
         };
         if minds_case && is_of_citext {
@@ -380,7 +380,7 @@ impl Binder<'_> {
         let is_read = |scope: &Scope| {
             let mut columns = scope.items.iter().flat_map(|item| &item.columns);
             columns.any(|column| column.expr.reads_any(slots))
-                || scope.aggregates.iter().any(|(slot, _)| slots.contains(slot))
+                || scope.aggregate_slots().any(|slot| slots.contains(&slot))
         };
         self.scopes.iter().rposition(is_read).unwrap_or(self.scopes.len() - 1)
     }

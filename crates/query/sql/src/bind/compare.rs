@@ -98,11 +98,8 @@ impl Binder<'_> {
             AExprKind::AexprNullif => {
                 let (left, right) = (self.bind(left)?, self.bind(right)?);
                 let is_moment = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz);
-                if left.ty != right.ty
-                    && is_moment(left.ty)
-                    && is_moment(right.ty)
-                    && self.nullif_keeps_its_type()?
-                {
+                let is_mixed = left.ty != right.ty && is_moment(left.ty) && is_moment(right.ty);
+                if is_mixed && self.nullif_keeps_its_type()? && !self.widens_nullif() {
                     return self.nullif_of_moments(left, right);
                 }
                 let (equal, mut sides) = self.test("=", left.clone(), right)?;
@@ -120,6 +117,9 @@ impl Binder<'_> {
                     };
                 }
                 let (ty, typmod) = (sides[0].ty, sides[0].typmod);
+                if is_mixed {
+                    self.note_usage(node.location, || super::Usage::WideNullif(ty));
+                }
                 Ok(Expr::apply(Op::NullIf(Box::new(equal)), sides.into(), ty).with_typmod(typmod))
             }
             AExprKind::AexprIn => Ok(self.in_list(left, items(right))?.negated_if(symbol == "<>")),
@@ -169,8 +169,7 @@ impl Binder<'_> {
             return self.with_hstore_fields(row.clone(), fields.clone()).at(location);
         }
         let is_match = matches!(symbol, "~~" | "!~~" | "~" | "!~");
-        // Stored text keeps the meaning that indexes hold.
-        if is_match && types == [Type::Unknown, Type::Citext] && self.is_transient() {
+        if is_match && types == [Type::Unknown, Type::Citext] {
             let tested = self.coerce(operands[0].clone(), Type::Citext, CastContext::Implicit)?;
             return self.operator(symbol, vec![tested, operands[1].clone()], location);
         }

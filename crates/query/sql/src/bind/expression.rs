@@ -35,6 +35,14 @@ impl Binder<'_> {
         self.demand(expr, Type::Bool, construct)
     }
 
+    /// The WHERE of ON CONFLICT that picks a partial index.
+    pub fn arbiter_condition(&mut self, node: &Node) -> Result<Expr> {
+        self.scope_mut().takes_parameters = true;
+        let condition = self.condition(node, Clause::Index);
+        self.scope_mut().takes_parameters = false;
+        condition
+    }
+
     pub(super) fn bind(&mut self, node: &Node) -> Result<Expr> {
         let outer = self.applied_extensions.len();
         let expr = self.nested(1, 1, |binder| binder.dispatch(tree::given(node.node.as_ref())?))?;
@@ -154,7 +162,7 @@ impl Binder<'_> {
         }
         if !(1..=PARAMETERS_MAX).contains(&number)
             || self.variables.is_some()
-            || self.scope().clause.is_stored()
+            || self.scope().clause.is_stored() && !self.scope().takes_parameters
         {
             return Err(Error::new(
                 SqlState::UNDEFINED_PARAMETER,
@@ -296,8 +304,13 @@ impl Binder<'_> {
         array: &ast::AArrayExpr,
         element: Option<(Type, Typmod)>,
     ) -> Result<Expr> {
-        let items =
-            array.elements.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
+        // An array of empty arrays is empty, and has no dimension.
+        let written =
+            if element.is_some() && has_no_items(array) { &[][..] } else { &array.elements };
+        if element.is_some() && each!(AArrayExpr in written).next().is_some() {
+            return Err(Error::unsupported("an array of several dimensions"));
+        }
+        let items = written.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
         items
             .iter()
             .filter(|item| item.ty.is_array())
@@ -329,7 +342,7 @@ impl Binder<'_> {
 
     fn indirection(&mut self, path: &ast::AIndirection) -> Result<Expr> {
         let mut expr = self.child(&path.arg)?;
-        if expr.ty.element().is_some()
+        if (expr.ty.element().is_some() || expr.ty == Type::Hstore)
             && each!(AIndices in path.indirection.get(1..2).unwrap_or_default()).next().is_some()
         {
             return Err(Error::unsupported("an array of several dimensions"));
@@ -441,6 +454,9 @@ impl Binder<'_> {
             if ty == Type::Jsonb && !indices.is_slice {
                 return self.json_subscript(container, indices);
             }
+            if ty == Type::Hstore {
+                return self.hstore_subscript(container, indices);
+            }
             // A name is also its characters, counted from zero.
             if ty == Type::Name && !indices.is_slice {
                 let operands =
@@ -484,6 +500,16 @@ impl Binder<'_> {
         Ok(expr.with_typmod(typmod))
     }
 
+    fn hstore_subscript(&mut self, pairs: Expr, indices: &ast::AIndices) -> Result<Expr> {
+        if indices.is_slice {
+            return Err(Error::unsupported("a slice of an hstore"));
+        }
+        let key = self.child(&indices.uidx)?;
+        let key = self.demand(key, Type::Text, "an hstore subscript")?;
+        let fetch = rookery_function::resolve_operator("->", &[Type::Hstore, Type::Text])?;
+        Ok(Expr::apply(fetch.into(), vec![pairs, key], Type::Text))
+    }
+
     fn json_subscript(&mut self, document: Expr, indices: &ast::AIndices) -> Result<Expr> {
         let step = self.typed(tree::given(indices.uidx.as_deref())?)?;
         if ![Type::Int4, Type::Text]
@@ -501,6 +527,13 @@ impl Binder<'_> {
         let step = self.coerce(step, Type::Text, CastContext::Explicit)?;
         self.function("jsonb_extract_path", vec![document, step], &[])
     }
+}
+
+/// Whether it has nothing but arrays that have none.
+fn has_no_items(array: &ast::AArrayExpr) -> bool {
+    let is_empty =
+        |node: &Node| matches!(&node.node, Some(NodeEnum::AArrayExpr(it)) if has_no_items(it));
+    array.elements.iter().all(is_empty)
 }
 
 fn constant(constant: &ast::AConst) -> Result<Expr> {

@@ -91,21 +91,42 @@ impl Binder<'_> {
         let sets = scope.sets.iter().flat_map(|set| &set.arguments);
         having.iter().chain(windows).chain(sets).try_for_each(|expr| check.expr(expr))?;
 
-        let input = input.compute(pinned);
+        let (input, gathered) = (input.compute(pinned), self.scope().aggregate_slots().collect());
+        let folds = std::mem::take(&mut self.scope_mut().folds);
         if !is_plain {
             let groups = self.group_by_sets(input, &clause, groupings, &mut having, projection)?;
-            return Ok(groups.filter(having));
+            return Ok(conclude(groups, folds, having, &gathered));
         }
         let calls = std::mem::take(&mut self.scope_mut().aggregates);
         // With neither keys nor aggregates there is one group, whatever the rows are.
         let input =
             if calls.is_empty() && clause.keys.is_empty() { Relation::unit() } else { input };
         let zeros = groupings.into_iter().map(|(slot, mut values)| (slot, values.remove(0)));
-        Ok(input
-            .then(Stage::Group(Grouping { keys: clause.keys, calls }))
-            .compute(zeros.collect())
-            .filter(having))
+        let groups = input.then(Stage::Group(Grouping { keys: clause.keys, calls }));
+        Ok(conclude(groups.compute(zeros.collect()), folds, having, &gathered))
     }
+}
+
+/// Computes the tenant's own aggregates, and applies HAVING. One with effects has them also for a group that another aggregate rules out.
+fn conclude(
+    groups: Relation,
+    folds: Vec<(Slot, Expr)>,
+    having: Option<Expr>,
+    aggregates: &SlotSet,
+) -> Relation {
+    let Some(effect) = folds.iter().find(|it| it.1.is_volatile()).map(|it| it.1.in_slot(it.0))
+    else {
+        return groups.compute(folds).filter(having);
+    };
+    let after_it = |test: Expr| match test.reads_any(aggregates) {
+        true => {
+            let read = Expr::apply(Op::IsNull, vec![effect.clone()], test.ty);
+            Expr::apply(Op::Case, vec![read, test.clone(), test.clone()], test.ty)
+        }
+        false => test,
+    };
+    let tests = having.map(|it| it.conjuncts().into_iter().map(after_it).collect());
+    groups.compute(folds).filter(tests.map(|it| Expr::junction(Op::And, it)))
 }
 
 impl Scope {
@@ -115,13 +136,18 @@ impl Scope {
         windows.chain(self.sets.iter_mut().flat_map(|set| &mut set.arguments))
     }
 
+    pub fn aggregate_slots(&self) -> impl Iterator<Item = Slot> {
+        self.aggregates.iter().map(|it| it.0).chain(self.folds.iter().map(|it| it.0))
+    }
+
     pub fn reads_aggregate(&self, expr: &Expr) -> bool {
-        expr.reads_any(&self.aggregates.iter().map(|(slot, _)| *slot).collect())
+        expr.reads_any(&self.aggregate_slots().collect())
     }
 
     pub fn reads_window(&self, expr: &Expr) -> bool {
         let calls = self.windows.iter().flat_map(|window| &window.calls);
-        expr.reads_any(&calls.map(|call| call.slot).collect())
+        let folds = self.window_folds.iter().map(|it| it.0);
+        expr.reads_any(&calls.map(|call| call.slot).chain(folds).collect())
     }
 
     pub fn reads_set(&self, expr: &Expr) -> bool {

@@ -1,16 +1,18 @@
 //! The syntax of SQL/JSON, which comes down to calls of built-in functions.
 
+use std::collections::BTreeSet;
+
 use rookery_syntax::ast::{
     self, JsonBehaviorType, JsonExprOp, JsonFormatType, JsonQuotes, JsonTableColumnType,
     JsonValueType, JsonWrapper, Node, NodeEnum,
 };
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+use rookery_value::{Error, Json, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::fit;
 use super::scope::Item;
 use super::{Binder, Located};
-use crate::expr::{Expr, Kind, Slot};
+use crate::expr::{Expr, Kind, Op, Slot};
 use crate::plan::{Expansion, Output, Relation, SetCall, Stage};
 use crate::tree::{self, each};
 
@@ -22,6 +24,8 @@ struct Clauses<'a> {
     quotes: JsonQuotes,
     on_empty: Option<&'a ast::JsonBehavior>,
     on_error: Option<&'a ast::JsonBehavior>,
+    /// The document is another's DEFAULT.
+    is_default: bool,
 }
 
 /// A JSON_TABLE, while it is bound.
@@ -31,7 +35,63 @@ struct Table {
     variables: Expr,
     paths: Vec<Value>,
     parents: Vec<Value>,
+    /// Two texts and three numbers for each column that can fail.
+    fallible: (Vec<Value>, Vec<Value>),
+    /// Those of its paths and its columns.
+    names: BTreeSet<String>,
     columns: Vec<(String, Expr)>,
+}
+
+impl Clauses<'_> {
+    fn words(&self) -> Result<String> {
+        let fails = |it: Option<&ast::JsonBehavior>| {
+            it.is_some_and(|it| it.btype() == JsonBehaviorType::JsonBehaviorError)
+        };
+        let said = [
+            (self.op == JsonExprOp::JsonExistsOp, "exists"),
+            (self.op == JsonExprOp::JsonValueOp, "value"),
+            (self.wrapper == JsonWrapper::JswUnconditional, "wrap"),
+            (self.wrapper == JsonWrapper::JswConditional, "wrap_many"),
+            (self.quotes == JsonQuotes::JsQuotesOmit, "omit_quotes"),
+            (fails(self.on_empty), "error_on_empty"),
+            (fails(self.on_error), "error_on_error"),
+            (self.is_default, "default"),
+        ];
+        if said[4].0 && (said[2].0 || said[3].0) {
+            return syntax(
+                "SQL/JSON QUOTES behavior must not be specified when WITH WRAPPER is used",
+            );
+        }
+        Ok(Vec::from_iter(said.iter().filter(|it| it.0).map(|it| it.1)).join(" "))
+    }
+}
+
+impl Table {
+    fn claim(&mut self, name: &str) -> Result<()> {
+        if !name.is_empty() && !self.names.insert(name.to_owned()) {
+            let message = format!("duplicate JSON_TABLE column or path name: {name}");
+            return Err(Error::new(SqlState::DUPLICATE_ALIAS, message));
+        }
+        Ok(())
+    }
+}
+
+fn jsonb(json: Json) -> Result<Expr> {
+    Ok(Expr::constant(json.into_value()?, Type::Jsonb))
+}
+
+fn mismatch<T>(message: impl Into<String>) -> Result<T> {
+    Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+}
+
+/// Whether PostgreSQL takes it for a constant, a call or an operator.
+fn may_be_default(node: &Option<Box<Node>>) -> bool {
+    match tree::inner(node) {
+        Some(NodeEnum::AConst(_) | NodeEnum::FuncCall(_) | NodeEnum::AExpr(_)) => true,
+        Some(NodeEnum::TypeCast(cast)) => may_be_default(&cast.arg),
+        Some(NodeEnum::CollateClause(clause)) => may_be_default(&clause.arg),
+        _ => false,
+    }
 }
 
 fn flag(truth: bool) -> Expr {
@@ -83,11 +143,16 @@ impl Binder<'_> {
                         self.json_value(tree::given(pair.value.as_deref())?)?,
                     ]);
                 }
-                self.json_constructor("_pg_json_object", arguments, it.output.as_ref())
+                let has_binary = arguments.iter().any(|it| it.ty == Type::Jsonb);
+                let t = self.built_as(has_binary, it.output.as_ref())?;
+                let json = self.function(&format!("_pg_{t}_object"), arguments, &[])?;
+                self.json_output(json, false, it.output.as_ref())
             }
             NodeEnum::JsonArrayConstructor(it) => {
                 let arguments = [vec![flag(it.absent_on_null)], self.bind_all(&it.exprs)?].concat();
-                self.json_constructor("_pg_json_array", arguments, it.output.as_ref())
+                let is_binary = arguments.iter().any(|it| it.ty == Type::Jsonb);
+                let json = self.function("_pg_json_array", arguments, &[])?;
+                self.json_output(json, is_binary, it.output.as_ref())
             }
             NodeEnum::JsonArrayQueryConstructor(it) if !is_formatted(it.format.as_ref()) => {
                 let link = ast::SubLink {
@@ -135,18 +200,20 @@ impl Binder<'_> {
             }
             NodeEnum::JsonScalarExpr(it) => {
                 let value = self.typed(tree::given(it.expr.as_deref())?)?;
-                let value = if value.ty.is_row() || value.ty.is_array() {
-                    self.coerce(value, Type::Text, CastContext::Explicit)?
-                } else {
-                    value
-                };
                 self.function("to_json", vec![value], &[])
             }
             NodeEnum::JsonSerializeExpr(it) => {
                 let text = self.json_value(tree::given(it.expr.as_deref())?)?;
                 let json = self.as_document(text, Type::Json)?;
                 let text = self.coerce(json, Type::Text, CastContext::Explicit)?;
-                self.json_output(text, false, it.output.as_ref())
+                let text = self.json_output(text, false, it.output.as_ref())?;
+                if !text.ty.is_string() && self.is_fresh() {
+                    let ty = text.ty;
+                    return mismatch(format!(
+                        "cannot use type {ty} in RETURNING clause of JSON_SERIALIZE()"
+                    ));
+                }
+                Ok(text)
             }
             NodeEnum::JsonIsPredicate(it) => {
                 let kind = match it.item_type() {
@@ -164,7 +231,7 @@ impl Binder<'_> {
     }
 
     fn json_value(&mut self, value: &ast::JsonValueExpr) -> Result<Expr> {
-        let expr = self.child(&value.raw_expr)?;
+        let expr = self.typed(tree::given(value.raw_expr.as_deref())?)?;
         match is_formatted(value.format.as_ref()) && expr.ty != Type::Jsonb {
             true => self.as_document(expr, Type::Json),
             false => Ok(expr),
@@ -191,15 +258,14 @@ impl Binder<'_> {
         self.coerce(expr, ty, CastContext::Explicit)
     }
 
-    fn json_constructor(
+    /// The name of the type in which a constructor works.
+    fn built_as(
         &mut self,
-        name: &str,
-        arguments: Vec<Expr>,
+        has_binary: bool,
         output: Option<&ast::JsonOutput>,
-    ) -> Result<Expr> {
-        let is_binary = arguments.iter().any(|it| it.ty == Type::Jsonb);
-        let json = self.function(name, arguments, &[])?;
-        self.json_output(json, is_binary, output)
+    ) -> Result<&'static str> {
+        let returned = self.returned_type(output.and_then(|it| it.type_name.as_ref()))?;
+        Ok(if returned.map_or(has_binary, |it| it.0 == Type::Jsonb) { "jsonb" } else { "json" })
     }
 
     fn returned_type(&mut self, name: Option<&ast::TypeName>) -> Result<Option<(Type, Typmod)>> {
@@ -237,8 +303,9 @@ impl Binder<'_> {
         clauses: &Option<Box<ast::JsonAggConstructor>>,
     ) -> Result<Expr> {
         let (value, clauses) = (tree::given(value.as_ref())?, tree::given(clauses.as_deref())?);
-        let is_binary = clauses.output.is_none() && self.json_value(value)?.ty == Type::Jsonb;
-        let name = ["pg_catalog".to_owned(), format!("json_{name}")]
+        let has_binary = clauses.output.is_none() && self.json_value(value)?.ty == Type::Jsonb;
+        let t = self.built_as(has_binary, clauses.output.as_ref())?;
+        let name = ["pg_catalog".to_owned(), format!("{t}_{name}")]
             .map(|sval| node(NodeEnum::String(ast::String { sval })));
         let call = ast::FuncCall {
             funcname: name.into(),
@@ -254,7 +321,7 @@ impl Binder<'_> {
             ..Default::default()
         };
         let json = self.call(&call).at(clauses.location)?;
-        self.json_output(json, is_binary, clauses.output.as_ref())
+        self.json_output(json, false, clauses.output.as_ref())
     }
 
     /// The document and the variables.
@@ -270,12 +337,17 @@ impl Binder<'_> {
             if is_of_time(value.ty) {
                 return Err(Error::unsupported("PASSING a date or a time"));
             }
-            pairs.extend([words(&argument.name), value]);
+            if matches!(value.ty, Type::Bpchar | Type::Name) && self.is_fresh() {
+                return Err(Error::unsupported(format!("PASSING a value of type {}", value.ty)));
+            }
+            // Of two with one name, the first counts.
+            if !pairs.iter().step_by(2).any(|it| *it == words(&argument.name)) {
+                pairs.extend([words(&argument.name), value]);
+            }
+            super::output::refuse_if_too_wide(pairs.len())?;
         }
         let variables = match pairs.is_empty() {
-            true => {
-                Expr::constant(rookery_value::Json::Object(Vec::new()).into_value()?, Type::Jsonb)
-            }
+            true => jsonb(Json::Object(Vec::new()))?,
             false => self.function("jsonb_build_object", pairs, &[])?,
         };
         Ok([self.as_document(document, Type::Jsonb)?, variables])
@@ -284,6 +356,13 @@ impl Binder<'_> {
     fn json_function(&mut self, call: &ast::JsonFuncExpr) -> Result<Expr> {
         let ([document, variables], op) =
             (self.json_inputs(&call.context_item, &call.passing)?, call.op());
+        let returning = call.output.as_ref().and_then(|it| it.returning.as_ref());
+        if op == JsonExprOp::JsonValueOp
+            && is_formatted(returning.and_then(|it| it.format.as_ref()))
+            && self.is_fresh()
+        {
+            return syntax("cannot specify FORMAT JSON in RETURNING clause of JSON_VALUE()");
+        }
         let default = match op {
             JsonExprOp::JsonExistsOp => Type::Bool,
             JsonExprOp::JsonValueOp => Type::Text,
@@ -303,6 +382,7 @@ impl Binder<'_> {
                 quotes: call.quotes(),
                 on_empty,
                 on_error,
+                is_default: false,
             },
         )
     }
@@ -312,84 +392,108 @@ impl Binder<'_> {
         [document, path, variables]: [Expr; 3],
         clauses: Clauses,
     ) -> Result<Expr> {
-        let Clauses { op, result: (ty, typmod), wrapper, quotes, on_empty, on_error } = clauses;
-        let fails = |it: Option<&ast::JsonBehavior>| {
-            it.is_some_and(|it| it.btype() == JsonBehaviorType::JsonBehaviorError)
-        };
-        let said = [
-            (op == JsonExprOp::JsonExistsOp, "exists"),
-            (op == JsonExprOp::JsonValueOp, "value"),
-            (wrapper == JsonWrapper::JswUnconditional, "wrap"),
-            (wrapper == JsonWrapper::JswConditional, "wrap_many"),
-            (quotes == JsonQuotes::JsQuotesOmit, "omit_quotes"),
-            (fails(on_empty), "error_on_empty"),
-            (fails(on_error), "error_on_error"),
-        ];
-        if said[4].0 && (said[2].0 || said[3].0) {
-            return syntax(
-                "SQL/JSON QUOTES behavior must not be specified when WITH WRAPPER is used",
-            );
-        }
-        let said = Vec::from_iter(said.iter().filter(|it| it.0).map(|it| it.1)).join(" ");
+        let (ty, typmod) = clauses.result;
         let path = self.coerce(path, Type::Jsonpath, CastContext::Explicit)?;
         let is_immutable = cast::is_immutable(Type::Text, ty)
             && matches!(&path.kind, Kind::Constant(Value::Text(it)) if !it.contains(".datetime("));
-        let mut arguments = vec![
-            document,
-            path,
-            variables,
-            words(&said),
-            Expr::constant(typmod.0.into(), Type::Int4),
-        ];
-        for behavior in [on_empty, on_error] {
-            let default = self.json_behavior(behavior, op, ty)?;
-            arguments.push(fit(
-                self.coerce(default, ty, CastContext::Explicit)?,
-                typmod,
-                CastContext::Assignment,
-            ));
+        let (zone, said) = (if is_immutable { "" } else { "_tz" }, words(&clauses.words()?));
+        let given = [document, path, variables, said, Expr::constant(typmod.0.into(), Type::Int4)];
+        let mut arguments = given.to_vec();
+        for (behavior, is_on_empty) in [(clauses.on_empty, true), (clauses.on_error, false)] {
+            let mut default = self.json_behavior(behavior, &clauses)?;
+            // It may fail, so it is computed only where it is needed.
+            if default.as_apply().is_some() {
+                if given.iter().any(Expr::is_volatile) {
+                    return Err(Error::unsupported(
+                        "in SQL/JSON, a computed DEFAULT for a volatile input",
+                    ));
+                }
+                let asked = [&given[..], &[Expr::null(ty), Expr::null(ty)]].concat();
+                let lacks = self.function(&format!("_pg_json_lacks{zone}"), asked, &[])?;
+                let arms = vec![lacks.negated_if(!is_on_empty), default, Expr::null(ty)];
+                default = Expr::apply(Op::Case, arms, ty);
+            }
+            arguments.push(default);
         }
-        let name = if is_immutable { "_pg_json_query" } else { "_pg_json_query_tz" };
-        Ok(fit(self.function(name, arguments, &[])?, typmod, CastContext::Assignment))
+        let value = self.function(&format!("_pg_json_query{zone}"), arguments, &[])?;
+        Ok(fit(value, typmod, CastContext::Assignment))
     }
 
+    /// What it gives, as a value of the result's type.
     fn json_behavior(
         &mut self,
         behavior: Option<&ast::JsonBehavior>,
-        op: JsonExprOp,
-        ty: Type,
+        clauses: &Clauses,
     ) -> Result<Expr> {
         use JsonBehaviorType::*;
+        let (op, (ty, typmod)) = (clauses.op, clauses.result);
         let literal = |text: &str| Expr::constant(text.into(), Type::Unknown);
         let truth = |it: bool| {
             literal(&if ty.is_integer() { u8::from(it).to_string() } else { it.to_string() })
         };
-        Ok(match (behavior.map(|it| it.btype()), op) {
-            (None | Some(JsonBehaviorFalse), JsonExprOp::JsonExistsOp) => truth(false),
-            (Some(JsonBehaviorTrue), JsonExprOp::JsonExistsOp) => truth(true),
+        let default = match (behavior.map(|it| it.btype()), op) {
+            (None | Some(JsonBehaviorFalse), JsonExprOp::JsonExistsOp) => match ty {
+                Type::Bool | Type::Int4 => truth(false),
+                _ => jsonb(Json::Bool(false))?,
+            },
+            (Some(JsonBehaviorTrue), JsonExprOp::JsonExistsOp) => match ty {
+                Type::Bool | Type::Int4 => truth(true),
+                _ => jsonb(Json::Bool(true))?,
+            },
             (None | Some(JsonBehaviorError), _)
             | (Some(JsonBehaviorUnknown), JsonExprOp::JsonExistsOp) => Expr::null(ty),
             (Some(JsonBehaviorEmpty | JsonBehaviorEmptyArray), JsonExprOp::JsonQueryOp) => {
-                literal("[]")
+                jsonb(Json::Array(Vec::new()))?
             }
-            (Some(JsonBehaviorEmptyObject), JsonExprOp::JsonQueryOp) => literal("{}"),
+            (Some(JsonBehaviorEmptyObject), JsonExprOp::JsonQueryOp) => {
+                jsonb(Json::Object(Vec::new()))?
+            }
             (Some(JsonBehaviorNull), JsonExprOp::JsonQueryOp | JsonExprOp::JsonValueOp) => {
                 Expr::null(ty)
             }
             (Some(JsonBehaviorDefault), JsonExprOp::JsonQueryOp | JsonExprOp::JsonValueOp) => {
-                let default = self.child(&tree::given(behavior)?.expr)?;
-                if !default.slots().is_empty() {
-                    return Err(Error::new(
-                        SqlState::DATATYPE_MISMATCH,
-                        "DEFAULT expression must not contain column references",
-                    ));
+                let written = &tree::given(behavior)?.expr;
+                let default = self.child(written)?;
+                if self.is_fresh() && !may_be_default(written) {
+                    return mismatch(
+                        "can only specify a constant, non-aggregate function, or operator expression for DEFAULT",
+                    );
+                } else if !default.slots().is_empty() {
+                    return mismatch("DEFAULT expression must not contain column references");
                 } else if default.is_volatile() {
                     return Err(Error::unsupported("a volatile DEFAULT in SQL/JSON"));
                 }
                 default
             }
             _ => return syntax("invalid ON EMPTY or ON ERROR behavior"),
-        })
+        };
+        let omits_quotes =
+            op == JsonExprOp::JsonValueOp || clauses.quotes == JsonQuotes::JsQuotesOmit;
+        if default.ty == Type::Jsonb && ty != Type::Jsonb {
+            // It is converted as what the path finds would be.
+            let clauses = Clauses {
+                op: JsonExprOp::JsonQueryOp,
+                result: clauses.result,
+                wrapper: JsonWrapper::JswNone,
+                quotes: if omits_quotes {
+                    JsonQuotes::JsQuotesOmit
+                } else {
+                    JsonQuotes::JsQuotesKeep
+                },
+                on_empty: None,
+                on_error: None,
+                is_default: true,
+            };
+            return self
+                .json_query([default, words("$"), jsonb(Json::Object(Vec::new()))?], clauses);
+        }
+        let may_cut = !ty.is_string() && !matches!(ty, Type::Bit | Type::Varbit);
+        let context = if may_cut { CastContext::Explicit } else { CastContext::Assignment };
+        if !cast::allowed(default.ty, ty, context) && self.is_fresh() {
+            let message = format!("cannot cast behavior expression of type {} to {ty}", default.ty);
+            return Err(Error::new(SqlState::CANNOT_COERCE, message));
+        }
+        Ok(fit(self.convert_with(default, ty, typmod)?, typmod, CastContext::Assignment))
     }
 
     pub(super) fn json_table(&mut self, syntax_of: &ast::JsonTable) -> Result<(Relation, Item)> {
@@ -411,6 +515,8 @@ impl Binder<'_> {
             variables: given.clone(),
             paths: Vec::new(),
             parents: Vec::new(),
+            fallible: Default::default(),
+            names: BTreeSet::new(),
             columns: Vec::new(),
         };
         self.json_columns(&mut table, (syntax_of.pathspec.as_deref(), None), &syntax_of.columns)?;
@@ -423,6 +529,8 @@ impl Binder<'_> {
             array(table.paths, Type::Text)?,
             array(table.parents, Type::Int4)?,
             flag(is_silent),
+            array(table.fallible.0, Type::Text)?,
+            array(table.fallible.1, Type::Int4)?,
         ];
         let mut function = rookery_function::resolve_function(
             "_pg_json_table_tz",
@@ -431,12 +539,6 @@ impl Binder<'_> {
         let arguments = self.convert_for(&mut function, arguments)?;
         let (mut columns, mut computed) = (Vec::<Output>::new(), Vec::new());
         for (name, expr) in table.columns {
-            if columns.iter().any(|it| it.name == name) {
-                return Err(Error::new(
-                    SqlState::DUPLICATE_ALIAS,
-                    format!("duplicate JSON_TABLE column or path name: {name}"),
-                ));
-            }
             let slot = self.new_slot();
             columns.push(Output { name, expr: expr.in_slot(slot), origin: None });
             computed.push((slot, expr));
@@ -452,6 +554,9 @@ impl Binder<'_> {
         (path, parent): (Option<&ast::JsonTablePathSpec>, Option<i64>),
         columns: &[Node],
     ) -> Result<()> {
+        if self.is_fresh() {
+            table.claim(&tree::given(path)?.name)?;
+        }
         let (at, path) = (table.paths.len() as i64, self.child(&tree::given(path)?.string)?);
         let Kind::Constant(path) = self.coerce(path, Type::Jsonpath, CastContext::Explicit)?.kind
         else {
@@ -461,7 +566,12 @@ impl Binder<'_> {
         table.parents.push(parent.into());
         let (nested, own): (Vec<_>, Vec<_>) = each!(JsonTableColumn in columns)
             .partition(|it| it.coltype() == JsonTableColumnType::JtcNested);
+        let numbers = own.iter().filter(|it| it.coltype() == JsonTableColumnType::JtcForOrdinality);
+        if numbers.count() > 1 && self.is_fresh() {
+            return syntax("only one FOR ORDINALITY column is allowed");
+        }
         for column in own {
+            table.claim(&column.name)?;
             let is_number = column.coltype() == JsonTableColumnType::JtcForOrdinality;
             let row = Expr::slot(table.row, tree::given(Type::Jsonb.array())?);
             let part = self.function(
@@ -472,7 +582,7 @@ impl Binder<'_> {
             let expr = if is_number {
                 self.coerce(part, Type::Int4, CastContext::Explicit)?
             } else {
-                self.json_table_column(column, part, table.variables.clone())?
+                self.json_table_column(table, column, (at, part))?
             };
             table.columns.push((column.name.clone(), expr));
             super::output::refuse_if_too_wide(table.columns.len())?;
@@ -486,13 +596,13 @@ impl Binder<'_> {
 
     fn json_table_column(
         &mut self,
+        table: &mut Table,
         column: &ast::JsonTableColumn,
-        item: Expr,
-        variables: Expr,
+        (row_path, item): (i64, Expr),
     ) -> Result<Expr> {
         let path = match &column.pathspec {
             Some(path) => self.child(&path.string)?,
-            None => words(&format!("$.{}", rookery_value::Json::String((&*column.name).into()))),
+            None => words(&format!("$.{}", Json::String((&*column.name).into()))),
         };
         let (result, wrapper, quotes) = (
             tree::given(self.returned_type(column.type_name.as_ref())?)?,
@@ -511,10 +621,18 @@ impl Binder<'_> {
             _ => JsonExprOp::JsonQueryOp,
         };
         let (on_empty, on_error) = (column.on_empty.as_deref(), column.on_error.as_deref());
-        self.json_query(
-            [item, path, variables],
-            Clauses { op, result, wrapper, quotes, on_empty, on_error },
-        )
+        let clauses =
+            Clauses { op, result, wrapper, quotes, on_empty, on_error, is_default: false };
+        let (path, said) =
+            (self.coerce(path, Type::Jsonpath, CastContext::Explicit)?, clauses.words()?);
+        if let Kind::Constant(path) = &path.kind
+            && (said.contains("error_on") || path.as_str().is_some_and(|it| it.contains("$\"")))
+        {
+            table.fallible.0.extend([path.clone(), said.into()]);
+            let numbers = [row_path, result.0.oid().into(), result.1.0.into()];
+            table.fallible.1.extend(numbers.map(Value::from));
+        }
+        self.json_query([item, path, table.variables.clone()], clauses)
     }
 }
 

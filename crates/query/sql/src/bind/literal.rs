@@ -32,6 +32,11 @@ impl Binder<'_> {
         self.first_literal.is_some() && self.view.is_none()
     }
 
+    /// False for text that the catalog has kept, which must go on binding whatever has since come to be refused.
+    pub(super) fn is_fresh(&self) -> bool {
+        self.view.is_none() && (self.first_literal.is_some() || self.mentions.is_some())
+    }
+
     /// `None` in text that the catalog has kept or is about to, where such a literal is respelled.
     pub(super) fn as_parameter(&mut self, text: &str, ty: Type, typmod: Typmod) -> Option<Expr> {
         let first = self.first_literal.filter(|_| self.is_transient())?;

@@ -11,6 +11,7 @@
 //! Left out:  arrays of several dimensions, and system columns but `ctid` and `tableoid`.
 
 mod access;
+mod arguments;
 mod call;
 mod coerce;
 mod collation;
@@ -19,6 +20,7 @@ mod corrected;
 mod domain;
 mod dumped;
 mod expression;
+mod former_nullif;
 mod from;
 mod grouping;
 mod grouping_sets;
@@ -134,6 +136,7 @@ pub struct Binder<'a> {
     variables: Option<Arc<Variables>>,
     /// If the aggregate being bound picks among sort keys: a NULL like what they stand for.
     tagged: Option<Expr>,
+    nullifs: former_nullif::Nullifs,
     authority: access::Authority,
     nests: Nests,
     format: Format,
@@ -305,6 +308,7 @@ impl<'a> Binder<'a> {
             variables: None,
             nests: Nests::default(),
             tagged: None,
+            nullifs: Default::default(),
             authority: access::Authority::of(role),
             format,
             writes: false,

@@ -1,5 +1,5 @@
 //! Calls of a tenant's own aggregates. A built-in one gathers each group's arguments, and so serves DISTINCT,
-//! ORDER BY, FILTER and windows. Its result is then folded, where a function can be called.
+//! ORDER BY, FILTER and windows. Its result is then folded by the next stage, where a function can be called.
 
 use std::sync::Arc;
 
@@ -49,8 +49,17 @@ impl Binder<'_> {
             None => self.aggregate(node, Some(arguments))?,
         };
         let fold = Fold { step, is_strict, finish: finish.map(|it| it.0), extra };
-        Ok(Expr::apply(Op::Fold(Arc::new(fold)), vec![rows, initial], choice.result)
-            .collated(collation))
+        let level = self.level_of(&rows.slots());
+        let folded = Expr::apply(Op::Fold(Arc::new(fold)), vec![rows, initial], choice.result);
+        // However often it is mentioned, it is computed once.
+        let new = self.new_slot();
+        let folds = match node.over {
+            Some(_) => &mut self.scope_mut().window_folds,
+            None => &mut self.scopes[level].folds,
+        };
+        let same = folds.iter().find(|it| it.1 == folded).map(|it| it.0);
+        folds.extend(same.is_none().then_some((new, folded)));
+        Ok(Expr::slot(same.unwrap_or(new), choice.result).collated(collation))
     }
 
     /// What calls a function with values like `arguments`, and whether that is strict.

@@ -39,6 +39,8 @@ pub enum Clause {
     /// ALTER COLUMN ... USING.
     Transform,
     CopyWhere,
+    /// One of EXECUTE.
+    Argument,
 }
 
 /// One level of a query: a SELECT, or the statement around it.
@@ -65,11 +67,17 @@ pub(super) struct Scope {
     /// That of a table in it.
     pub has_present_formulas: bool,
     pub aggregates: Vec<(Slot, AggregateCall)>,
+    /// The tenant's own aggregates, each computed from what one of those has gathered.
+    pub folds: Vec<(Slot, Expr)>,
     /// The calls of GROUPING.
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<WindowDef>,
     pub windows: Vec<Window>,
+    /// Like `folds`, for those that are called over a window.
+    pub window_folds: Vec<(Slot, Expr)>,
     pub sets: Vec<SetCall>,
+    /// Within the WHERE that picks an arbiter, which is bound as an index's predicate is.
+    pub takes_parameters: bool,
     /// Within the RETURNING of a MERGE.
     pub merge_action: Option<Slot>,
 }
@@ -162,6 +170,7 @@ impl Clause {
             Clause::Generated => "column generation expressions",
             Clause::Transform => "transform expressions",
             Clause::CopyWhere => "COPY FROM WHERE conditions",
+            Clause::Argument => "EXECUTE parameters",
         }
     }
 
@@ -284,6 +293,10 @@ impl Binder<'_> {
             }
             ([], false) => None,
         };
+        let found = match (found, &names[..]) {
+            (Some(_), [name]) if self.is_hidden_nearer(name)? => None,
+            _ => found,
+        };
         let Some(column) = found.or_else(|| self.hidden_column(&names)).cloned() else {
             return match &names[..] {
                 [_] if self.item(&names).is_ok() => self.whole_row(&names, location),
@@ -337,6 +350,30 @@ impl Binder<'_> {
             items.find_map(|(at, item)| Some([level, at, item.columns.iter().position(is_same)?]))
         });
         referents.extend(first.map(|referent| (location, referent)));
+    }
+
+    /// Whether a system column of this level comes before a column of that name further out. Earlier releases took the latter,
+    /// so their stored text still does, and a text that may be theirs or may be taken for it has to say which it means.
+    fn is_hidden_nearer(&self, name: &str) -> Result<bool> {
+        let scope = self.scope();
+        let mut hidden = scope.visible().iter().filter(|it| !it.joined).flat_map(|it| &it.hidden);
+        if !hidden.any(|it| it.name == name)
+            || scope.all_columns().any(|it| it.name == name)
+            || !self.is_fresh()
+        {
+            return Ok(false);
+        }
+        if self.is_transient() && self.variables.is_none() {
+            Ok(true)
+        } else {
+            Err(unqualified(name))
+        }
+    }
+
+    /// Whether the name means a system column.
+    pub(super) fn is_system_column(&self, name: &str, column: &Output) -> bool {
+        column.origin.is_none()
+            && self.hidden_column(&[name]).is_some_and(|it| it.expr == column.expr)
     }
 
     fn hidden_column(&self, names: &[&str]) -> Option<&Output> {
@@ -516,6 +553,13 @@ impl Binder<'_> {
         let message = format!("{fault} FROM-clause entry for table \"{name}\"");
         Err(Error::new(SqlState::UNDEFINED_TABLE, message))
     }
+}
+
+pub(super) fn unqualified(name: &str) -> Error {
+    Error::unsupported(format!(
+        "the bare name {name}, which here is a system column's and also another's,"
+    ))
+    .with_hint("Put the name of the table or of the function before it.")
 }
 
 pub fn is_star(reference: &ColumnRef) -> bool {

@@ -61,6 +61,8 @@ pub enum Usage {
     ExtensionCall(String, Vec<Option<Type>>),
     /// A cast to one of the tenant's own types that is written as a call.
     CastCall(Type),
+    /// A NULLIF that has this type, and not that of its first operand.
+    WideNullif(Type),
     /// `ON CONSTRAINT` and the name of this index.
     Arbiter(Oid),
     /// A column of a select list that has no alias.
@@ -315,18 +317,19 @@ impl<'a> Binder<'a> {
         &mut self,
         sql: &str,
         row: Option<&TableRow>,
-        bind: impl FnOnce(&mut Self, &Node) -> Result<Expr>,
+        bind: impl Fn(&mut Self, &Node) -> Result<Expr>,
     ) -> Result<Expr> {
         let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
         let target = tree::given(each!(ResTarget in select_in(&statement)?.target_list).next())?;
         let node = tree::given(target.val.as_deref())?;
-        let origin = Origin::of_expression(row.map(|row| &*row.table), self.catalog);
-        let expr = self.unmentioned(|binder| {
+        let attempt = |binder: &mut Self| {
+            let origin = Origin::of_expression(row.map(|row| &*row.table), binder.catalog);
             binder.within(origin, |binder| {
                 row.inspect(|row| binder.show_unchecked(row));
                 bind(binder, node)
             })
-        });
+        };
+        let expr = self.unmentioned(|binder| binder.as_it_was_made(attempt, |_| true));
         Ok(expr.map_err(unplaced)?.at(-1))
     }
 

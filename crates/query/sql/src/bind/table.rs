@@ -284,7 +284,11 @@ impl<'a> Binder<'a> {
     pub(super) fn table_source(&mut self, row: &TableRow) -> Result<TableSource> {
         let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.is_readable());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
-        let indexes = shapes.collect::<Result<_>>()?;
+        let mut indexes = shapes.collect::<Result<Vec<_>>>()?;
+        if row.table.awaits_audit() {
+            let may_differ = |it: &Expr| self.catalog.may_have_been_corrected(it);
+            indexes.retain(|it| !it.parts.iter().chain(&it.predicate).any(may_differ));
+        }
         Ok(TableSource { row: row.clone(), indexes, subtables: self.subtable_sources(row)? })
     }
 
@@ -332,9 +336,10 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn view_text(&mut self, view: &View) -> Result<Select> {
-        let origin = Origin::of(view, self.catalog);
-        let mut select =
-            self.within_view(view.oid, |binder| binder.stored_query(&view.sql, origin))?;
+        let attempt = |it: &mut Self| it.stored_query(&view.sql, Origin::of(view, it.catalog));
+        let mut select = self.within_view(view.oid, |binder| {
+            binder.as_it_was_made(attempt, |select| select.has_types_of(view))
+        })?;
         if self.authority.is_enforced
             && self.catalog.security(view.oid).has_option("security_barrier")
         {

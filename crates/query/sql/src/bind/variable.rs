@@ -232,6 +232,12 @@ impl Binder<'_> {
         };
         match (&column, precedence) {
             (_, Precedence::Variable) => {}
+            // Before 0.3.0 that name meant the parameter, and a body does not say when it was written.
+            (Ok(found), Precedence::Column)
+                if names == ["tableoid"] && self.is_system_column(names[0], found) =>
+            {
+                return Err(super::scope::unqualified(names[0]));
+            }
             (Ok(_), Precedence::Column) => return column,
             (Ok(_), Precedence::Neither) => {
                 let message = format!("column reference \"{}\" is ambiguous", names.join("."));

@@ -323,7 +323,7 @@ impl Binder<'_> {
             }
             relation = relation.then(Stage::Window(Box::new(window)));
         }
-        Ok(relation)
+        Ok(relation.compute(std::mem::take(&mut self.scope_mut().window_folds)))
     }
 }
 

@@ -10,6 +10,7 @@
 mod audit;
 mod change_log;
 mod collation;
+mod corrections;
 mod domain;
 mod enumeration;
 mod folding;

@@ -451,6 +451,11 @@ impl Table {
         self.indexes.iter().filter(|index| index.entries != self.rows && index.has_entries())
     }
 
+    /// The indexes that have no entries, and whose formulas may yet refuse a row.
+    pub(crate) fn only_computed(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|it| !it.has_entries() && it.formulas().next().is_some())
+    }
+
     /// Where its rows and its indexes' entries are kept.
     pub fn stores(&self) -> Vec<IndexId> {
         self.secondary().map(|index| index.entries).chain([self.rows]).collect()

@@ -22,6 +22,7 @@ use super::editor::{Editor, table_in};
 use super::job::{RowTest, Task};
 use super::orphans::first_broken;
 use super::verification::keys_of;
+use crate::bind::Clause;
 use crate::catalog::{Audit, Flaw, Oid, Table, row};
 use crate::error::KvResult;
 use crate::expr::is_identical;
@@ -45,10 +46,8 @@ pub struct AuditStep {
 impl AuditStep {
     /// A log would not hear of AUDIT-3.
     pub(super) fn due_for(table: &Table, in_force: Format) -> Option<AuditStep> {
-        let is_due = in_force >= Format::FIFTEEN
-            && table.audit.as_ref().is_none_or(|it| it.rest.is_some())
-            && !table.is_partitioned()
-            && table.logging.0.is_none();
+        let is_due =
+            in_force >= Format::FIFTEEN && table.awaits_audit() && table.logging.0.is_none();
         let start = || Audit { rest: Some((table.rows, KeyRange::ALL)), flaws: BTreeSet::new() };
         is_due.then(|| AuditStep {
             table: table.oid,
@@ -105,11 +104,10 @@ impl AuditStep {
         if !self.is_due(editor.context) {
             return Ok(());
         }
+        let compares_again = self.saved.is_none() && may_generate_otherwise(&editor, self.table);
         editor.change_table(self.table, |table| {
             self.news().for_each(|flaw| table.heed(flaw));
-            // A function of the tenant's own may have come to give other results.
-            let mut formulas = table.columns.iter().filter_map(|it| it.generation());
-            if self.saved.is_none() && formulas.any(|it| it.calls_routine()) {
+            if compares_again {
                 table.compared = None;
             }
             table.audit = Some(self.reached.clone());
@@ -179,6 +177,16 @@ impl AuditStep {
         let later = indexes.map(|it| it.entries).filter(|&it| store == table.rows || it > store);
         Ok(later.min().map(|it| (it, KeyRange::ALL)))
     }
+}
+
+/// A function of the tenant's own may have come to give other results, and some built-in ones have.
+fn may_generate_otherwise(editor: &Editor<'_, '_>, table: Oid) -> bool {
+    let (table, mut binder) = (editor.table(table), editor.context.formula_binder());
+    let row = binder.add_table(&table, None);
+    table.columns.iter().filter_map(|it| it.generation()).any(|formula| {
+        let bound = binder.formula(&formula.sql, &row, Clause::Generated);
+        formula.calls_routine() || bound.is_ok_and(|it| editor.catalog.may_have_been_corrected(&it))
+    })
 }
 
 fn trusted(writer: &TableWriter) -> impl Iterator<Item = &IndexWriter> {

@@ -55,6 +55,8 @@ impl Editor<'_, '_> {
         for command in commands {
             match (command.subtype(), tree::inner(&command.def)) {
                 (AlterTableType::AtAddColumn, Some(NodeEnum::ColumnDef(new))) => {
+                    // The same statement may have dropped one just like it, and then no comparison shows the change.
+                    self.context.note_naming(own.oid, &new.colname);
                     self.add_attribute(&mut own, new)?
                 }
                 (AlterTableType::AtDropColumn, _) => match attribute(&own, &command.name) {

@@ -193,7 +193,9 @@ impl Editor<'_, '_> {
             return Ok(());
         }
         let required = if index.is_primary() { index.inputs().collect() } else { Vec::new() };
-        let (clusters, task) = (index.clusters(), Task::Build(index.oid));
+        let is_only_computed = !index.has_entries() && index.formulas().next().is_some();
+        let task = if is_only_computed { Task::Compute(index.oid) } else { Task::Build(index.oid) };
+        let clusters = index.clusters();
         self.change_table(oid, |table| table.indexes.push(index));
         for id in required {
             self.change_table(oid, |table| table.column_mut(id).not_null = true);
@@ -236,8 +238,12 @@ impl Editor<'_, '_> {
 
     /// Moves a table's rows to new storage, under whatever key it now has.
     pub fn rewrite(&mut self, table: Oid, fill: Option<Box<Fill>>) -> Result<()> {
-        let from = self.table(table).rows;
-        self.jobs.push(Job { table, task: Task::Rewrite { from, fill } });
+        let old = self.table(table);
+        let retested = old.only_computed().filter(|_| fill.is_some());
+        let retested =
+            Vec::from_iter(retested.map(|it| Job { table, task: Task::Compute(it.oid) }));
+        self.jobs.push(Job { table, task: Task::Rewrite { from: old.rows, fill } });
+        self.jobs.extend(retested);
         self.renew_storage(table)
     }
 

@@ -41,6 +41,8 @@ pub enum Task {
         fill: Option<Box<Fill>>,
     },
     Build(Oid),
+    /// Computes the formulas of an index that has no entries.
+    Compute(Oid),
     NotNull(ColumnId),
     Check(Oid),
     ForeignKey(Oid),
@@ -177,7 +179,7 @@ impl Job {
                     build(context, table, index, pass).await?;
                 }
             }
-            task @ (Task::NotNull(_) | Task::Check(_) | Task::Bound(_)) => {
+            task @ (Task::NotNull(_) | Task::Check(_) | Task::Bound(_) | Task::Compute(_)) => {
                 let Some(test) = RowTest::of(context, table, task)? else { return Ok(()) };
                 let mut rows = UnorderedRows::from(pass.rows(table, table.rows, test.inputs));
                 let may_be_later = pass.beside.is_some() && !test.is_immutable();
@@ -237,6 +239,7 @@ enum Rule {
     NotNull(usize),
     Check(Check, Expr),
     Bound(BoundTest),
+    Compute(Box<IndexWriter>),
 }
 
 impl RowTest {
@@ -257,6 +260,12 @@ impl RowTest {
                 let inputs = check.condition.columns.iter().copied().collect();
                 Some(RowTest { inputs, rule: Rule::Check(check.clone(), condition) })
             }
+            Task::Compute(oid) if let Some(index) = table.index(oid) => {
+                let mut binder = context.formula_binder();
+                let row = binder.add_table(table, None);
+                let index = Box::new(IndexWriter::new(&mut binder, &row, index)?);
+                Some(RowTest { inputs: index.inputs, rule: Rule::Compute(index) })
+            }
             _ => None,
         })
     }
@@ -275,6 +284,10 @@ impl RowTest {
         let (check, condition) = match &self.rule {
             Rule::NotNull(position) => return refuse_null(context, table, *position, values),
             Rule::Check(check, condition) => (check, condition),
+            Rule::Compute(index) => {
+                let owner = context.catalog().owner(table.oid);
+                return index.compute(context.restricted_to(owner).context, values);
+            }
             Rule::Bound(test) if test.membership.admits(context, values)? => return Ok(()),
             Rule::Bound(test) => return Err(on_table(test.violation(table), context, table)),
         };

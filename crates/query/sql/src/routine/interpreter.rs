@@ -29,6 +29,8 @@ pub(super) struct Interpreter<'a, 'c> {
     /// Those of the fields of the last `record` that it has returned.
     returned: Collations,
     pub row_count: u64,
+    /// How many of the transaction's its variables have been brought up to.
+    pub namings_heeded: usize,
     /// The error that a handler is running for.
     pub caught: Option<Error>,
     /// The last to begin, which is where an error is said to be.
@@ -62,6 +64,7 @@ impl<'a, 'c> Interpreter<'a, 'c> {
         variables.resize(program.variables.len(), Datum::new(Value::Null, Type::Record));
         let (tables, cursors, row_count, caught, step, set) = Default::default();
         Interpreter {
+            namings_heeded: context.state.namings.len(),
             context,
             call,
             program,
@@ -192,7 +195,10 @@ impl<'a, 'c> Interpreter<'a, 'c> {
             };
             for (at, step) in steps.iter().enumerate().skip(first) {
                 self.step = Some(step);
-                match self.act(&step.action).await? {
+                self.heed_namings();
+                let flow = self.act(&step.action).await;
+                self.heed_namings();
+                match flow? {
                     Flow::Next => {}
                     Flow::Suspend => return Ok(self.suspend(Place::Step(at))),
                     flow => return Ok(flow),

@@ -176,12 +176,16 @@ impl<'a> Interpreter<'a, '_> {
             (Some(place), _) => Remaining::at(place, over)?,
             (None, _) => self.begin(over).await?,
         };
+        let namings = self.context.state.namings.len();
         let flow = loop {
             self.step = own_step;
             if self.path.is_empty() && !self.advance(&mut remaining).await? {
                 break Flow::Next;
             }
             has_run = true;
+            if let Iteration::Items(targets, _) | Iteration::Rows(targets, _) = over {
+                targets.iter().for_each(|it| self.heed_namings_since(namings, it.variable));
+            }
             match self.steps(body).await? {
                 Flow::Next => {}
                 Flow::Continue(own) if own == depth => {}

@@ -14,6 +14,7 @@ mod nesting;
 mod query;
 mod raise;
 mod reach;
+mod renamed_fields;
 mod suspension;
 mod variable;
 
@@ -29,6 +30,7 @@ pub use nesting::Nesting;
 pub use query::admit_nested;
 pub(crate) use reach::TYPES_WITH_CORRECTED_ORDER;
 pub use reach::may_reach_effects;
+pub use renamed_fields::Naming;
 pub use suspension::Suspension;
 pub use variable::{Collations, Datum};
 

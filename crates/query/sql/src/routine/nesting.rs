@@ -105,7 +105,7 @@ impl Context<'_> {
         rookery_budget::checkpoint();
         let state = &mut *self.state;
         match state.nesting.depth {
-            0 => state.routine_work = 0,
+            0 => (state.routine_work, state.namings) = (0, Vec::new()),
             DEPTH_MAX.. => {
                 return Err(Error::new(
                     SqlState::STATEMENT_TOO_COMPLEX,

@@ -225,6 +225,9 @@ impl Context<'_> {
         rest: &[Key<'_>],
         new: Datum,
     ) -> Result<Value> {
+        if whole.ty == Type::Hstore {
+            return Err(Error::unsupported("assignment to a subscript of an hstore"));
+        }
         let Some(ty) = whole.ty.element().or(Some(whole.ty).filter(|&ty| ty == Type::Jsonb)) else {
             let message = format!(
                 "cannot subscript type {} because it does not support subscripting",

@@ -335,11 +335,19 @@ impl<'a, 'p> Names<'a, 'p> {
         found.map_or_else(missing, Ok)
     }
 
-    /// The search path, which begins with `pg_catalog` unless it names it.
+    /// The search path, which begins with the temporary schema and `pg_catalog` unless it names them.
     fn searched(self) -> impl Iterator<Item = &'p str> {
-        let named = self.search_path.iter().map(String::as_str);
+        let (first, rest) = self.search_path.split_at(self.implied_temporary().len());
+        let named = rest.iter().map(String::as_str);
         let implicit = Some("pg_catalog").filter(|own| !named.clone().any(|name| name == *own));
-        implicit.into_iter().chain(named)
+        first.iter().map(String::as_str).chain(implicit).chain(named)
+    }
+
+    /// The session's temporary schema, if it has one that the setting gives no place.
+    pub(super) fn implied_temporary(self) -> &'p [String] {
+        let is_implied = self.search_path.first().is_some_and(|it| is_temporary(it))
+            && !self.search_path.iter().any(|it| it == "pg_temp");
+        &self.search_path[..usize::from(is_implied)]
     }
 
     /// Those of the search path that exist, with or without one that it only implies.

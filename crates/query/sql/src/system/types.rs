@@ -112,7 +112,8 @@ impl<'a> Names<'a, '_> {
             self.type_at(&[schema, name]).or_else(|| self.rows_at(&[schema, name])).is_some()
         };
         let ty = Type::from_name(name).filter(|it| it.extension().is_none())?;
-        (path.len() > 1 || !self.schemas_before_catalog().iter().any(hides)).then_some(ty)
+        let temporary = self.implied_temporary().iter().filter(|_| !self.has_catalog_first);
+        (path.len() > 1 || !temporary.chain(self.schemas_before_catalog()).any(hides)).then_some(ty)
     }
 
     /// Those whose names hide built-in ones.

@@ -19,7 +19,7 @@ use super::explicit::explicit;
 use super::operator;
 use super::spelling::name_oids;
 use crate::Context;
-use crate::bind::{Binder, Mention, Spread, Survey, Taken};
+use crate::bind::{Binder, Mention, Spread, Survey, Taken, Usage};
 use crate::catalog::{Form, Relation, Routine, View, ViewSource};
 use crate::ddl::formula::{self, dotted_name_at};
 use crate::ddl::respell::Edits;
@@ -35,7 +35,9 @@ enum Means {
 }
 
 pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
-    let (view, Survey { mentions, .. }) = &surveyed(context, &Form::Query(view))?;
+    let widened = with_wide_nullifs(context, view);
+    let form = Form::Query(widened.as_ref().unwrap_or(view));
+    let (view, Survey { mentions, .. }) = &surveyed(context, &form)?;
     let restate = |means| {
         Restater { names: context.names(), view, means, mentions }.text(Edits::to(&view.sql))
     };
@@ -49,6 +51,19 @@ pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
     attempt(Means::Aliases).or_else(|_| attempt(Means::Subquery)).map_err(|error| {
         Error::unsupported(format!("restating the view \"{}\" ({})", view.name, error.message))
     })
+}
+
+/// With the casts that give a view of an earlier release its types, if it needs any.
+fn with_wide_nullifs(context: &Context<'_>, view: &View) -> Option<View> {
+    let (survey, mut edits) =
+        (Survey::of_wide_nullifs(context.catalog(), view)?, Edits::to(&view.sql));
+    for (start, usage) in survey.located() {
+        if let (Usage::WideNullif(ty), [first, _]) = (usage, &edits.arguments(start)[..]) {
+            edits.insert(first.start, "CAST(");
+            edits.insert(first.end, format!(" AS {ty})"));
+        }
+    }
+    Some(View { sql: edits.apply(), ..view.clone() })
 }
 
 /// One statement of a routine's body. `edit` deals with what it has that a view has not.

@@ -19,7 +19,7 @@ use crate::catalog::privilege::{SELECT, UPDATE};
 use crate::catalog::{Index, Oid, PartSource, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
-use crate::expr::Expr;
+use crate::expr::{Expr, Kind};
 use crate::plan::TableRow;
 use crate::tree::{self, each};
 
@@ -30,12 +30,20 @@ const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::PROBE_MARK);
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.
     arbiters: Vec<Oid>,
+    /// The partial indexes that are arbiters too if the parameters make the clause's WHERE repeat their predicates.
+    candidates: Option<Box<Candidates>>,
     /// It has named none, so those that only a subtable has count too.
     takes_any: bool,
     /// A deferrable index comes after those. As in PostgreSQL, it is an error only for a row that gets that far.
     ends_in_deferrable: bool,
     /// `None` is DO NOTHING.
     update: Option<Upsert>,
+}
+
+struct Candidates {
+    known: Vec<Expr>,
+    /// Each with the conditions of its predicate.
+    indexes: Vec<(Oid, Vec<Expr>)>,
 }
 
 struct Upsert {
@@ -69,8 +77,11 @@ impl OnConflict {
             return Err(Error::unsupported("ON CONFLICT in a view"));
         }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
+        let mut candidates = None;
         let arbiters: Vec<&Index> = match &clause.infer {
-            Some(infer) if infer.conname.is_empty() => inferred(binder, target, infer)?,
+            Some(infer) if infer.conname.is_empty() => {
+                inferred(binder, target, infer, &mut candidates)?
+            }
             Some(infer) => {
                 let index = named(target, &infer.conname)?;
                 if !index.is_valid && binder.is_for_a_run() {
@@ -94,21 +105,19 @@ impl OnConflict {
         if arbiters.iter().any(|it| it.exclusion.is_some()) {
             return Err(exclusion_as_arbiter());
         }
-        for id in
-            arbiters.iter().filter(|_| clause.infer.is_some()).flat_map(|index| index.inputs())
-        {
+        let possible = candidates.iter().flat_map(|it| &it.indexes);
+        let named =
+            arbiters.iter().copied().chain(possible.filter_map(|it| target.table.index(it.0)));
+        for id in named.filter(|_| clause.infer.is_some()).flat_map(|index| index.inputs()) {
             binder.require_select(target.table.oid, Some(id));
         }
         let usable = arbiters.iter().take_while(|index| index.timing() == Timing::NotDeferrable);
         let usable = Vec::from_iter(usable.map(|index| index.oid));
         let (ends_in_deferrable, arbiters) = (usable.len() < arbiters.len(), usable);
+        let takes_any = clause.infer.is_none();
+        let skip = OnConflict { takes_any, arbiters, candidates, ends_in_deferrable, update: None };
         if !updates {
-            return Ok(OnConflict {
-                takes_any: clause.infer.is_none(),
-                arbiters,
-                ends_in_deferrable,
-                update: None,
-            });
+            return Ok(skip);
         }
         binder.note_read(target.table.oid);
         let writes_mentioned = binder.writes_mentioned();
@@ -126,12 +135,8 @@ impl OnConflict {
         let access =
             set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
         let runs_writes = binder.writes_mentioned() > writes_mentioned;
-        Ok(OnConflict {
-            takes_any: clause.infer.is_none(),
-            arbiters,
-            ends_in_deferrable,
-            update: Some(Upsert { excluded, set, filter, access, checks, runs_writes }),
-        })
+        let update = Some(Upsert { excluded, set, filter, access, checks, runs_writes });
+        Ok(OnConflict { update, ..skip })
     }
 
     /// That of its DO UPDATE.
@@ -215,10 +220,13 @@ impl OnConflict {
         target: &TableRow,
     ) -> Result<Option<Vec<u8>>> {
         let mut ends_in_deferrable = self.ends_in_deferrable;
+        let chosen = self.candidates.as_ref().map(|it| it.choose(context, frame, &self.arbiters));
+        let chosen = chosen.transpose()?;
+        let arbiters = chosen.as_ref().unwrap_or(&self.arbiters);
         for index in writer.indexes() {
             let (own, is_routed) = (&index.index, writer.table.oid != target.table.oid);
             let is_arbiter = match is_routed {
-                false => self.arbiters.contains(&own.oid),
+                false => arbiters.contains(&own.oid),
                 true if self.takes_any && own.exclusion.is_some() => {
                     return Err(exclusion_as_arbiter());
                 }
@@ -226,7 +234,7 @@ impl OnConflict {
                 true => context
                     .catalog()
                     .lineage(&writer.table, own.oid)
-                    .any(|it| self.arbiters.contains(&it.1)),
+                    .any(|it| arbiters.contains(&it.1)),
             };
             if !is_arbiter {
                 continue;
@@ -270,6 +278,51 @@ impl OnConflict {
     }
 }
 
+impl Candidates {
+    /// All the arbiters of this run.
+    fn choose(
+        &self,
+        context: &mut Context<'_>,
+        frame: &Frame,
+        certain: &[Oid],
+    ) -> Result<Vec<Oid>> {
+        let known = self.known.iter().map(|it| with_values(it, context, frame));
+        let known = known.collect::<Result<Vec<_>>>()?;
+        let chosen = self.indexes.iter().filter(|it| within(&it.1, &known)).map(|it| it.0);
+        let all = Vec::from_iter(certain.iter().copied().chain(chosen));
+        if all.is_empty() { Err(not_repeated()) } else { Ok(all) }
+    }
+}
+
+fn has_parameter(expr: &Expr) -> bool {
+    matches!(expr.kind, Kind::Parameter(_))
+        || expr.as_apply().is_some_and(|it| it.1.iter().any(has_parameter))
+}
+
+/// With a constant for each parameter, and for each cast of one.
+fn with_values(expr: &Expr, context: &mut Context<'_>, frame: &Frame) -> Result<Expr> {
+    Ok(match expr.as_apply() {
+        _ if !has_parameter(expr) => expr.clone(),
+        _ if expr.slots().is_empty() && expr.is_pure() && !expr.is_volatile() => {
+            Expr::constant(expr.eval(context, frame)?, expr.ty)
+        }
+        Some((op, operands)) => {
+            let operands = operands.iter().map(|it| with_values(it, context, frame));
+            Expr::apply(op.clone(), operands.collect::<Result<_>>()?, expr.ty)
+        }
+        None => expr.clone(),
+    })
+}
+
+/// A dump or a change of type may have respelled an index's expressions.
+fn within(some: &[Expr], all: &[Expr]) -> bool {
+    some.iter().all(|expr| all.iter().any(|it| it == expr || it.is_equivalent(expr)))
+}
+
+fn not_repeated() -> Error {
+    Error::unsupported("ON CONFLICT with a WHERE that does not repeat the index's predicate")
+}
+
 fn exclusion_as_arbiter() -> Error {
     Error::unsupported("an exclusion constraint as an arbiter of ON CONFLICT")
 }
@@ -301,6 +354,7 @@ fn inferred<'a>(
     binder: &mut Binder<'_>,
     target: &'a TableRow,
     infer: &ast::InferClause,
+    candidates: &mut Option<Box<Candidates>>,
 ) -> Result<Vec<&'a Index>> {
     let table = &target.table;
     let column = |position: usize| Expr::slot(target.slot(position), table.columns[position].ty);
@@ -323,9 +377,9 @@ fn inferred<'a>(
     }
     let mut known = Vec::new();
     if let Some(node) = &infer.where_clause {
-        known = binder.condition(node, Clause::Index)?.conjuncts();
+        known = binder.arbiter_condition(node)?.conjuncts();
     }
-    let (mut arbiters, mut may_be_implied) = (Vec::new(), false);
+    let (mut arbiters, mut undecided) = (Vec::new(), Vec::new());
     for index in table.valid_indexes().filter(|index| index.unique) {
         let parts = index.parts.iter().map(|part| match &part.source {
             PartSource::Column(id) => Ok(column(table.position(*id))),
@@ -336,20 +390,21 @@ fn inferred<'a>(
         if let Some(predicate) = &index.predicate {
             conditions = binder.formula(&predicate.sql, target, Clause::Index)?.conjuncts();
         }
-        // A dump or a change of type may have respelled the index's.
-        let within = |some: &[Expr], all: &[Expr]| {
-            some.iter().all(|expr| all.iter().any(|it| it == expr || it.is_equivalent(expr)))
-        };
-        if within(&parts, &wanted) && within(&wanted, &parts) {
-            arbiters.extend(within(&conditions, &known).then_some(index));
-            may_be_implied |=
-                known.iter().any(|own| conditions.iter().any(|it| it.reads_any(&own.slots())));
+        if !within(&parts, &wanted) || !within(&wanted, &parts) {
+            continue;
+        }
+        if within(&conditions, &known) {
+            arbiters.push(index);
+        } else if known.iter().any(|own| conditions.iter().any(|it| it.reads_any(&own.slots()))) {
+            undecided.push((index.oid, conditions));
         }
     }
-    if arbiters.is_empty() && may_be_implied {
-        return Err(Error::unsupported(
-            "ON CONFLICT with a WHERE that does not repeat the index's predicate",
-        ));
+    if !undecided.is_empty() && known.iter().any(has_parameter) {
+        *candidates = Some(Box::new(Candidates { known, indexes: undecided }));
+        return Ok(arbiters);
+    }
+    if arbiters.is_empty() && !undecided.is_empty() {
+        return Err(not_repeated());
     }
     // A dump creates a function before the index that its body needs.
     if arbiters.is_empty() && binder.is_for_a_run() {

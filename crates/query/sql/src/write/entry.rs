@@ -97,6 +97,17 @@ impl IndexWriter {
         Ok(predicate.eval_row(context, values)?.as_bool() == Some(true))
     }
 
+    /// For an index without entries: fails if it could not be given one. Nothing is stored, so what is unsupported does no harm.
+    pub fn compute(&self, context: &mut Context<'_>, values: &[Value]) -> Result<()> {
+        let computed = self.require_executable(context, values).and_then(|()| {
+            let parts = if self.takes(context, values)? { &self.parts[..] } else { &[] };
+            parts.iter().try_for_each(|it| it.eval_row(context, values).map(drop))
+        });
+        computed.or_else(
+            |it| if it.state == SqlState::FEATURE_NOT_SUPPORTED { Ok(()) } else { Err(it) },
+        )
+    }
+
     /// The keys of a row's entries, if the index has terms.
     pub fn term_entries(
         &self,

@@ -35,6 +35,8 @@ pub struct TableWriter {
     pub table: Arc<Table>,
     pub clustered: Option<IndexWriter>,
     pub secondary: Vec<IndexWriter>,
+    /// See [`Table::only_computed`].
+    only_computed: Vec<IndexWriter>,
     /// In the order of the table's checks.
     checks: Vec<Derived>,
     generated: Vec<(usize, Derived)>,
@@ -159,6 +161,7 @@ impl TableWriter {
             table: table.clone(),
             clustered: table.clustered().map(&mut bind_index).transpose()?,
             secondary: table.secondary().map(&mut bind_index).collect::<Result<_>>()?,
+            only_computed: table.only_computed().map(&mut bind_index).collect::<Result<_>>()?,
             checks,
             generated,
             domains,
@@ -222,7 +225,7 @@ impl TableWriter {
                 departure: Departure::Refused,
             };
         }
-        let groups = (self.secondary.iter().map(|index| index.inputs))
+        let groups = (self.secondary.iter().chain(&self.only_computed).map(|index| index.inputs))
             .chain([self.recorded()])
             .chain(self.checks.iter().map(|check| check.inputs))
             .chain(self.parents.iter().map(|link| link.child_columns))
@@ -651,6 +654,11 @@ impl TableWriter {
             let at_risk = !check.validated || written.is_none_or(|set| set.overlaps(bound.inputs));
             if at_risk && bound.expr.eval_row(context, values)?.as_bool() == Some(false) {
                 return Ok(Some(violation::check(context, &self.table, check)));
+            }
+        }
+        for index in &self.only_computed {
+            if written.is_none_or(|set| set.overlaps(index.inputs)) {
+                index.compute(context, values)?;
             }
         }
         Ok(None)

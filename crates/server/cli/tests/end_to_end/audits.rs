@@ -73,3 +73,29 @@ fn a_table_whose_functions_follow_a_setting_is_not_condemned() {
     sql(url, "update visit set id = id where false");
     assert_eq!((sql(url, storage), warnings(url, "visit")), (before, String::new()));
 }
+
+#[test]
+fn results_that_have_been_corrected_are_trusted_in_no_index_column_or_check() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "stemmed");
+    let url = &cluster.run(&format!("db restore stemmed --from {}", backup.display()));
+    let finds_each = || {
+        for found in [
+            "note where to_tsvector('french', body) @@ to_tsquery('french', 'aigu')",
+            "offer where JSON_EXISTS(doc, '$[*].double()') = true",
+            "offer where 'Eve' like pattern",
+        ] {
+            assert_eq!(sql(url, &format!("select id from {found}")), "1", "{found}");
+        }
+    };
+    finds_each();
+    let stored = "select id from note where words @@ to_tsquery('french', 'aigu')";
+    eventually("the generated column", || warnings(url, "note").contains("words").then_some(()));
+    assert_eq!(sql(url, &format!("update note set words = default; {stored}")), "1");
+    let invalid = "select conname from pg_constraint where not convalidated";
+    eventually("the broken check", || (sql(url, invalid) == "unpriced").then_some(()));
+    finds_each();
+    let plan = "explain select id from note where to_tsvector('french', body) @@ 'aigu'";
+    eventually("the index", || sql(url, plan).contains("note_to_tsvector_idx").then_some(()));
+    finds_each();
+}

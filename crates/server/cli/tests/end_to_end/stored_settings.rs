@@ -144,3 +144,36 @@ fn dumps_restores_and_rewinds_keep_the_settings() {
     let zone = eventually("a login", || try_sql(&url, "SHOW TimeZone").ok());
     assert_eq!(zone, "Asia/Tokyo");
 }
+
+#[test]
+fn the_default_style_of_dates_is_the_one_that_the_session_began_with() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "ALTER DATABASE shop SET DateStyle = 'ISO, DMY'");
+    let shown = "SET DateStyle = 'YMD'; SET DateStyle = 'default'; SHOW DateStyle";
+    assert_eq!(sql(&url, shown), "ISO, DMY");
+}
+
+#[test]
+fn the_default_search_path_begins_with_the_owners_schema_once_there_is_one() {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        let mut early = crate::harness::connect(&url).unwrap();
+        early.batch_execute("CREATE TABLE t AS SELECT 'public' AS place").unwrap();
+        let read = early.prepare("TABLE t").unwrap();
+        let mut place = || early.query_one(&read, &[]).unwrap().get::<_, String>(0);
+        assert_eq!(place(), "public");
+        sql(
+            &url,
+            "CREATE SCHEMA AUTHORIZATION CURRENT_USER; CREATE TABLE t AS SELECT 'own' AS place",
+        );
+        assert_eq!(place(), "own");
+        assert_eq!(
+            sql(&url, "SET search_path = public; TABLE t; RESET ALL; TABLE t"),
+            "public\nown"
+        );
+        let owner = sql(&url, "SELECT current_user");
+        sql(&url, &format!("ALTER SCHEMA {owner} RENAME TO aside"));
+        assert_eq!(place(), "public");
+    }
+}

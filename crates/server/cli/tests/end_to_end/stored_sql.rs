@@ -521,3 +521,19 @@ fn two_meanings_change_in_a_dump_as_they_do_in_postgresql() {
         assert_eq!([sql(&url, probe), sql(&copy, probe)], ["11", "02"]);
     }
 }
+
+#[test]
+fn views_that_were_made_for_a_wider_nullif_keep_it_and_a_parameter_is_no_system_column() {
+    let cluster = Cluster::start();
+    let backup = pinned_backup(&cluster, "widened");
+    let url = cluster.run(&format!("db restore old --from {}", backup.display()));
+    let (copy, archive) = (cluster.create("copy"), cluster.dir.path().join("archive"));
+    success(program("pg_dump").args(["--format=custom", &url, "--file"]).arg(&archive));
+    success(program("pg_restore").args(["--no-owner", "--dbname", &copy]).arg(&archive));
+    for url in [&url, &copy] {
+        let all = sql(url, "REFRESH MATERIALIZED VIEW kept; TABLE kept; TABLE reminder");
+        assert_eq!(all, "2024-01-01 00:00:00\n2024-01-08 00:00:00");
+        assert_eq!(sql(url, "SELECT NULLIF(due, paid) FROM bill"), "2024-01-01");
+        assert_eq!(try_sql(url, "SELECT by_day(1)").unwrap_err().code().unwrap().code(), "0A000");
+    }
+}

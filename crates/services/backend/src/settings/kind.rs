@@ -108,7 +108,7 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             Ok("SQL_ASCII".to_owned())
         }
         Kind::Encoding => Ok(Encoding::named(value).ok_or_else(unsupported)?.name().to_owned()),
-        Kind::DateStyle => date_style(value, default).ok_or_else(invalid),
+        Kind::DateStyle => date_style(value, default, default).ok_or_else(invalid),
         Kind::Always => Err(unsupported()),
     }
 }
@@ -147,8 +147,8 @@ pub fn describe(name: &str, value: &str) -> Option<DescribedSetting> {
     Some(DescribedSetting { name, value, default, unit, kind: vartype, choices, is_fixed })
 }
 
-/// A style and an order, of which one that `list` leaves out stays as in `former`.
-pub fn date_style(list: &str, former: &str) -> Option<String> {
+/// A style and an order, of which one that `list` leaves out stays as in `former`. The word `default` stands for `initial`.
+pub fn date_style(list: &str, former: &str, initial: &str) -> Option<String> {
     let (mut given, mut otherwise) = ([None, None], former.split_once(", ")?);
     for word in list.split(',').map(str::trim) {
         let (part, value) = match &*word.to_ascii_lowercase() {
@@ -156,7 +156,7 @@ pub fn date_style(list: &str, former: &str) -> Option<String> {
             "mdy" | "us" | "noneuro" | "noneuropean" => (1, "MDY"),
             "ymd" => (1, "YMD"),
             "default" => {
-                otherwise = ("ISO", "MDY");
+                otherwise = initial.split_once(", ")?;
                 continue;
             }
             _ => (0, DateStyle::ALL.iter().find(|it| it.1.eq_ignore_ascii_case(word))?.1),
@@ -164,9 +164,11 @@ pub fn date_style(list: &str, former: &str) -> Option<String> {
         if given[part].replace(value).is_some_and(|other| other != value) {
             return None;
         }
+        if value == "German" {
+            otherwise.1 = "DMY";
+        }
     }
-    let order = given[1].unwrap_or(if given[0] == Some("German") { "DMY" } else { otherwise.1 });
-    Some(format!("{}, {order}", given[0].unwrap_or(otherwise.0)))
+    Some(format!("{}, {}", given[0].unwrap_or(otherwise.0), given[1].unwrap_or(otherwise.1)))
 }
 
 fn flag(value: &str) -> Option<&'static str> {

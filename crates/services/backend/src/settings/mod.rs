@@ -269,7 +269,8 @@ impl<T: AsRef<str>> Settings<T> {
             ));
         }
         let date_style = value.filter(|_| name == "datestyle");
-        Ok(date_style.and_then(|it| kind::date_style(it, self.get(name)?)).or(checked))
+        let initial = || self.initial(name).or_else(|| Some(table::find(name)?.default));
+        Ok(date_style.and_then(|it| kind::date_style(it, self.get(name)?, initial()?)).or(checked))
     }
 
     /// The settings that decide how values are read and written.

@@ -3,7 +3,7 @@
 use rookery_value::{Array, Result, Settings, Type, Value};
 
 use crate::argument::take;
-use crate::library::json::standard::refuse_repeated_keys;
+use crate::library::json::standard::{is_absent, refuse_repeated_keys};
 use crate::library::json::{argument_text, document, pair_text};
 use crate::registry::Registry;
 use crate::{Accumulator, Call, limit};
@@ -100,8 +100,9 @@ fn item(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
 
 fn pair(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
     let pair = pair_text(call, row, 0, settings)?;
-    Ok(if row[1].is_null() && call.name().ends_with("_strict") { pair + ABSENT } else { pair }
-        .into())
+    let is_left_out =
+        call.name().ends_with("_strict") && is_absent(&row[1], call.arguments[1], call.result);
+    Ok(if is_left_out { pair + ABSENT } else { pair }.into())
 }
 
 fn array(call: &Call, items: &[Value]) -> Result<Value> {

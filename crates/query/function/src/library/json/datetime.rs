@@ -37,6 +37,28 @@ impl Datetime {
         }
     }
 
+    /// From PostgreSQL 17 on, a zone's abbreviation may stand in place of the offset.
+    pub fn read_with_zone_name(item: &Json) -> Result<Datetime> {
+        Datetime::read(item, None).or_else(|error| {
+            let whole = as_string(item).unwrap_or_default().trim_end();
+            let rest = whole.trim_end_matches(|it: char| it.is_ascii_alphabetic());
+            let name = whole[rest.len()..].to_ascii_lowercase();
+            let in_utc = Datetime::read(&Json::String(format!("{rest}+00").into()), None);
+            let is_zone =
+                || text::parse(&format!("0:00 {name}"), Type::Timetz, &Settings::default());
+            match in_utc {
+                _ if !rest.ends_with(|it: char| it.is_ascii_digit()) || name.is_empty() => {
+                    Err(error)
+                }
+                Ok(it) if ["z", "zulu", "ut", "utc", "uct", "gmt"].contains(&&*name) => Ok(it),
+                Ok(_) if is_zone().is_ok() => {
+                    Err(Error::unsupported(format!("the time zone \"{name}\" in .datetime()")))
+                }
+                _ => Err(error),
+            }
+        })
+    }
+
     fn read_by(text: &str, template: &str) -> Result<Datetime> {
         let invalid = |message| Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
         let is_odd = |token| match token {
@@ -94,6 +116,14 @@ impl Datetime {
         Json::String(format!("{day}{between}{time}{}{era}", zone.unwrap_or_default()).into())
     }
 
+    /// As the session shows a value of its type.
+    pub fn to_text(self, session: &Settings) -> Result<String> {
+        let iso = self.to_json();
+        let value =
+            text::parse(as_string(&iso).unwrap_or_default(), self.ty(), &Settings::default());
+        Ok(text::to_string(&value?, self.ty(), session))
+    }
+
     /// `None` if only one has a date. Only the functions that end in `_tz` give the `session`.
     pub fn compare(self, other: Datetime, session: Option<&Settings>) -> Result<Option<Ordering>> {
         if self.date.is_some() != other.date.is_some() {
@@ -126,6 +156,11 @@ impl Datetime {
         let west = -i64::from(zone.offset_at(session.map_or(Timestamp(0), |it| it.now)));
         Ok((time.0 + west * MICROS_PER_SECOND, west))
     }
+}
+
+/// An item as a document can hold it.
+pub fn plain(item: Json) -> Json {
+    Datetime::unpack(&item).map_or(item, Datetime::to_json)
 }
 
 pub fn as_string(item: &Json) -> Option<&str> {

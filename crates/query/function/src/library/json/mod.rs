@@ -6,8 +6,10 @@ mod datetime;
 mod edit;
 mod node;
 pub mod path;
+mod query;
 mod record;
 pub mod standard;
+mod table;
 
 use crate::registry::Registry;
 

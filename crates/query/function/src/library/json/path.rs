@@ -7,7 +7,7 @@ use rookery_budget::checkpoint;
 use rookery_value::json_path::{JsonPath, Path, STARTS_WITH, Step};
 use rookery_value::{Error, Json, Numeric, Result, Settings, SqlState, Value};
 
-use super::datetime::{Datetime, as_string};
+use super::datetime::{Datetime, as_string, plain};
 use crate::argument::take;
 use crate::library::string::pattern::{Flags, Pattern};
 use crate::library::{fallible_rows, invalid_parameter};
@@ -19,13 +19,12 @@ const ITEM_STEPS: usize = 32;
 type Items<'a> = Vec<Cow<'a, Json>>;
 
 pub fn register(r: &mut Registry) {
-    let exists: ScalarBody = |call, values, context| {
-        walk(call, values, context, true, |found, is_whole, is_strict| {
-            Ok((is_whole || !is_strict && !found.is_empty()).then_some(!found.is_empty()).into())
-        })
+    let exists: ScalarBody = |call, values, context| match self::exists(call, values, context) {
+        Err(error) if is_silent(values) && is_of_data(&error) => Ok(Value::Null),
+        outcome => outcome.map(Value::from),
     };
     let matches: ScalarBody = |call, values, context| {
-        run(call, values, context, |found, _, _| match &found[..] {
+        run(call, values, context, |found| match &found[..] {
             [Json::Bool(truth)] => Ok((*truth).into()),
             [Json::Null] => Ok(Value::Null),
             _ if is_silent(values) => Ok(Value::Null),
@@ -44,10 +43,10 @@ pub fn register(r: &mut Registry) {
             )
         };
         let array: ScalarBody = |call, values, context| {
-            run(call, values, context, |found, _, _| Json::Array(found).into_value())
+            run(call, values, context, |found| Json::Array(found).into_value())
         };
         let first: ScalarBody = |call, values, context| {
-            run(call, values, context, |found, _, _| {
+            run(call, values, context, |found| {
                 found.into_iter().next().map_or(Ok(Value::Null), Json::into_value)
             })
         };
@@ -64,7 +63,7 @@ pub fn register(r: &mut Registry) {
             }
         }
         let query = r.set(line("query", "jsonb"), |call, values, context| {
-            run(call, values, context, |found, _, _| {
+            run(call, values, context, |found| {
                 Ok(fallible_rows(found.into_iter().map(Json::into_value)))
             })
         });
@@ -74,14 +73,18 @@ pub fn register(r: &mut Registry) {
     }
 }
 
-/// All that a path finds, for SQL/JSON. The values are the document, the path and its variables.
-pub(super) fn find(
-    call: &Call,
-    values: [Value; 3],
-    context: &mut dyn Context,
-) -> Result<Vec<Json>> {
-    let [document, path, variables] = values;
-    run(call, &[document, path, variables, false.into()], context, |found, _, _| Ok(found))
+/// All that a path finds, for SQL/JSON. The values are the document, the path and its variables. A [`Datetime`] is still packed.
+pub(super) fn find(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Vec<Json>> {
+    let (mut walk, root) = Walk::begin(call, values, context)?;
+    let mut found = Vec::new();
+    walk.items(&root, walk.document, &mut found)?;
+    Ok(found.into_iter().inspect(|_| checkpoint()).map(Cow::into_owned).collect())
+}
+
+/// Whether it finds anything.
+pub(super) fn exists(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<bool> {
+    let (mut walk, root) = Walk::begin(call, values, context)?;
+    walk.finds_any(&root, walk.document)
 }
 
 /// The operators, which have no such argument, always are.
@@ -94,48 +97,21 @@ pub(super) fn is_of_data(error: &Error) -> bool {
     error.state.class() == "22" && error.state != SqlState::INVALID_REGULAR_EXPRESSION
 }
 
-/// `conclude` is given what was found, whether no error was kept silent, and whether the path is strict.
+/// `conclude` is given what was found before any error that is kept silent.
 fn run<T>(
     call: &Call,
     values: &[Value],
     context: &mut dyn Context,
-    conclude: impl FnOnce(Vec<Json>, bool, bool) -> Result<T>,
+    conclude: impl FnOnce(Vec<Json>) -> Result<T>,
 ) -> Result<T> {
-    walk(call, values, context, false, conclude)
-}
-
-fn walk<T>(
-    call: &Call,
-    values: &[Value],
-    context: &mut dyn Context,
-    wants_any: bool,
-    conclude: impl FnOnce(Vec<Json>, bool, bool) -> Result<T>,
-) -> Result<T> {
-    let (document, path): (&Json, JsonPath) = (take(values.first())?, take(values.get(1))?);
-    let variables: Option<&Json> = take(values.get(2))?;
-    if !matches!(variables, None | Some(Json::Object(_))) {
-        return Err(invalid_parameter("\"vars\" argument is not an object"));
-    }
-    let session = call.name().ends_with("_tz").then(|| context.settings().clone());
-    let (is_lax, effort, mut found) = (!path.is_strict, context.effort(), Vec::new());
-    let mut walk = Walk { document, variables, is_lax, forgives: is_lax, last: 0, effort, session };
-    let outcome = match &path.root {
-        // PostgreSQL then passes over what is no number.
-        Path::Signed { operand, .. } if wants_any && is_lax => walk
-            .operand(operand, document, true)
-            .map(|all| found.extend(all.into_iter().filter(|it| matches!(**it, Json::Number(_))))),
-        root => walk.items(root, document, &mut found),
-    };
-    if let Err(error) = &outcome
-        && !(is_silent(values) && is_of_data(error))
+    let (mut walk, root) = Walk::begin(call, values, context)?;
+    let mut found = Vec::new();
+    if let Err(error) = walk.items(&root, walk.document, &mut found)
+        && !(is_silent(values) && is_of_data(&error))
     {
-        return Err(error.clone());
+        return Err(error);
     }
-    let found = found
-        .into_iter()
-        .inspect(|_| checkpoint())
-        .map(|it| Datetime::unpack(&it).map_or_else(|| it.into_owned(), Datetime::to_json));
-    conclude(found.collect(), outcome.is_ok(), path.is_strict)
+    conclude(found.into_iter().inspect(|_| checkpoint()).map(|it| plain(it.into_owned())).collect())
 }
 
 struct Walk<'d, 'e> {
@@ -150,6 +126,8 @@ struct Walk<'d, 'e> {
     effort: &'e mut Effort,
     /// If it may use the session's time zone.
     session: Option<Settings>,
+    /// It is for SQL/JSON, and so reads dates as PostgreSQL 18 does.
+    is_standard: bool,
 }
 
 fn items_of(json: &Json) -> &[Json] {
@@ -171,7 +149,49 @@ fn steps_over(json: &Json) -> usize {
         }
 }
 
-impl<'d> Walk<'d, '_> {
+impl<'d, 'e> Walk<'d, 'e> {
+    fn begin(
+        call: &Call,
+        values: &'d [Value],
+        context: &'e mut dyn Context,
+    ) -> Result<(Self, Path)> {
+        let (document, path): (&Json, JsonPath) = (take(values.first())?, take(values.get(1))?);
+        let variables: Option<&Json> = take(values.get(2))?;
+        if !matches!(variables, None | Some(Json::Object(_))) {
+            return Err(invalid_parameter("\"vars\" argument is not an object"));
+        }
+        let walk = Walk {
+            document,
+            variables,
+            is_lax: !path.is_strict,
+            forgives: !path.is_strict,
+            last: 0,
+            session: call.name().ends_with("_tz").then(|| context.settings().clone()),
+            is_standard: call.name().starts_with("_pg_json"),
+            effort: context.effort(),
+        };
+        Ok((walk, path.root))
+    }
+
+    /// A lax path stops at its first item, and so meets no error that comes after that.
+    fn finds_any(&mut self, path: &Path, current: &Json) -> Result<bool> {
+        let mut found = Vec::new();
+        let outcome = match path {
+            // PostgreSQL then passes over what is no number.
+            Path::Signed { operand, .. } if self.is_lax => {
+                let all = self.operand(operand, current, true)?;
+                return Ok(all.iter().any(|it| matches!(**it, Json::Number(_))));
+            }
+            _ => self.items(path, current, &mut found),
+        };
+        if self.is_lax && !found.is_empty() {
+            Ok(true)
+        } else {
+            outcome.map(|()| !found.is_empty())
+        }
+    }
+
+    /// Even after an error, `out` has all that a walk of one item at a time would have found before that.
     fn items<'a>(&mut self, path: &'a Path, current: &'a Json, out: &mut Items<'a>) -> Result<()>
     where
         'd: 'a,
@@ -193,9 +213,10 @@ impl<'d> Walk<'d, '_> {
                 })?,
             )),
             Path::Steps(start, steps) => {
-                for item in self.operand(start, current, false)? {
-                    self.follow_any(steps, item, current, out)?;
-                }
+                let mut found = Vec::new();
+                let outcome = self.items(start, current, &mut found);
+                found.into_iter().try_for_each(|it| self.follow_any(steps, it, current, out))?;
+                outcome?
             }
             Path::Signed { is_negated, operand } => {
                 for item in self.operand(operand, current, true)? {
@@ -312,20 +333,30 @@ impl<'d> Walk<'d, '_> {
         self.forgives |= matches!(step, Step::Descendants(..));
         let items =
             if self.is_lax && !takes_array { items_of(item) } else { std::slice::from_ref(item) };
-        let outcome = items.iter().try_for_each(|item| {
-            self.step(step, item, current)?
-                .into_iter()
-                .try_for_each(|next| self.follow_any(rest, next, current, out))
+        let outcome = items.iter().try_for_each(|item| match step {
+            Step::Items(ranges) if self.is_lax || matches!(item, Json::Array(_)) => {
+                ranges.iter().try_for_each(|(first, last)| {
+                    let ends = [first, last.as_ref().unwrap_or(first)];
+                    let slice = self.slice(items_of(item), ends, current)?;
+                    slice.iter().try_for_each(|next| self.follow(rest, next, current, out))
+                })
+            }
+            _ => (self.step(step, item)?.into_iter())
+                .try_for_each(|next| self.follow_any(rest, next, current, out)),
         });
         self.forgives = forgave;
         outcome
     }
 
-    fn step<'a>(&mut self, step: &Step, item: &'a Json, current: &Json) -> Result<Items<'a>> {
+    fn step<'a>(&mut self, step: &Step, item: &'a Json) -> Result<Items<'a>> {
         self.effort.spend(ITEM_STEPS)?;
         let (is_array, mut found) = (self.is_lax || matches!(item, Json::Array(_)), Vec::new());
         let missing = |state, message: String| {
             if self.forgives { Ok(Vec::new()) } else { Err(Error::new(state, message)) }
+        };
+        let no_array = || {
+            let message = format!("jsonpath {step} can only be applied to an array");
+            missing(SqlState::SQL_JSON_ARRAY_NOT_FOUND, message)
         };
         match (step, item) {
             (Step::Key(key), _) => match item.get(key) {
@@ -344,29 +375,21 @@ impl<'d> Walk<'d, '_> {
                     format!("jsonpath {step} can only be applied to an object"),
                 );
             }
-            (Step::AnyItem | Step::Items(_) | Step::Method("size"), _) if !is_array => {
-                return missing(
-                    SqlState::SQL_JSON_ARRAY_NOT_FOUND,
-                    format!("jsonpath {step} can only be applied to an array"),
-                );
-            }
+            (Step::AnyItem | Step::Method("size"), _) if !is_array => return no_array(),
+            // `follow` takes the subscripts of an array itself.
+            (Step::Items(_), _) => return no_array(),
             (Step::AnyItem, _) => found.extend(items_of(item)),
-            (Step::Items(ranges), _) => {
-                for (first, last) in ranges {
-                    found.extend(self.slice(
-                        items_of(item),
-                        [first, last.as_ref().unwrap_or(first)],
-                        current,
-                    )?);
-                }
-            }
             (&Step::Descendants(first, last), _) => descend(item, 0, (first, last), &mut found),
             (Step::Filter(test), _) => {
                 found.extend((self.test(test, item)? == Some(true)).then_some(item))
             }
             (Step::Datetime(template), _) => {
                 self.effort.spend(ITEM_STEPS * as_string(item).map_or(0, str::len))?;
-                return Ok(vec![Cow::Owned(Datetime::read(item, template.as_deref())?.pack())]);
+                let read = match template {
+                    None if self.is_standard => Datetime::read_with_zone_name(item),
+                    _ => Datetime::read(item, template.as_deref()),
+                };
+                return Ok(vec![Cow::Owned(read?.pack())]);
             }
             (Step::Method(name), _) => {
                 self.effort.spend(steps_over(item))?;
@@ -412,15 +435,7 @@ impl<'d> Walk<'d, '_> {
         match path {
             Path::Not(inner) => return Ok(self.test(inner, current)?.map(|truth| !truth)),
             Path::IsUnknown(inner) => return Ok(Some(self.test(inner, current)?.is_none())),
-            Path::Exists(inner) => {
-                let mut found = Vec::new();
-                let outcome = self.items(inner, current, &mut found);
-                return if self.is_lax && !found.is_empty() {
-                    Ok(Some(true))
-                } else {
-                    outcome.map(|()| Some(!found.is_empty()))
-                };
-            }
+            Path::Exists(inner) => return self.finds_any(inner, current).map(Some),
             Path::Binary(symbol @ ("&&" | "||"), sides) => {
                 let (decisive, left) = (Some(*symbol == "||"), self.test(&sides[0], current)?);
                 let right = if left == decisive { left } else { self.test(&sides[1], current)? };

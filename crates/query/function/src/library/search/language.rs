@@ -3,9 +3,10 @@
 use rookery_budget::Lazy;
 use rookery_value::Result;
 use rookery_value::search::{Node, Operand, Operator, Position, Query, Vector};
-use rust_stemmers::{Algorithm, Stemmer};
+use rust_stemmers::Algorithm;
 use rustc_hash::FxHashSet;
 
+use super::stem::stem;
 use super::tokens::{Role, each_token};
 use crate::Context;
 
@@ -26,7 +27,7 @@ static LANGUAGES: Lazy<Vec<Language>> = Lazy::new(|| {
         let mut words = paragraph.split_whitespace();
         Language {
             name: words.next().unwrap_or_default(),
-            stemmer: Some(Stemmer::create(algorithm)),
+            stemmer: Some(algorithm),
             stop_words: words.collect(),
         }
     };
@@ -41,7 +42,7 @@ static LANGUAGES: Lazy<Vec<Language>> = Lazy::new(|| {
 
 pub struct Language {
     name: &'static str,
-    stemmer: Option<Stemmer>,
+    stemmer: Option<Algorithm>,
     stop_words: FxHashSet<&'static str>,
 }
 
@@ -58,10 +59,10 @@ impl Language {
     pub fn lexeme(&self, token: &str, role: Role) -> Option<String> {
         let (Role::Plain { is_word } | Role::Whole { is_word }) = role else { return None };
         let lower = String::from_iter(token.chars().filter_map(|it| it.to_lowercase().next()));
-        Some(match self.stemmer.as_ref().filter(|_| is_word && lower.len() <= STEMMED_BYTES_MAX) {
+        Some(match self.stemmer.filter(|_| is_word && lower.len() <= STEMMED_BYTES_MAX) {
             None => lower,
             Some(_) if self.stop_words.contains(&*lower) => String::new(),
-            Some(stemmer) => stemmer.stem(&lower).into_owned(),
+            Some(algorithm) => stem(algorithm, &lower),
         })
     }
 

@@ -7,6 +7,7 @@ mod headline;
 mod language;
 mod matching;
 mod rank;
+mod stem;
 mod tokens;
 
 use rookery_value::search::{
@@ -21,6 +22,7 @@ use crate::registry::{Registry, ScalarBody};
 pub use headline::register_corrected;
 use language::Language;
 use matching::matches;
+pub use stem::CORRECTED_LANGUAGES;
 
 pub fn register(r: &mut Registry) {
     let makers: [(&str, &str, &str, ScalarBody); 6] = [

@@ -129,6 +129,7 @@ impl Editor<'_, '_> {
                     && new.secondary().all(can_follow)
             }
             Task::Build(oid) => new.rows == old.rows && new.index(*oid).is_some_and(can_follow),
+            Task::Compute(oid) => new.index(*oid).is_none_or(can_follow),
             Task::NotNull(_) => true,
             Task::Bound(_) => old.parent() != new.parent(),
             Task::Check(oid) => {

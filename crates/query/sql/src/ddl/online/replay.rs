@@ -89,6 +89,7 @@ impl<'a> Replay<'a> {
         let inputs = |job: &Job| -> ColumnSet {
             match job.task {
                 Task::NotNull(column) => ColumnSet::of(column),
+                Task::Compute(oid) => table.index(oid).iter().flat_map(|it| it.inputs()).collect(),
                 Task::Bound(ref test) => test.membership.inputs,
                 Task::Check(oid) => {
                     let check = table.checks.iter().filter(|it| it.oid == oid);

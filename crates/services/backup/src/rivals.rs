@@ -4,15 +4,27 @@
 
 use std::collections::BTreeMap;
 
-use crate::series::{Name, unordered};
+use crate::series::{Name, lineage_id, unordered};
 use crate::{Address, Backups, Entry, Manifest, Result, Writer};
 
 impl Writer {
     /// Of one database's backups, those that a lost cluster or an earlier branch has taken since a later one's first.
-    /// Names give that order, whatever the clocks say.
-    pub fn leave_out_rivals(&self, backups: &mut Vec<Entry>) {
-        let place =
-            |it: &Entry| Name::parse(&it.name).map(|it| (it.rank(Some(self)), it.unix_time()));
+    /// Names give that order, whatever the clocks say. `lost` has its lineages in lost clusters, the earliest first.
+    pub fn leave_out_rivals(&self, lost: &[u64], backups: &mut Vec<Entry>) {
+        // The states of one branch may take turns, so they share a rank.
+        let mut lost_ranks = BTreeMap::new();
+        for entry in backups.iter() {
+            let position = lost.iter().position(|&it| Some(it) == lineage_id(&entry.name));
+            if let Some((name, position)) = Name::parse(&entry.name).zip(position) {
+                let rank = lost_ranks.entry((name.cluster, name.branch)).or_insert(position);
+                *rank = position.min(*rank);
+            }
+        }
+        let rank = |it: &Name| match it.rank(Some(self)) {
+            None => (None, lost_ranks.get(&(it.cluster, it.branch)).copied()),
+            own => (own, None),
+        };
+        let place = |it: &Entry| Name::parse(&it.name).map(|it| (rank(&it), it.unix_time()));
         let mut firsts = BTreeMap::new();
         for (rank, time) in backups.iter().filter(|it| !it.is_renamed).filter_map(place) {
             firsts.entry(rank).and_modify(|first| *first = time.min(*first)).or_insert(time);

@@ -91,7 +91,7 @@ pub(crate) struct Name<'a> {
     /// The cluster, the branch and the tenant.
     pub lineage: &'a str,
     pub cluster: u32,
-    branch: Option<u32>,
+    pub branch: Option<u32>,
     pub tenant: TenantId,
     pub id: u64,
 }

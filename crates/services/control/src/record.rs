@@ -165,6 +165,11 @@ impl TenantRecord {
         self.former_verifiers.iter().filter_map(move |it| it.inherited(kind))
     }
 
+    /// Its notes of [`Inheritance::Lineage`], with their dates.
+    pub(crate) fn lost_lineages(&self) -> impl Iterator<Item = &Verifier> {
+        self.former_verifiers.iter().filter(|it| it.inherited(Inheritance::Lineage).is_some())
+    }
+
     /// The tenant whose archive has the last commits at its URL.
     pub(crate) fn latest_state(&self) -> TenantId {
         self.inherited(Inheritance::Successor).last().unwrap_or(self.id)

@@ -18,7 +18,8 @@ const GIVEN_UP_SUFFIX: &str = ".forgotten";
 
 fn parse(name: &str) -> Option<(CellId, u64)> {
     let (cell, version) = name.split_once('-')?;
-    Some((CellId(cell.parse().ok()?), u64::from_str_radix(version, 16).ok()?))
+    let (cell, version) = (CellId(cell.parse().ok()?), u64::from_str_radix(version, 16).ok()?);
+    (name == name_of(cell, version)).then_some((cell, version))
 }
 
 fn name_of(cell: CellId, version: u64) -> String {
@@ -46,6 +47,12 @@ impl Shelf {
     /// The highest version of each cell's list.
     pub fn latest(&self) -> BTreeMap<CellId, u64> {
         self.files.keys().filter_map(|name| parse(name)).collect()
+    }
+
+    /// Of all the cell's lists, the lowest first.
+    pub fn versions(&self, cell: CellId) -> BTreeSet<u64> {
+        let all = self.files.keys().filter_map(|name| parse(name));
+        all.filter(|it| it.0 == cell).map(|it| it.1).collect()
     }
 
     /// Those that have saved a list, and are not known to be given up.

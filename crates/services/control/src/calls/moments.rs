@@ -7,7 +7,7 @@ use rookery_runtime::UnixMicros;
 
 use super::{CHANGE_PATIENCE, summary};
 use crate::api::{Database, RetirePolicy, RewindDatabase};
-use crate::credentials::Inheritance;
+use crate::credentials::{Inheritance, Verifier};
 use crate::directory::{Archive, NewTenant, Request, Restore, rewinding_name};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope};
@@ -30,16 +30,21 @@ pub(super) fn parse_moment(text: &str, by_clocks: bool) -> Result<Moment> {
     Err(Error::Invalid(fault))
 }
 
-/// A cluster that was lost may come back, and go on. It has no moments from after the database was restored from it.
-fn follows_recreation(record: &TenantRecord, moment: Moment) -> bool {
-    let Moment::At(time, _) = moment else { return false };
-    record.former_verifiers.iter().filter_map(|it| it.date()).any(|left| time > left)
+fn follows(moment: Moment, left_at: Option<UnixMicros>) -> bool {
+    matches!(moment, Moment::At(time, _) if left_at.is_some_and(|left| time > left))
 }
 
-fn is_lost_clusters(record: &TenantRecord, backup: &str, moment: Moment) -> bool {
-    let lineage = lineage_id(backup).map(TenantId);
-    record.inherited(Inheritance::Lineage).any(|it| Some(it) == lineage)
-        && !follows_recreation(record, moment)
+/// Whether it is after the last `fleet restore` of the database.
+fn follows_recreation(record: &TenantRecord, moment: Moment) -> bool {
+    follows(moment, record.lost_lineages().filter_map(Verifier::date).last())
+}
+
+/// The lineages that it has had in clusters that were lost, the earliest first. Such a cluster may come back, and go on.
+/// So it has no moments from after the database was restored from it. The last of each cluster's notes has that date.
+fn lost_lineages(record: &TenantRecord, moment: Moment) -> Vec<u64> {
+    let notes = Vec::from_iter(record.lost_lineages());
+    let ended = notes.iter().rposition(|it| follows(moment, it.date())).map_or(0, |it| it + 1);
+    notes[ended..].iter().filter_map(|it| Some(it.inherited(Inheritance::Lineage)?.0)).collect()
 }
 
 impl Control {
@@ -110,8 +115,10 @@ impl Control {
         let series = |state| archive.series_of(record.given_name(), state);
         let own = series(record.latest_state());
         let earlier = Vec::from_iter(record.other_states().chain([record.id]).map(series));
+        let lost = lost_lineages(record, moment);
         let is_earlier = |name: &str| {
-            earlier.iter().any(|it| it.has(name)) || is_lost_clusters(record, name, moment)
+            earlier.iter().any(|it| it.has(name))
+                || lineage_id(name).is_some_and(|it| lost.contains(&it))
         };
         let is_its = |name: &str| own.has(name) || moment != Moment::Latest && is_earlier(name);
         let (folder, writer) = (own.folder(), Some(&archive.writer));
@@ -119,7 +126,7 @@ impl Control {
             Moment::Latest => self.backups.list_or_stopgaps(&folder, writer, is_its).await?,
             _ => self.backups.list(&folder, writer, is_its).await?,
         };
-        archive.writer.leave_out_rivals(&mut backups);
+        archive.writer.leave_out_rivals(&lost, &mut backups);
         backups.retain(|it| !(record.lacks_archived_commits() && it.may_be_of_old_disks()));
         Ok(backups)
     }

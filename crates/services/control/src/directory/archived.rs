@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_auth::Fingerprint;
 use rookery_backup::{Address, Shelf};
 use rookery_kv::{IndexId, KeyRange};
 use rookery_layout::{PartitionId, TenantId};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::lists::{ArchivedDirectory, ArchivedTenant, Carried, List, Sequel, version_after};
 use super::root_sync::Edition;
 use super::rows::{Rows, SHARED, SUBJECTS};
+use super::signatures::Purpose;
 use super::{Archive, DirectoryLeader, DropRequest, DroppedTenant, Request};
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::mirror::Mirror;
@@ -63,6 +65,8 @@ struct Contents {
     archive: Address,
     has_schedule: bool,
     digest: [u8; 32],
+    /// Another after `fleet upgrade`, and once the secret has been replaced.
+    signer: Option<Fingerprint>,
 }
 
 /// Notes of its backups from before its last rewind or branch, and from clusters that were lost.
@@ -70,9 +74,9 @@ fn earlier_lineages(archive: &Archive, record: &TenantRecord) -> Vec<Verifier> {
     let states = record.inherited(Inheritance::History).chain([record.id]);
     let states = states.chain(record.inherited(Inheritance::Successor));
     let own = states.flat_map(|it| archive.series_of(&record.name, it).lineage_ids());
-    let all = Vec::from_iter(record.inherited(Inheritance::Lineage).chain(own.map(TenantId)));
-    let earlier = &all[all.len().saturating_sub(LINEAGES_MAX)..all.len() - 1];
-    earlier.iter().map(|&it| record.verifier.noting(Inheritance::Lineage, it)).collect()
+    let own = own.map(|it| record.verifier.noting(Inheritance::Lineage, TenantId(it)));
+    let all = Vec::from_iter(record.lost_lineages().cloned().chain(own));
+    all[all.len().saturating_sub(LINEAGES_MAX)..all.len() - 1].to_vec()
 }
 
 /// LIST-7. Whether `fleet restore` made `record`, or an earlier state of it, from the backups of `lost`.
@@ -197,12 +201,13 @@ impl DirectoryLeader {
             return Ok(());
         }
         let edition = self.archived_edition(keeper.edition).await?;
-        keeper.seen.take_if(|_| edition != keeper.edition);
+        let is_outdated = keeper.saved.as_ref().is_some_and(|it| it.signer != self.signer());
+        keeper.seen.take_if(|_| edition != keeper.edition || is_outdated);
         keeper.edition = edition;
         let generation = mirror.generation();
         if keeper.seen != Some(generation) {
             let (_, contents) = self.present_list(edition).await?;
-            if keeper.saved.as_ref() != Some(&contents) || self.is_outdated(keeper) {
+            if keeper.saved.as_ref() != Some(&contents) {
                 self.save_list(keeper, &self.directory.backups.own_shelf().await?).await?;
             }
             let fleet = (contents.archive, self.agent().cells());
@@ -213,11 +218,6 @@ impl DirectoryLeader {
             keeper.seen = Some(generation);
         }
         if is_look { self.review_list(keeper).await } else { Ok(()) }
-    }
-
-    /// Whether its list is from before `fleet upgrade`, or from before the secret was replaced.
-    fn is_outdated(&self, keeper: &Keeper) -> bool {
-        keeper.lists.get(&self.cell()).is_some_and(|it| it.1.signer != self.signer())
     }
 
     /// Before format 13 a node with a key writes nothing.
@@ -242,7 +242,7 @@ impl DirectoryLeader {
             }
             None => false,
         };
-        if !is_settled || self.is_outdated(keeper) {
+        if !is_settled {
             self.save_list(keeper, &shelf).await?;
         }
         let old = self.agent().cell_time().await - END_LIFETIME_MIN;
@@ -267,7 +267,10 @@ impl DirectoryLeader {
         let mut list = list_of(mirror, &archive, edition);
         list.sequel.ended.extend(self.purged_arrivals().await?.iter().map(|it| it.tenant));
         let (has_schedule, digest) = (archive.policy.period.is_some(), list.digest());
-        Ok((list, Contents { archive: archive.folder(), has_schedule, digest }))
+        Ok((
+            list,
+            Contents { archive: archive.folder(), has_schedule, digest, signer: self.signer() },
+        ))
     }
 
     /// Without a schedule it only keeps an archive current that there is, so that a restore from there lacks no later database.
@@ -294,8 +297,9 @@ impl DirectoryLeader {
             let has_version = self.cluster().format() >= Format::TWELVE;
             list.carry(&previous, carried);
             if version > 0
+                && shelf.latest().get(&cell) == Some(&version)
                 && previous.has_serial()
-                && previous.signer == self.signer()
+                && previous.signer == contents.signer
                 && list.digest() == previous.digest()
                 && self.is_under_own_key(shelf, version).await?
             {
@@ -324,7 +328,7 @@ impl DirectoryLeader {
             self.stop_superseded(&list).await?;
             keeper.lists.insert(cell, (version, list));
         }
-        self.demand_signatures().await?;
+        self.demand_signatures(contents.signer).await?;
         keeper.saved = Some(contents);
         Ok(())
     }
@@ -347,28 +351,31 @@ impl DirectoryLeader {
         Ok(())
     }
 
-    /// Leaves the cell's latest with the keeper, or none if it has no sound one.
+    /// Leaves the cell's latest sound one with the keeper, if it has any.
     async fn fetch_list(&self, keeper: &mut Keeper, shelf: &Shelf, cell: CellId) -> Result<()> {
         let latest = shelf.latest().get(&cell).copied();
         if keeper.lists.get(&cell).map(|it| it.0) == latest {
             return Ok(());
         }
         keeper.lists.remove(&cell);
-        let Some(version) = latest else { return Ok(()) };
-        let list = self.read_list(shelf, cell, version).await?;
-        keeper.lists.extend(list.map(|it| (cell, (version, it))));
+        let list = self.latest_list(shelf, cell, Purpose::Carry).await?;
+        keeper.lists.extend(list.map(|it| (cell, it)));
         Ok(())
     }
 
     /// This cell's, in the last of its cluster's branches that has one (WITNESS-4), with that one's archive and the version in its name.
-    pub(super) async fn last_list(&self, own: &Shelf) -> Result<Option<(Address, u64, List)>> {
+    pub(super) async fn last_list(
+        &self,
+        own: &Shelf,
+        purpose: Purpose,
+    ) -> Result<Option<(Address, u64, List)>> {
         let (backups, cell) = (&self.directory.backups, self.cell());
         let (mut parents, mut parent) = (backups.parent_archives(own.archive()), None);
         loop {
             let shelf = parent.as_ref().unwrap_or(own);
-            if let Some(&version) = shelf.latest().get(&cell) {
-                let list = self.read_list(shelf, cell, version).await?;
-                return Ok(list.map(|it| (shelf.archive().clone(), version, it)));
+            if shelf.latest().contains_key(&cell) {
+                let list = self.latest_list(shelf, cell, purpose).await?;
+                return Ok(list.map(|(version, it)| (shelf.archive().clone(), version, it)));
             }
             match parents.pop().filter(|_| !own.cells().contains(&cell)) {
                 Some(archive) => parent = Some(backups.shelf(&archive).await?),
@@ -379,7 +386,8 @@ impl DirectoryLeader {
 
     /// What a branch's first list goes on from.
     async fn parents_list(&self, own: &Shelf) -> Result<List> {
-        let mut list = self.last_list(own).await?.map(|it| it.2).unwrap_or_default();
+        let mut list =
+            self.last_list(own, Purpose::Carry).await?.map(|it| it.2).unwrap_or_default();
         // Versions count from the start in each archive.
         list.sequel.version = 0;
         list.sequel.carried.values_mut().for_each(|it| it.version = 0);

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::DirectoryLeader;
 use super::lists::{ArchivedTenant, List};
 use super::rows::{EXCLUSIVE, Rows, SHARED, SUBJECTS, Single};
+use super::signatures::Purpose;
 use crate::Result;
 use crate::credentials::{Inheritance, Verifier};
 use crate::node::node_sync::PATIENCE;
@@ -152,8 +153,7 @@ impl DirectoryLeader {
         let (feed, term, mut seen) = (&self.directory.feed, self.leader.term(), 0);
         let is_first = feed.is_in_doubt(term);
         if is_first
-            && let Some((archive, name, list)) = self.last_list(shelf).await?
-            && self.may_follow(&list).await?
+            && let Some((archive, name, list)) = self.last_list(shelf, Purpose::Follow).await?
         {
             seen = list.sequel.serial;
             if let Some(since) = self.behind_since(name, &list).await? {
@@ -194,12 +194,11 @@ impl DirectoryLeader {
     async fn follow_lists(&self, archive: &Address, listed_at: UnixMicros) -> Result<()> {
         tracing::warn!("the directory is on older disks than its archive's list, and follows that");
         let (shelf, mut lists) = (self.directory.backups.shelf(archive).await?, Vec::new());
-        let mut versions = shelf.latest();
-        versions.retain(|cell, _| shelf.cells().contains(cell));
-        for (cell, version) in versions {
-            if let Some(list) = self.read_list(&shelf, cell, version).await?
-                && self.may_follow(&list).await?
-            {
+        let mut cells = shelf.cells();
+        // Whatever the place says, this one has not been given up.
+        cells.insert(self.cell());
+        for cell in cells {
+            if let Some((_, list)) = self.latest_list(&shelf, cell, Purpose::Follow).await? {
                 lists.push(list);
             } else if cell == self.cell() {
                 return Err(crate::Error::Unavailable("its list has just been replaced".into()));

@@ -63,7 +63,7 @@ pub struct List {
     pub(super) sequel: Sequel,
     /// The whole fleet's. From format 13.
     pub allowed_addresses: Vec<(LoginKey, Arc<[AddressRange]>)>,
-    /// The secret of this cluster's by which it is known to be signed (SIGN-1).
+    /// The key of this cluster's by which it is known to be signed (SIGN-1).
     pub(super) signer: Option<Fingerprint>,
 }
 

@@ -37,8 +37,7 @@ fn inheritance(former: &TenantRecord) -> Vec<Verifier> {
     let kept = &histories[histories.len().saturating_sub(HISTORIES_MAX)..];
     let notes = kept.iter().map(|&id| former.verifier.noting(Inheritance::History, id));
     let login = former.verifier.noting(Inheritance::Login, former.login_id());
-    let lineages =
-        former.former_verifiers.iter().filter(|it| it.inherited(Inheritance::Lineage).is_some());
+    let lineages = former.lost_lineages();
     notes.chain([login]).chain(lineages.chain(former.former_passwords()).cloned()).collect()
 }
 

@@ -76,6 +76,8 @@ pub enum Single {
     Inherited,
     /// `()`: its lists are signed (SIGN-2).
     Signs,
+    /// `Vec<[u8; 32]>`: by which keys, the latest last (SIGN-4).
+    ListKeys,
     // A directory of format 4 may have a row at 56, and one of format 11 at 8, which nothing reads.
 }
 

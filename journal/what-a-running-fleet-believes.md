@@ -11,6 +11,23 @@ A directory on old disks follows the archive's list, so whoever could write a li
 
 Lists of earlier releases have none. Never following those would let old disks revive tokens in the very hours of an upgrade. So a directory follows one until it has saved a signed list, and only if it shares a database or a token with it.
 
+A snapshot from before a new secret could then verify no list, and took itself for current.
+
+- **An alert, and keeping the list until the secret is back,** leaves revoked tokens working meanwhile.
+- **Shutting all out for a list that cannot be verified** lets any planted file stop the fleet.
+- **A key that outlasts secrets** would leave the fleet to whoever has once stolen one.
+- **Signing by the former secrets too** was chosen. Each snapshot finds the signature that it knows. A directory believes only its present secrets, and the one that it last signed by.
+
+## The other files
+The logs stop a database that lacks them, and a restore gives what they and the manifests say.
+
+- **Signing by the secret** makes a week of files unreadable when that is replaced. Believing former secrets is no better than one lasting key, so the fleet has one, as a record.
+- **Signing a file as a whole** fails in a drill, whose cluster sorts the original's files and has no key. Without that sorting, each database's restore reads every unsorted head. So each item of a head is signed.
+- **Believing unsigned files by their time or format** believes a forger, who chooses both. **Believing none** loses the moments from before the upgrade, and the witness of each idle database.
+  **Writing them all again** copies the whole place. So each folder gets one signed voucher, and the record says when all have one.
+  A voucher has only the names of logs, which hold 64 bits of their heads' checksums. Reading millions of heads for the rest was not thought worth it.
+- **A public key in the list** would let a new cluster verify too. But whoever can plant a file can plant that list. So a file only names its archive, which stops accidents.
+
 ## A backup before the first commit
 A rewound state is a new tenant, whose log means nothing without a backup.
 

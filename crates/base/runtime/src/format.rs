@@ -38,8 +38,9 @@ impl Format {
     pub const THIRTEEN: Format = Format(13);
     pub const FOURTEEN: Format = Format(14);
     pub const FIFTEEN: Format = Format(15);
+    pub const SIXTEEN: Format = Format(16);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format::FIFTEEN;
+    pub const NEWEST: Format = Format::SIXTEEN;
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]

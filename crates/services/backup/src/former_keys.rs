@@ -23,6 +23,11 @@ impl Error {
     }
 }
 
+/// For a question about a file that can be done without.
+pub(crate) fn unless_of_former_key(error: Error) -> Result<bool> {
+    if error.is_of_former_key() { Ok(false) } else { Err(error) }
+}
+
 impl Backups {
     /// For a file that can be done without. One under a former key is empty.
     pub(crate) async fn get_if_legible(&self, file: &Address) -> Result<bytes::Bytes> {

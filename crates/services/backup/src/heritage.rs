@@ -67,6 +67,12 @@ impl Backups {
         self.assign(heir, &Task::Inherit(account, heritage)).await
     }
 
+    /// For a copy with a URL of its own, before it is served. A password from before format 15 is bound only to the
+    /// owner's name, which another cluster may give too.
+    pub async fn end_logins(&self, (copy, account): (&Placed, Account)) -> Result<()> {
+        self.assign(copy, &Task::Inherit(account, Heritage::default())).await
+    }
+
     /// What the branch of `source` came to, if `former` has gone on from older disks in another.
     pub async fn rival_heritage(
         &self,

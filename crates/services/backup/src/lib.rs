@@ -18,6 +18,7 @@
 //! K7. A cluster that may be a copy keeps to a `branch` of its own.
 //! K8. The latest backup may be replaced and removed while a folder is being read. Whoever finds one gone
 //!     that way reads the folder again, rather than take an older one, or none, for the latest.
+//! K9. A cluster believes only what it has written itself under its own names (`signing`).
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
 //! all rows, however few have changed.
@@ -39,6 +40,7 @@ mod rivals;
 mod series;
 mod service;
 mod set_aside;
+mod signing;
 mod stalls;
 mod stopgap;
 mod take;
@@ -67,6 +69,7 @@ pub use restore::Source;
 pub use retention::Retention;
 pub use series::{Entry, Series, lineage_id};
 pub use set_aside::SetAsidePart;
+pub use signing::Signing;
 pub use stopgap::REWINDING_SUFFIX;
 pub use take::{Need, Order, Outcome};
 pub use verify::Scrub;
@@ -107,4 +110,5 @@ pub struct Backups {
     clock: Clock,
     turns: service::Turns,
     archiver: archive::Archiver,
+    vouchers: signing::Vouchers,
 }

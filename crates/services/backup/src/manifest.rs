@@ -1,7 +1,7 @@
 //! The file that makes a folder a backup, and says all that a restore must know.
 //!
 //! ```text
-//! "rookery backup\n" | the format's version (1) | Manifest | SHA-256 of all before it (32)
+//! "rookery backup\n" | the format's version (1) | Manifest | a signature, from format 16 on | SHA-256 of all before it (32)
 //! ```
 //!
 //! The first two and the last stay as they are in every version, so that damage is never taken for a
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Cut, LogStart};
 use crate::chunk::Chunk;
-use crate::{Address, BackupStore, Error, FILE_BYTES_MAX, Listing, Result};
+use crate::{Address, Backups, Error, FILE_BYTES_MAX, Listing, Result};
 
 pub(crate) const NAME: &str = "manifest";
 /// Beside a manifest that has no [`LogStart`]: the same with one, from when the tenant was later found unchanged.
@@ -51,6 +51,10 @@ pub struct Manifest {
     pub(crate) own_cut: Option<Cut>,
 }
 
+pub(crate) fn is_name(name: &str) -> bool {
+    [NAME, CONTINUED].contains(&name)
+}
+
 pub(crate) fn checksum(bytes: &[u8]) -> Checksum {
     digest(&SHA256, bytes).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
@@ -78,19 +82,20 @@ impl Manifest {
     /// Reads a folder's manifest, and sees that every chunk is there at its full size. `None` means
     /// that the backup was never finished (K1).
     pub(crate) async fn open(
-        backup_store: &dyn BackupStore,
+        backups: &Backups,
         folder: &Address,
     ) -> Result<Option<(Manifest, Checksum)>> {
-        Manifest::read(backup_store, folder, &backup_store.list(folder).await?, NAME).await
+        Manifest::read(backups, folder, &backups.backup_store.list(folder).await?, NAME).await
     }
 
     /// The same, of the file `name`, in a folder that has been listed.
     pub(crate) async fn read(
-        backup_store: &dyn BackupStore,
+        backups: &Backups,
         folder: &Address,
         Listing { files, .. }: &Listing,
         name: &str,
     ) -> Result<Option<(Manifest, Checksum)>> {
+        let backup_store = &backups.backup_store;
         let bytes = match files.get(name) {
             None if files.contains_key(FINISHED) => {
                 return Err(damaged(folder, "its manifest is missing"));
@@ -101,6 +106,10 @@ impl Manifest {
         };
         let Some(bytes) = bytes else { return Ok(None) };
         let (manifest, sum) = Manifest::unseal(&bytes, folder)?;
+        // A hold is a copy.
+        if !backups.believes(&folder.join(NAME), &bytes).await? {
+            return Err(damaged(folder, "its manifest was not written by this cluster"));
+        }
         for (number, chunk) in manifest.chunks.iter().enumerate() {
             let name = Chunk::name(number);
             match files.get(&name) {
@@ -110,7 +119,7 @@ impl Manifest {
             }
         }
         match files.contains_key(CONTINUED) {
-            true => Ok(Some((manifest.continued(backup_store, folder).await?, sum))),
+            true => Ok(Some((manifest.continued(backups, folder).await?, sum))),
             false => Ok(Some((manifest, sum))),
         }
     }
@@ -118,11 +127,12 @@ impl Manifest {
     /// With the [`LogStart`] that it has been given since, if it had none.
     pub(crate) async fn continued(
         mut self,
-        backup_store: &dyn BackupStore,
+        backups: &Backups,
         folder: &Address,
     ) -> Result<Manifest> {
         if self.log_start.is_none()
-            && let Some(bytes) = backup_store.get(&folder.join(CONTINUED)).await?
+            && let Some(bytes) = backups.backup_store.get(&folder.join(CONTINUED)).await?
+            && backups.believes(&folder.join(CONTINUED), &bytes).await?
         {
             self.log_start = Manifest::unseal(&bytes, folder).ok().and_then(|it| it.0.log_start);
         }

@@ -139,7 +139,7 @@ impl Backups {
         let is_listed = |name: &&str| listing.files.contains_key(*name);
         let names = [manifest::NAME].into_iter().filter(is_listed);
         for name in names.chain(holds(&listing).map(String::as_str)) {
-            let opened = Manifest::read(&*self.backup_store, address, &listing, name).await?;
+            let opened = Manifest::read(self, address, &listing, name).await?;
             let (manifest, sum) = opened.ok_or_else(|| vanished(address, name))?;
             if sum == *checksum {
                 return Ok(manifest);

@@ -90,6 +90,9 @@ impl Backups {
         mut manifest: Manifest,
     ) -> Result<(Bookmark, Manifest)> {
         let (bookmark, so_far) = Bookmark::unseal(progress, earlier)?;
+        if !self.believes(&earlier.join(PROGRESS), progress).await? {
+            return Err(damaged(earlier, "its progress was not written by this cluster"));
+        }
         let archive =
             self.archiver.policy.folder().await.filter(|_| so_far.layout == manifest.layout);
         let (Some(archive), Some(first), Some(last)) =

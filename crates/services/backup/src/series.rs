@@ -39,7 +39,7 @@ pub(crate) const OWNER: &str = "customer";
 pub(crate) const NAME_SUFFIX: &str = ".name";
 pub(crate) const ADOPTED_SUFFIX: &str = ".adopted";
 /// No database has a dot in its name.
-const OLD_DISKS_SUFFIX: &str = ".old-disks";
+pub(crate) const OLD_DISKS_SUFFIX: &str = ".old-disks";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 /// Each look but the first follows a removal that fell inside the one before.
 const LOOKS_MAX: usize = 8;
@@ -58,6 +58,8 @@ pub struct Entry {
     pub address: Address,
     pub manifest: Result<Manifest>,
     pub(crate) is_renamed: bool,
+    /// When its database went on in another branch, if that has been looked up.
+    pub(crate) left_at: Option<UnixMicros>,
 }
 
 impl Entry {
@@ -300,7 +302,7 @@ impl Backups {
             Err(error) => return Err(error),
         };
         let is_renamed = is_renamed(&name, &listing, manifest.as_ref().ok());
-        Ok(Some(Entry { name, address, manifest, is_renamed }))
+        Ok(Some(Entry { name, address, manifest, is_renamed, left_at: None }))
     }
 
     /// The same, without a look at its chunks, of which a bucket lists only a thousand at a time.
@@ -314,10 +316,19 @@ impl Backups {
         };
         let damage = self.backup_store.get(&address.join(DAMAGE_NOTE)).await?;
         let noted = self.backup_store.get(&address.join(&format!("{name}{NAME_SUFFIX}"))).await?;
+        let is_believed = self.believes(&address.join(manifest::NAME), &bytes).await?;
+        let is_own =
+            |it: &Manifest| is_believed && !is_renamed(&name, &Listing::default(), Some(it));
         match Manifest::unseal(&bytes, &address) {
-            Ok((manifest, _)) if noted.is_some() && damage.is_none() => {
-                let manifest = manifest.continued(&*self.backup_store, &address).await?;
-                Ok(Some(Entry { name, address, manifest: Ok(manifest), is_renamed: false }))
+            Ok((manifest, _)) if noted.is_some() && damage.is_none() && is_own(&manifest) => {
+                let manifest = manifest.continued(self, &address).await?;
+                Ok(Some(Entry {
+                    name,
+                    address,
+                    manifest: Ok(manifest),
+                    is_renamed: false,
+                    left_at: None,
+                }))
             }
             _ => self.entry(folder, name).await,
         }
@@ -341,7 +352,7 @@ impl Backups {
         backup: &Address,
         listing: &Listing,
     ) -> Result<Option<(Manifest, Checksum)>> {
-        match Manifest::read(&*self.backup_store, backup, listing, manifest::NAME).await {
+        match Manifest::read(self, backup, listing, manifest::NAME).await {
             // Asked only now, since it may have been removed while it was being read.
             Err(Error::Refused(_)) if self.has_tombstone(backup).await? => Ok(None),
             opened => opened,
@@ -453,7 +464,7 @@ impl Backups {
         writer: Option<&Writer>,
         series: Option<&Series>,
     ) -> Result<(Source, Manifest)> {
-        if let Some((manifest, checksum)) = Manifest::open(&*self.backup_store, at).await? {
+        if let Some((manifest, checksum)) = Manifest::open(self, at).await? {
             return Ok((Source { address: at.clone(), checksum }, manifest));
         }
         let mut search = Search::default();

@@ -121,7 +121,8 @@ impl Backups {
             site,
             clock,
             turns,
-            archiver: Archiver::new(policy),
+            archiver: Archiver::new(policy, cluster.env().now()),
+            vouchers: Default::default(),
         });
         let services = Arc::new(Services(backups.clone()));
         cluster.serve(ServiceId::Backup, services.clone());

@@ -131,7 +131,8 @@ impl Backups {
     /// Has the archive continue the backup with this id, which still holds what the tenant does.
     async fn continue_from(&self, series: &Series, id: u64, manifest: Manifest) -> Result<()> {
         for folder in self.folders_of(series, id).await? {
-            self.backup_store.put(&folder.join(manifest::CONTINUED), manifest.seal()).await?;
+            let file = folder.join(manifest::CONTINUED);
+            self.backup_store.put(&file, self.signed(&file, manifest.seal())).await?;
         }
         Ok(())
     }
@@ -215,8 +216,8 @@ impl Backups {
             _ = self.discard(&folder).await;
             return Err(manifest::damaged(&folder, "its layout makes no sense"));
         }
-        let (file, sealed) = (folder.join(manifest::NAME), manifest.seal());
-        self.put_patiently(&file, sealed).await?; // K1
+        let file = folder.join(manifest::NAME);
+        self.put_patiently(&file, self.signed(&file, manifest.seal())).await?; // K1
         self.note_finished(&folder).await;
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");
@@ -287,7 +288,8 @@ impl Backups {
             if let Some(bookmark) = bookmark.filter(|_| manifest.log_start.is_some())
                 && env.now() - noted_at >= PROGRESS_INTERVAL
             {
-                _ = self.backup_store.put(&folder.join(PROGRESS), bookmark.seal(manifest)).await;
+                let file = folder.join(PROGRESS);
+                _ = self.backup_store.put(&file, self.signed(&file, bookmark.seal(manifest))).await;
                 noted_at = env.now();
             }
         }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_auth::{TokenHash, TokenId};
-use rookery_backup::{Address, Branches, Hold, Placed, Replay, Retention, SetAsidePart, Source};
+use rookery_backup::{
+    Address, Branches, Hold, Placed, Replay, Retention, SetAsidePart, Signing, Source,
+};
 use rookery_cluster::Members;
 use rookery_layout::{Account, PartitionId, Quota, TenantId, TenantNonce};
 use rookery_partitioner::Explanation;
@@ -571,6 +573,8 @@ pub enum Subject {
     Succession,
     /// From format 13.
     AllowedAddresses(LoginKey),
+    /// From format 16.
+    Signing,
 }
 
 impl Subject {
@@ -596,6 +600,8 @@ impl Subject {
                 [&b"a"[..], &tenant.0.to_be_bytes(), &nonce.0].concat()
             }
             Subject::Branches => b"b".to_vec(),
+            // Other cells copy it before the settings, with which it first comes.
+            Subject::Signing => b"bs".to_vec(),
             Subject::FleetSettings => b"f".to_vec(),
             Subject::Succession => b"o".to_vec(),
             Subject::Quota(customer) => {
@@ -634,6 +640,8 @@ pub enum Change {
     Succession(Succession),
     /// From format 13. No list is empty.
     AllowedAddresses(LoginKey, Arc<[AddressRange]>),
+    /// From format 16.
+    Signing(Signing),
 }
 
 impl Change {
@@ -645,6 +653,7 @@ impl Change {
             Change::Removed { subject, .. } => subject.clone(),
             Change::Cell(cell) => Subject::Cell(cell.id),
             Change::Branches(_) => Subject::Branches,
+            Change::Signing(_) => Subject::Signing,
             Change::FleetSettings(_) => Subject::FleetSettings,
             Change::Succession(_) => Subject::Succession,
             Change::Quota { customer, .. } => Subject::Quota(customer.clone()),

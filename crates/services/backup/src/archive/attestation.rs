@@ -18,10 +18,11 @@ use super::directory::FOLDER;
 use super::index::Index;
 use super::plan::index_of;
 use super::resolved::Cut;
+use crate::former_keys::unless_of_former_key;
 use crate::manifest::checksum;
 use crate::{Address, Backups, Result};
 
-const SUFFIX: &str = ".attested";
+pub(super) const SUFFIX: &str = ".attested";
 
 /// No log of a tenant went beyond these ends at that time.
 pub type Rest = (UnixMicros, Vec<(PartitionId, u64)>);
@@ -65,13 +66,16 @@ impl Backups {
         let mut bytes =
             format::encode_in(Format::TEN, &Attestation { at: self.now().await, rests });
         bytes.extend(checksum(&bytes));
-        self.backup_store.put(&file, bytes.into()).await
+        self.backup_store.put(&file, self.signed(&file, bytes)).await
     }
 
-    /// One that is missing or damaged attests to nothing.
+    /// One that is missing, damaged or a stranger's attests to nothing.
     async fn read_attestation(&self, file: &Address) -> Result<Attestation> {
         let bytes = self.get_if_legible(file).await?;
         let body = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+        if body.is_some() && !self.believes(file, &bytes).await.or_else(unless_of_former_key)? {
+            return Ok(Attestation::default());
+        }
         Ok(body.and_then(|it| format::decode(it.0).ok()).unwrap_or_default())
     }
 

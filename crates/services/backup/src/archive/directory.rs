@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rookery_layout::TenantId;
 use rookery_runtime::CellId;
 
+use super::{attestation, beginnings};
 use crate::manifest::checksum;
 use crate::series::Name;
 use crate::{Address, Backups, Entry, Error, Result};
@@ -24,6 +25,11 @@ fn parse(name: &str) -> Option<(CellId, u64)> {
 
 fn name_of(cell: CellId, version: u64) -> String {
     format!("{cell}-{version:016x}")
+}
+
+/// Whether it is one of the archive's that are signed as a whole: a list, an attestation or a beginning.
+pub(crate) fn is_small_file(name: &str) -> bool {
+    parse(name).is_some() || name.ends_with(attestation::SUFFIX) || name == beginnings::FILE
 }
 
 /// Or what is wrong with it.
@@ -90,7 +96,8 @@ impl Backups {
         mut bytes: Vec<u8>,
     ) -> Result<()> {
         bytes.extend(checksum(&bytes));
-        self.backup_store.put(&shelf.file(&name_of(cell, version)), bytes.into()).await
+        let file = shelf.file(&name_of(cell, version));
+        self.backup_store.put(&file, self.signed(&file, bytes)).await
     }
 
     /// Once the cell's list of this version is durable, and has taken the place of its earlier ones.
@@ -116,6 +123,22 @@ impl Backups {
         let bytes = bytes.ok_or_else(|| Error::Interrupted(format!("{file} was replaced")))?;
         let sound = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
         Ok(sound.map(|it| it.0.to_vec()).ok_or_else(|| format!("{file} has the wrong checksum")))
+    }
+
+    async fn read_believed_list(
+        &self,
+        shelf: &Shelf,
+        cell: CellId,
+        version: u64,
+    ) -> Result<ListBytes> {
+        let (file, read) =
+            (shelf.file(&name_of(cell, version)), self.read_list(shelf, cell, version).await?);
+        if let Ok(body) = &read
+            && !self.believes(&file, &[body, &checksum(body)[..]].concat()).await?
+        {
+            return Ok(Err(format!("{file} was not written by this cluster")));
+        }
+        Ok(read)
     }
 
     /// Otherwise it is to be written again, before its key is removed.
@@ -149,7 +172,7 @@ impl Backups {
         let (shelf, mut all) = (self.shelf(archive).await?, Vec::new());
         for cell in shelf.cells() {
             all.push(match shelf.latest().get(&cell) {
-                Some(&version) => self.read_list(&shelf, cell, version).await?,
+                Some(&version) => self.read_believed_list(&shelf, cell, version).await?,
                 None => Err(format!(
                     "{archive}/{FOLDER} lacks the list of the databases of cell {cell}"
                 )),

@@ -1,10 +1,10 @@
 //! One file of the archive: stretches of some partitions' logs, behind a head that describes them.
 //!
 //! ```text
-//! Head | each section's records, compressed with LZ4
+//! Head | its signatures, from format 16 on | each section's records, compressed with LZ4
 //! ```
 //!
-//! Its name gives the head's length and checksum, so the head can be read by itself. The head has each
+//! Its name gives the length and the checksum of the first two, so they can be read by themselves. The head has each
 //! section's checksum.
 
 use std::ops::Range;
@@ -17,6 +17,7 @@ use rookery_runtime::format::{self, Format};
 use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::authorship::Signatures;
 use super::clean_cuts::{CleanCut, Doubt};
 use super::resolved::Cut;
 use crate::manifest::{Checksum, checksum};
@@ -86,6 +87,10 @@ pub(super) struct Name<const N: usize> {
     pub head_bytes: u64,
 }
 
+pub(crate) fn is_log_name(name: &str) -> bool {
+    name.ends_with(SUFFIX)
+}
+
 pub(super) fn short_checksum(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*checksum(bytes).first_chunk().expect("it has 32 bytes"))
 }
@@ -99,17 +104,21 @@ impl<const N: usize> Name<N> {
     }
 
     /// From the start of the file. `None` if that is damaged.
-    pub fn head(&self, file: &[u8]) -> Option<Contents> {
+    pub fn head(&self, file: &[u8]) -> Option<(Contents, Option<Signatures>)> {
         let head = file.get(..self.head_bytes as usize)?;
         let head = Some(head).filter(|it| short_checksum(it) == self.checksum)?;
-        format::decode(head).ok().or_else(|| {
+        if let Ok((contents, signatures)) = format::decode(head) {
+            return Some((contents, Some(signatures)));
+        }
+        let contents = format::decode(head).ok().or_else(|| {
             let FileHead { sections, resolved, clean_cuts } =
                 format::decode(head).ok().or_else(|| {
                     let ArchiveHead { sections, resolved } = format::decode(head).ok()?;
                     Some(FileHead { sections, resolved, clean_cuts: Vec::new() })
                 })?;
             Some(Contents { sections, resolved, clean_cuts, doubts: Vec::new() })
-        })
+        });
+        Some((contents?, None))
     }
 
     /// Each with where its body lies in the file.
@@ -120,7 +129,7 @@ impl<const N: usize> Name<N> {
         let mut end = self.head_bytes as usize;
         let next = move |section: &'a Section| {
             let start = end;
-            end += section.bytes as usize;
+            end = end.saturating_add(section.bytes as usize);
             (section, start..end)
         };
         sections.iter().map(next)
@@ -187,11 +196,17 @@ impl Draft {
     }
 
     /// Its name, which begins with `numbers`, and its bytes.
-    pub fn seal(&self, numbers: &[u64]) -> (String, Bytes) {
-        // Earlier builds pass over the last two lists, and would take a later format for damage.
-        let mut head = format::encode_in(Format::SIX, &self.head);
-        head.pop();
-        head.pop_if(|_| self.head.clean_cuts.is_empty());
+    pub fn seal(&self, numbers: &[u64], signatures: Option<Signatures>) -> (String, Bytes) {
+        // Earlier builds pass over the last two lists and the signatures, and would take a later format for damage.
+        let head = match signatures {
+            Some(signatures) => format::encode_in(Format::SIX, &(&self.head, signatures)),
+            None => {
+                let mut head = format::encode_in(Format::SIX, &self.head);
+                head.pop();
+                head.pop_if(|_| self.head.clean_cuts.is_empty());
+                head
+            }
+        };
         let fields = numbers.iter().copied().chain([short_checksum(&head), head.len() as u64]);
         let name = Vec::from_iter(fields.map(|it| format!("{it:x}"))).join("-") + SUFFIX;
         (name, [&head[..], &self.bodies].concat().into())

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rookery_layout::{LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 
+use super::authorship::Credit;
 use super::clean_cuts::CleanCut;
 use super::file::{Contents, LoggedLayout, Name, Section};
 use super::resolved::Cut;
@@ -43,6 +44,7 @@ pub(super) enum Head {
     Sound(Contents),
     Damaged,
     Illegible(Error),
+    /// Or it is a stranger's.
     Gone,
 }
 
@@ -147,7 +149,14 @@ impl Backups {
             Err(error) if error.is_of_former_key() => return Ok(Head::Illegible(error)),
             start => start?,
         };
-        Ok(start.map_or(Head::Gone, |it| name.head(&it).map_or(Head::Damaged, Head::Sound)))
+        let Some(start) = start else { return Ok(Head::Gone) };
+        let Some((head, signatures)) = name.head(&start) else { return Ok(Head::Damaged) };
+        match self.credit(file, &head, signatures.as_ref()).await {
+            Ok(Credit::Believed | Credit::Vouched) => Ok(Head::Sound(head)),
+            Ok(Credit::Strangers) => Ok(Head::Gone),
+            Err(error) if error.is_of_former_key() => Ok(Head::Illegible(error)),
+            Err(error) => Err(error),
+        }
     }
 
     async fn read_heads<const N: usize>(

@@ -32,13 +32,21 @@ impl Backups {
         let end = replay.as_ref().map_or_else(start, |it| it.cut.clone());
         let (tenant, last) =
             (TenantId(base.manifest.layout.home().0), (base.entry.address.clone(), replay));
-        if self.idle_until(&base.archive, tenant, (&index, &end)).await? >= Some(time) {
+        let left_at = base.left_before(Moment::At(time, order));
+        if left_at.is_none()
+            && self.idle_until(&base.archive, tenant, (&index, &end)).await? >= Some(time)
+        {
             return Ok(Some(last));
         }
         let Some(next) = next else { return Ok(None) };
         let (has_gone_on, moment) = (next.start.timestamp > end.timestamp, Timestamp::from(time));
         if has_gone_on && next.start.timestamp <= moment {
             return Ok(Some((next.entry.address.clone(), None)));
+        }
+        // Its last state may then be a twin's, and later than the moment.
+        let has_outlived = left_at.is_some_and(|it| end.timestamp > it.into());
+        if has_outlived && (!has_gone_on || end.timestamp > moment) {
+            return Ok(None);
         }
         let writer = |it: &Base| Name::parse(&it.entry.name).map(|it| (it.cluster, it.tenant));
         // Only disks that have all of the archive can show that it lacks nothing.

@@ -24,6 +24,8 @@
 //!            tenant's reach against its logs, and mends what is short.
 
 mod attestation;
+mod authorship;
+mod beginnings;
 mod bodies;
 mod clean_cuts;
 mod deletions;
@@ -48,6 +50,8 @@ use rookery_layout::{PartitionId, TenantId};
 
 pub use attestation::Rest;
 pub use directory::Shelf;
+pub(crate) use directory::is_small_file;
+pub(crate) use file::is_log_name;
 pub use index::Incoming;
 pub(crate) use plan::archive_of;
 pub use plan::{Moment, OrderedBy, Plan, Reachable, Replay};
@@ -56,13 +60,14 @@ pub(crate) use resolved::{Cut, LogStart, Request};
 pub use succession::Forebear;
 pub(crate) use upload::Archiver;
 
-use crate::{Address, Placed, Retention, Writer};
+use crate::{Address, Placed, Retention, Signing, Writer};
 
 /// So many requests of one task are at the backup store at once.
 pub(crate) const REQUESTS_AT_ONCE: usize = 16;
 /// No database has a dot in its name.
 const PREFIX: &str = "archive.";
 const DAMAGED: &str = "damaged";
+const STRANGERS: &str = "strangers";
 const INCOMING: &str = "incoming";
 
 /// What the archive needs of the control plane.
@@ -81,6 +86,9 @@ pub trait ArchivePolicy: Send + Sync + 'static {
 
     /// The archives of its cluster's branches, the latest last.
     fn branch_folders(&self) -> Vec<Address>;
+
+    /// `None` before format 16.
+    fn signing(&self) -> Option<(Signing, Writer)>;
 
     /// Whether the operator has said that this node runs on a copy of another cluster's disk (WITNESS-4).
     fn is_test_bed(&self) -> bool;
@@ -106,6 +114,14 @@ impl Writer {
     /// Whether it has written that archive, on any branch and in any place, or a copy of it has.
     pub fn is_cluster_of(&self, archive: &Address) -> bool {
         archive.name().starts_with(&format!("{PREFIX}{:08x}", self.cluster))
+    }
+
+    /// Whether that is the archive of one of its branches, in any place.
+    pub(crate) fn has_archive(&self, archive: &Address) -> bool {
+        let branch =
+            archive.name().split('.').nth(2).and_then(|it| u32::from_str_radix(it, 16).ok());
+        self.branches.rank(branch).is_some()
+            && archive.parent().is_some_and(|it| folder_of(&it, self.cluster, branch) == *archive)
     }
 
     /// Those of all its branches, the latest last.

@@ -201,6 +201,11 @@ impl Base<'_> {
             .find_map(|it| self.replay(index, Cut { timestamp, ..it }))
     }
 
+    /// When its branch was left, if that is before the moment. What its archive has of that moment is then a twin's.
+    pub fn left_before(&self, moment: Moment) -> Option<UnixMicros> {
+        self.entry.left_at.filter(|&left| matches!(moment, Moment::At(time, _) if time > left))
+    }
+
     fn is_of_same_log(&self, other: &Base) -> bool {
         self.archive == other.archive && self.manifest.layout.home() == other.manifest.layout.home()
     }
@@ -328,6 +333,7 @@ impl Backups {
             Verifier::new(self).weed(&mut index, |_| true).await?;
         }
         if let Moment::At(time, order) = moment
+            && base.left_before(moment).is_none()
             && let Some(earlier) = bases.get(later.len() + 1).filter(|it| it.is_of_same_log(base))
             && let Choice::Uncut([None, _]) =
                 self.choose_cut(&index, base, time, OrderedBy::CleanCut).await?
@@ -401,7 +407,10 @@ impl Backups {
         moment: Moment,
         present: Option<&Cut>,
     ) -> Result<std::result::Result<Option<Replay>, Limit>> {
-        if let Moment::At(time, order) = moment
+        if let Some(left_at) = base.left_before(moment) {
+            let limit = replay_to(index, base, moment, present).err().unwrap_or_default();
+            return Ok(Err((limit.0.min(left_at.into()), limit.1)));
+        } else if let Moment::At(time, order) = moment
             && let Some(replay) =
                 self.choose_cut(index, base, time, order).await?.into_replay(base)?
         {

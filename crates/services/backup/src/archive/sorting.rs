@@ -12,10 +12,11 @@ use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Timestamp;
 
-use super::file::{Draft, Name, Section, body_in};
+use super::authorship::{Carried, Credit};
+use super::file::{Contents, Draft, Name, Section, body_in};
 use super::index::Index;
 use super::upload::MARK_DELAY;
-use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, tenant_folder};
+use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, STRANGERS, tenant_folder};
 use crate::{Address, Backups, Manifest, Placed, Replay, Result};
 
 /// A busy tenant gets a file this often, and one that commits once a day gets one a day.
@@ -30,8 +31,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 type Drafts = BTreeMap<(TenantId, PartitionId, bool), Draft>;
 
 /// It keeps every resolved timestamp, since a cluster may be lost before all that the latest covers is archived.
-fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
-    let head = name.head(file)?;
+fn sort_into(drafts: &mut Drafts, name: &Name<2>, head: Contents, file: &[u8]) {
     for (section, range) in name.locate(&head.sections) {
         let draft =
             drafts.entry((section.tenant, section.partition, section.is_mark())).or_default();
@@ -46,7 +46,15 @@ fn sort_into(drafts: &mut Drafts, name: &Name<2>, file: &[u8]) -> Option<()> {
         let home = (cut.tenant, PartitionId(cut.tenant.0), false);
         drafts.entry(home).or_default().head.clean_cuts.push(cut);
     }
-    Some(())
+}
+
+/// Files that are sorted together.
+#[derive(Default)]
+struct Batch {
+    drafts: Drafts,
+    signatures: Carried,
+    files: Vec<Address>,
+    bytes: usize,
 }
 
 /// The partition, and the indexes between which all lies that the file says of it.
@@ -82,7 +90,8 @@ impl Backups {
         }
     }
 
-    /// Its own cluster may still run, and lack this one's key. So files stay that would come under another.
+    /// Its own cluster may still run, and lack this one's key. So files stay that would come under another,
+    /// or would lose their vouchers.
     pub async fn sort_foreign(&self, archive: &Address) -> Result<()> {
         self.sort(archive, None).await
     }
@@ -96,7 +105,8 @@ impl Backups {
             self.backup_store.remove(&kept).await?;
             *self.archiver.unremoved.lock() = None;
         }
-        let (mut drafts, mut sorted, mut bytes) = (Drafts::new(), Vec::new(), 0);
+        // What keeps its signatures goes into other files than what has none.
+        let mut batches: [Batch; 2] = Default::default();
         for text in self.backup_store.list(&incoming).await?.files.into_keys() {
             let is_ours = |it: &Name<2>| {
                 abandoned_by.is_none_or(|by| it.numbers[0] <= by.0 as u64 || it.numbers[1] == me.0)
@@ -113,29 +123,57 @@ impl Backups {
                 Err(error) if !error.is_of_former_key() => return Err(error),
                 _ => continue,
             };
-            if sort_into(&mut drafts, &name, &file).is_none() {
-                tracing::warn!(%address, "a file of the archive is damaged, and is put aside");
-                self.backup_store.put(&archive.join(DAMAGED).join(&text), file.clone()).await?;
+            let found = name.head(&file);
+            let credit = match &found {
+                Some((head, signatures)) => self.credit(&address, head, signatures.as_ref()).await,
+                None => Ok(Credit::Believed),
+            };
+            let credit = match credit {
+                Ok(credit) if credit == Credit::Believed || abandoned_by.is_some() => credit,
+                Err(error) if !error.is_of_former_key() => return Err(error),
+                _ => continue,
+            };
+            let keeps_signatures =
+                abandoned_by.is_none() && found.as_ref().is_some_and(|it| it.1.is_some());
+            let batch = &mut batches[usize::from(keeps_signatures)];
+            if let Some((head, signatures)) = found.filter(|_| credit != Credit::Strangers) {
+                let kept = signatures.filter(|_| keeps_signatures);
+                batch.signatures.extend(kept.iter().flat_map(|it| it.carried(&head)));
+                sort_into(&mut batch.drafts, &name, head, &file);
+            } else {
+                let (folder, flaw) = match credit {
+                    Credit::Strangers => (STRANGERS, "not this cluster's"),
+                    _ => (DAMAGED, "damaged"),
+                };
+                tracing::warn!(%address, "a file of the archive is {flaw}, and is put aside");
+                self.backup_store.put(&archive.join(folder).join(&text), file.clone()).await?;
             }
-            sorted.push(address);
-            bytes += file.len();
-            if bytes >= BATCH_BYTES {
-                self.file(archive, std::mem::take(&mut drafts), std::mem::take(&mut sorted))
-                    .await?;
-                bytes = 0;
+            batch.files.push(address);
+            batch.bytes += file.len();
+            if batch.bytes >= BATCH_BYTES {
+                self.file_batch(archive, std::mem::take(batch)).await?;
             }
         }
-        self.file(archive, drafts, sorted).await
+        for batch in batches {
+            self.file_batch(archive, batch).await?;
+        }
+        Ok(())
     }
 
-    async fn file(&self, archive: &Address, drafts: Drafts, sorted: Vec<Address>) -> Result<()> {
+    async fn file(&self, archive: &Address, drafts: Drafts) -> Result<()> {
+        self.file_batch(archive, Batch { drafts, ..Batch::default() }).await
+    }
+
+    async fn file_batch(&self, archive: &Address, batch: Batch) -> Result<()> {
+        let (author, signatures) = (&self.author(archive), &batch.signatures);
         let put = |((tenant, partition, _), draft): (_, Draft)| async move {
-            let (name, bytes) = draft.seal(&numbers_of(partition, &draft));
+            let signed = author.sign(&draft.head, signatures);
+            let (name, bytes) = draft.seal(&numbers_of(partition, &draft), signed);
             self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
         };
-        stream::iter(drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-        let first = sorted.first().cloned();
-        self.remove_all(sorted).await.inspect_err(|_| *self.archiver.unremoved.lock() = first)
+        stream::iter(batch.drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        let first = batch.files.first().cloned();
+        self.remove_all(batch.files).await.inspect_err(|_| *self.archiver.unremoved.lock() = first)
     }
 
     async fn remove_all(&self, files: Vec<Address>) -> Result<()> {
@@ -162,11 +200,11 @@ impl Backups {
                 let draft = drafts.entry((section.tenant, *partition, false)).or_default();
                 draft.push(section.clone(), &self.body_of(section, body, &mut file).await?);
                 if draft.size_bytes() >= BATCH_BYTES {
-                    self.file(to, std::mem::take(&mut drafts), Vec::new()).await?;
+                    self.file(to, std::mem::take(&mut drafts)).await?;
                 }
             }
         }
-        self.file(to, drafts, Vec::new()).await
+        self.file(to, drafts).await
     }
 
     /// Records that the archive has all of a tenant up to the present. It returns how far each log goes for that.
@@ -176,7 +214,7 @@ impl Backups {
         let (tenant, mut draft) = (TenantId(home.0.0), Draft::default());
         let present = self.archive_present(home).await?;
         draft.head.resolved.push((tenant, present.clone()));
-        self.file(&folder, [((tenant, home.0, false), draft)].into(), Vec::new()).await?;
+        self.file(&folder, [((tenant, home.0, false), draft)].into()).await?;
         Ok(present.through)
     }
 
@@ -199,7 +237,7 @@ impl Backups {
                 drafts.entry((last.tenant, last.partition, true)).or_default().push(mark, &body);
             }
         }
-        self.file(archive, drafts, Vec::new()).await
+        self.file(archive, drafts).await
     }
 
     /// Removes what comes before the `oldest` of a tenant's backups that the archive continues.

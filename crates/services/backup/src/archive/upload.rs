@@ -24,6 +24,7 @@ use rookery_transaction::{LogRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
+use super::beginnings::Sighting;
 use super::clean_cuts::{Cutting, Remark};
 use super::file::{Draft, LoggedLayout, Section, pack};
 use super::reach::LOSS_MAX;
@@ -63,6 +64,7 @@ pub(crate) struct Archiver {
     /// A file that has been sorted, and could not be removed.
     pub(super) unremoved: Mutex<Option<Address>>,
     pub(super) unsorted_at_start: Unsorted,
+    pub(super) sighting: Mutex<Sighting>,
     behind_since: Mutex<Option<Moment>>,
     backlog_slots: Semaphore,
 }
@@ -103,7 +105,7 @@ struct Due {
 }
 
 impl Archiver {
-    pub fn new(policy: Box<dyn ArchivePolicy>) -> Archiver {
+    pub fn new(policy: Box<dyn ArchivePolicy>, now: Moment) -> Archiver {
         let (tracks, unsorted_bytes, uploaded, behind_since) = Default::default();
         Archiver {
             policy,
@@ -112,6 +114,7 @@ impl Archiver {
             uploaded,
             unremoved: Mutex::default(),
             unsorted_at_start: Unsorted::default(),
+            sighting: Mutex::new(Sighting::new(now)),
             behind_since,
             backlog_slots: Semaphore::new(BACKLOGS_AT_ONCE),
         }
@@ -301,6 +304,9 @@ impl Backups {
         if last.replace(present.clone()).is_some_and(|former| former != present) {
             self.archiver.tracks.lock().clear();
         }
+        if let Err(error) = Box::pin(self.note_beginning(&present)).await {
+            tracing::info!(%error, "the archive will be told later when its branch began");
+        }
         Some(present)
     }
 
@@ -473,7 +479,8 @@ impl Backups {
     }
 
     async fn upload(&self, folder: &Address, draft: &Draft, at: UnixMicros) -> Result<()> {
-        let (name, bytes) = draft.seal(&[at.0 as u64, self.cluster.network().me().0]);
+        let signatures = self.author(folder).sign(&draft.head, &Default::default());
+        let (name, bytes) = draft.seal(&[at.0 as u64, self.cluster.network().me().0], signatures);
         self.check_mount(folder).await?;
         let size_bytes = bytes.len();
         self.backup_store.put(&folder.join(INCOMING).join(&name), bytes).await?;

@@ -1,7 +1,9 @@
 //! Going back to a moment: what a restore needs for that, and the call to rewind a database.
 
 use jiff::Timestamp;
-use rookery_backup::{Address, Entry, Moment, Need, Order, OrderedBy, Plan, Reachable, lineage_id};
+use rookery_backup::{
+    Address, Entry, Moment, Need, Order, OrderedBy, Plan, REWINDING_SUFFIX, Reachable, lineage_id,
+};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 
@@ -127,6 +129,9 @@ impl Control {
             _ => self.backups.list(&folder, writer, is_its).await?,
         };
         archive.writer.leave_out_rivals(&lost, &mut backups);
+        if moment != Moment::Latest {
+            self.backups.date_departures(&mut backups).await?;
+        }
         backups.retain(|it| !(record.lacks_archived_commits() && it.may_be_of_old_disks()));
         Ok(backups)
     }
@@ -173,6 +178,7 @@ impl Control {
     ) -> Result<Option<(TenantRecord, Option<UnixMicros>)>> {
         let mut manifests = backups.iter().flat_map(|it| &it.manifest);
         let Some(name) = manifests.next().map(|it| &*it.database) else { return Ok(None) };
+        let name = name.strip_suffix(REWINDING_SUFFIX).unwrap_or(name);
         let seen = self.tenants.search(name, None, CHANGE_PATIENCE).await?;
         if let Some(seen) = seen.filter(|it| is_meant(it.record.id)) {
             seen.nodes.iter().for_each(|it| self.cluster.network().introduce(it));

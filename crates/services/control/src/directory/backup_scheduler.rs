@@ -363,6 +363,16 @@ impl DirectoryLeader {
             Err(error) => return Err(error.into()),
         };
         if failure.is_none() {
+            let is_rewind = matches!(
+                seen.backup_job.as_deref(),
+                Some(BackupJob::RestoreAt { replaces: Some(_), .. })
+            );
+            if !is_rewind && record.inherited(Inheritance::Login).next().is_none() {
+                self.directory
+                    .backups
+                    .end_logins((&record.home().placed(), record.account()))
+                    .await?;
+            }
             Box::pin(self.back_up_before_serving(&record)).await?;
         }
         if let Some((source, hold)) = seen.held() {

@@ -71,7 +71,7 @@ impl Subject {
             | Suspension(_)
             | RetirePolicy(_)
             | AllowedAddresses(_) => true,
-            Member(_) | Cell(_) | FleetSettings | Branches | Succession => false,
+            Member(_) | Cell(_) | FleetSettings | Branches | Succession | Signing => false,
         }
     }
 }

@@ -1,5 +1,8 @@
 //! Changing what holds for the whole fleet, at the root.
 
+use rookery_backup::Signing;
+use rookery_runtime::format::Format;
+
 use super::DirectoryLeader;
 use super::rows::{EXCLUSIVE, Rows};
 use crate::record::{BackupPolicy, Change, FleetSettings, SettingsChange, Subject};
@@ -14,6 +17,7 @@ impl DirectoryLeader {
             Some(Change::FleetSettings(fleet_settings)) => fleet_settings,
             _ => FleetSettings::default(),
         };
+        let has_had_place = fleet_settings.backups.is_some();
         match amendment {
             SettingsChange::Format(format) => {
                 fleet_settings.format = fleet_settings.format.max(format)
@@ -33,6 +37,16 @@ impl DirectoryLeader {
                 (policy.root, policy.keep) = (root, keep.unwrap_or(policy.keep));
                 policy.period = period.or(policy.period).filter(|period| !period.is_zero());
             }
+        }
+        // TRUST-1. Whoever has heard of both the format and the place has the key too.
+        let mut _until_committed = None;
+        if fleet_settings.format >= Format::SIXTEEN
+            && fleet_settings.backups.is_some()
+            && rows.latest(&Subject::Signing, EXCLUSIVE).await?.is_none()
+        {
+            let signing = Signing::draw(&**self.cluster().env(), has_had_place);
+            _until_committed =
+                Some(rows.append(&self.directory.feed, Change::Signing(signing)).await?);
         }
         rows.publish(&self.directory.feed, Change::FleetSettings(fleet_settings.clone())).await?;
         Ok(fleet_settings)

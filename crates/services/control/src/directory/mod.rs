@@ -41,6 +41,7 @@ mod rows;
 mod scrubbing;
 mod signatures;
 mod split;
+mod vouching;
 mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -132,6 +132,7 @@ impl DirectoryLeader {
                     controller.keep_scrubbing(),
                     controller.keep_noting_departures(),
                     controller.keep_noting_successions(),
+                    controller.keep_vouching(),
                     controller.purge_when_due(),
                     controller.erase_when_cleared(),
                     controller.remove_archives_when_due(),

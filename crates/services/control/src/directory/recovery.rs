@@ -279,6 +279,7 @@ impl DirectoryLeader {
                 Subject::Member(_)
                     | Subject::FleetSettings
                     | Subject::Branches
+                    | Subject::Signing
                     | Subject::Succession
             ) {
                 changes.push(Change::Removed { subject: gone.subject(), at });

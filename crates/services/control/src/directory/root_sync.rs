@@ -50,7 +50,7 @@ impl Edition {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct News {
     edition: Edition,
-    records: Vec<Change>,
+    pub(super) records: Vec<Change>,
 }
 
 impl News {
@@ -183,6 +183,7 @@ impl DirectoryLeader {
         // These are only ever amended, but a recovery may have left the root without one, or this cell with one.
         present.remove(&Subject::FleetSettings.key());
         present.remove(&Subject::Branches.key());
+        present.remove(&Subject::Signing.key());
         // That comes last, since it says whose version `Copied` is.
         present.remove(&Subject::Succession.key());
         changes.retain(|record| record.subject() != Subject::Succession);

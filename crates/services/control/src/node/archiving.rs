@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::BoxFuture;
-use rookery_backup::{Address, ArchivePolicy, Placed, Retention};
+use rookery_backup::{Address, ArchivePolicy, Placed, Retention, Signing, Writer};
 use rookery_layout::PartitionId;
 
 use crate::directory::{self, Archive, ArchiveRequest, Request};
@@ -63,6 +63,11 @@ impl ArchivePolicy for Archiving {
     fn branch_folders(&self) -> Vec<Address> {
         let archive = Archive::of(&self.agent.mirror.read());
         archive.map(|it| it.writer.archives(&it.policy.root)).unwrap_or_default()
+    }
+
+    fn signing(&self) -> Option<(Signing, Writer)> {
+        let state = self.agent.mirror.read();
+        Some((state.signing.clone()?, Archive::of(&state)?.writer))
     }
 
     fn is_test_bed(&self) -> bool {

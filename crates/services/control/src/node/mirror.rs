@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLockReadGuard};
 use rookery_auth::TokenId;
-use rookery_backup::Branches;
+use rookery_backup::{Branches, Signing};
 use rookery_cluster::Cluster;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::{Format, FormatError, Formats};
@@ -102,6 +102,7 @@ pub struct State {
     split: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub fleet_settings: FleetSettings,
     pub branches: Branches,
+    pub signing: Option<Signing>,
     pub succession: Succession,
     pub quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
@@ -206,9 +207,11 @@ impl State {
             }
             Change::FleetSettings(fleet_settings) => return self.fleet_settings = fleet_settings,
             Change::Branches(branches) => return self.branches = branches,
+            Change::Signing(signing) => return self.signing = Some(signing),
             Change::Succession(succession) => return self.succession = succession,
             Change::Removed {
-                subject: Subject::FleetSettings | Subject::Branches | Subject::Succession,
+                subject:
+                    Subject::FleetSettings | Subject::Branches | Subject::Succession | Subject::Signing,
                 ..
             } => {
                 unreachable!("it is only amended")
@@ -376,6 +379,7 @@ impl Mirror {
         let branches = state.branches.last().map(|_| Change::Branches(state.branches.clone()));
         let fleet_settings =
             [Change::FleetSettings(state.fleet_settings.clone())].into_iter().chain(branches);
+        let fleet_settings = fleet_settings.chain(state.signing.clone().map(Change::Signing));
         let succession = Some(state.succession).filter(|it| *it != Succession::default());
         let fleet_settings = fleet_settings.chain(succession.map(Change::Succession));
         let tokens = state.tokens.values().cloned().map(Change::Token);

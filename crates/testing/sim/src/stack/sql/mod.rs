@@ -122,6 +122,8 @@ pub struct Listing {
     /// Where machines are started from now on. Nothing on their disks shows it.
     /// At one with "test bed" in its name, they are told that they are one.
     place: Mutex<&'static str>,
+    /// That of the machines that are started from now on, if it has been replaced.
+    secret: Mutex<Option<[u8; 32]>>,
     /// Connections that are between transactions, by tenant and machine. A new one costs more than
     /// many statements, for the hashing of its password.
     pool: Mutex<BTreeMap<(usize, usize), Vec<Connection>>>,
@@ -293,7 +295,9 @@ impl Stack for SqlStack {
             })
         };
         let settings = Settings {
-            keyring: Keyring::new(vec![secret()]),
+            keyring: Keyring::new(vec![
+                self.listing.secret.lock().map_or_else(secret, Secret::from_key),
+            ]),
             public_address: "rookery:5432".into(),
             names: self.has_names.then(|| NameSettings {
                 zone: "db.test".into(),

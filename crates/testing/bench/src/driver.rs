@@ -29,6 +29,8 @@ use crate::process::Processes;
 const BACKLOG_GRACE: Duration = Duration::from_secs(5);
 /// How long after the end a request may still be unanswered.
 const ANSWER_GRACE: Duration = Duration::from_secs(120);
+/// A request that takes longer is late.
+pub const LIMIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, clap::Args, Serialize)]
 pub struct Load {
@@ -113,6 +115,7 @@ pub async fn drive(clients: Vec<impl Client>, load: Load, servers: &Processes) -
         kinds: tallies.iter().map(|(kind, tally)| (*kind, tally.figures(load))).collect(),
         server_cpu_micros_each: (!servers.is_empty()).then(|| micros_each(server_cpu)),
         client_cpu_micros_each: micros_each(client_cpu),
+        late_by_second: schedule.late_by_second.lock().clone(),
     })
 }
 
@@ -135,6 +138,9 @@ async fn keep_busy<C: Client>(mut client: C, schedule: Arc<Schedule>) -> Result<
             tally.latencies.record(now - due);
             tally.retried += u64::from(attempts > 1);
             tally.missed += u64::from(attempt != Attempt::Done);
+            if now - due > LIMIT {
+                schedule.late_by_second.lock()[(due - schedule.start).as_secs() as usize] += 1;
+            }
         }
     }
     Ok(tallies)
@@ -146,6 +152,7 @@ struct Schedule {
     end: Instant,
     /// `None` in a closed loop.
     arrivals: Option<Mutex<Arrivals>>,
+    late_by_second: Mutex<Vec<u32>>,
 }
 
 /// The moments at which an open loop's requests are due.
@@ -159,7 +166,8 @@ impl Schedule {
     fn new(load: Load) -> Schedule {
         let start = Instant::now() + Duration::from_secs(load.warmup_seconds);
         let arrivals = load.rate.map(|rate| Mutex::new(Arrivals::new(rate, load.seed)));
-        Schedule { start, end: start + Duration::from_secs(load.seconds), arrivals }
+        let late_by_second = vec![0; load.seconds as usize].into();
+        Schedule { start, end: start + Duration::from_secs(load.seconds), arrivals, late_by_second }
     }
 
     fn is_measured(&self, moment: Instant) -> bool {
@@ -236,6 +244,9 @@ pub struct Figures {
     /// `None` if the servers' processes were not named.
     pub server_cpu_micros_each: Option<f64>,
     pub client_cpu_micros_each: f64,
+    /// By when they were due.
+    #[serde(skip)]
+    pub late_by_second: Vec<u32>,
 }
 
 #[derive(Serialize)]

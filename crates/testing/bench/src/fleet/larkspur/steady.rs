@@ -20,7 +20,7 @@ use crate::fleet::roll::Roll;
 use crate::process::Processes;
 use crate::tpcc::{self, Isolation, Ledger, Manner, Scale, Terminal};
 
-const LIMIT_MS: f64 = 50.0;
+const LIMIT_MS: f64 = driver::LIMIT.as_millis() as f64;
 const TERMINALS_PER_WAREHOUSE: u32 = 4;
 const LOADERS: usize = 3;
 const WARMUP_SECONDS: u64 = 3;
@@ -125,6 +125,9 @@ impl Run<'_> {
         }
         drop(stop);
         evicting.join().expect("it does not panic")?;
+        if let Cluster::Rookery(cluster) = &site.cluster {
+            eprintln!("{}", cluster.decisions()?.trim_end());
+        }
         for (database, ledger) in &shops.tenants {
             ledger.audit(database, &mut self.summary.wrong).await?;
         }
@@ -222,7 +225,11 @@ impl Shops<'_> {
             (costs.map(|it| it / done), 100.0 * costs[0] / core_micros);
         let outcome =
             Outcome { tps, seconds, tenants, cpu_micros, busy_percent, read_bytes, written_bytes };
-        eprintln!("  {orders:?}, {outcome}\n      {}", outcome.kinds());
+        eprintln!(
+            "  {orders:?}, {outcome}\n      {}\n      {}",
+            outcome.kinds(),
+            outcome.lateness()
+        );
         Ok(outcome)
     }
 
@@ -238,6 +245,13 @@ impl Shops<'_> {
 impl Outcome {
     fn passes(&self) -> bool {
         self.tenants.iter().all(|it| it.total.latency.p99_ms <= LIMIT_MS && it.total.missed == 0)
+    }
+
+    /// It tells a stall from a load that is too high.
+    fn lateness(&self) -> String {
+        let of_all = |second| self.tenants.iter().map(|it| it.late_by_second[second]).sum::<u32>();
+        let late = (0..self.seconds as usize).map(|second| of_all(second).to_string());
+        format!("late in each second: {}", Vec::from_iter(late).join(" "))
     }
 
     /// Each at the tenant where it is slowest.

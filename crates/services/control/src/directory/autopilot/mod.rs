@@ -20,6 +20,7 @@ mod resizing;
 mod room;
 mod shedding;
 mod sizing;
+mod spare_cache;
 mod tails;
 mod trial;
 mod vitals;

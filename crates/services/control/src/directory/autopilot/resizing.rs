@@ -12,7 +12,7 @@ use rookery_runtime::NodeId;
 
 use super::sizing::{self, Advice, Measures, STRAIN_AFTER_SPLIT, TREND_SPAN_SECONDS, Watch};
 use super::trial::{Outcome, Trial};
-use super::{Census, ROUND_PAUSE};
+use super::{Census, ROUND_PAUSE, spare_cache};
 use crate::Result;
 use crate::calls::consult_cutter;
 use crate::directory::roles::Autopilot;
@@ -156,6 +156,7 @@ impl Autopilot {
         let ceilings = capacities
             .values()
             .filter_map(|(capacity, it)| Some(capacity.partition_ceilings(it.ceilings?)));
+        let cache_bytes: f32 = ceilings.clone().map(|it| it.of(Resource::Cache)).sum();
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
@@ -167,6 +168,13 @@ impl Autopilot {
             is_neighbour(profiles, census.now())
         };
         let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
+        let cache_left_for = |own: &TenantRecord| {
+            let others = tenants.iter().filter(|it| it.id != own.id).flat_map(|it| it.serving());
+            let ceiling = ceilings.of(Resource::Cache);
+            let claims = others.filter_map(|it| census.profile(it.id));
+            let claims = claims.map(|it| spare_cache::claim(it, census.now(), ceiling));
+            cache_bytes / ceiling + off as f32 - claims.sum::<f32>()
+        };
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len() + off, record.is_held(now));
             let partitions = Vec::from_iter(record.serving().map(|it| it.id));
@@ -175,7 +183,9 @@ impl Autopilot {
                 return None;
             }
             let rooms = || rooms.iter().map(|(node, room)| (*node, room.of(measures.tightest.0)));
-            let room = rooms().map(|it| it.1).fold(0.0, f32::max);
+            let gains = measures.tightest.0 != Resource::Cache
+                || spare_cache::is_worth_a_split(&measures, cache_left_for(&record));
+            let room = rooms().filter(|_| gains).map(|it| it.1).fold(0.0, f32::max);
             let roomy = rooms().filter(|it| it.1 >= STRAIN_AFTER_SPLIT).map(|it| it.0);
             let own = record.serving().flat_map(|it| it.replicas.iter().copied());
             let nodes_with_room = BTreeSet::from_iter(roomy.chain(own)).len() + off;
@@ -192,7 +202,8 @@ impl Autopilot {
             record.is_split()
                 || !record.serving().filter_map(|it| census.profile(it.id)).all(is_slight)
         };
-        let found = Vec::from_iter(tenants.into_iter().filter(may_matter).filter_map(remarkable));
+        let mattering = tenants.iter().filter(|it| may_matter(it)).cloned();
+        let found = Vec::from_iter(mattering.filter_map(remarkable));
         drop(census);
         let monitor = self.monitor();
         let is_over = |(node, partition)| {

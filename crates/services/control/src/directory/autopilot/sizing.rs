@@ -38,7 +38,7 @@ const REPLICAS: usize = 3;
 /// A layout is not worth questioning below the first two, or with less traffic than the third.
 const CROSSING_MIN: f32 = 0.01;
 const UNEVENNESS_MIN: f32 = 1.25;
-const TRANSACTIONS_MIN: f32 = 5.0;
+pub const TRANSACTIONS_MIN: f32 = 5.0;
 /// A rise of the share that crosses by this much is taken for a drift.
 const DRIFT_MIN: f32 = 0.025;
 

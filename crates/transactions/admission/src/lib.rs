@@ -96,6 +96,8 @@ pub struct Shares {
     limits: RwLock<Limits>,
     gauges: OnceLock<Box<dyn Gauges>>,
     is_rationed: AtomicBool,
+    /// More than one tenant has throttles, for a session or a share.
+    has_several_here: AtomicBool,
     /// A tenant has used a second's worth of its rate since the watch last looked.
     is_one_hungry: AtomicBool,
     turns: Turns,
@@ -143,6 +145,7 @@ impl Shares {
             limits: RwLock::default(),
             gauges: OnceLock::new(),
             is_rationed: AtomicBool::new(false),
+            has_several_here: AtomicBool::new(false),
             is_one_hungry: AtomicBool::new(false),
             permits: Permits::new(turns.in_a_crowd()),
             freeing: Line::default(),
@@ -152,6 +155,11 @@ impl Shares {
         });
         network.serve(ServiceId::Share, Arc::new(watch::LoadReceiver(shares.clone())));
         shares
+    }
+
+    /// Whether deferring a task could let another tenant's go first. It leaves a worker idle, so it is not done for nobody.
+    pub fn defers_tasks(&self) -> bool {
+        self.pool.is_crowded() && self.has_several_here.load(Relaxed)
     }
 
     /// Without them the log has no budget, and other nodes are not told of the processor's.

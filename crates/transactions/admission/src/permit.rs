@@ -132,8 +132,7 @@ impl Permit {
         let is_long = self.credits_spent >= LONG_CREDITS && shares.pool.is_crowded();
         loop {
             let (mut began, mut permits) = (shares.env.now(), None);
-            if (busy >= DEFERRED_STEP || throttles.defers_steps(began)) && shares.pool.is_crowded()
-            {
+            if (busy >= DEFERRED_STEP || throttles.defers_steps(began)) && shares.defers_tasks() {
                 shares.env.defer().await;
                 began = shares.env.now();
             }

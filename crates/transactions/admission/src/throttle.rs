@@ -10,6 +10,7 @@
 //! Many tenants can each start with a few long polls before any is in debt. So from its first long
 //! poll on, a tenant's polls are *deferred* for a while, behind all ordinary tasks. While any
 //! tenant's steps are, so are those of *newcomers*, which have yet to run a few short ones.
+//! Nothing is deferred at a node where no other tenant has a session or a share.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -151,6 +152,7 @@ impl Throttles {
         all.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| {
             let throttles = uncharged(create);
             uncharged(|| all.insert(tenant, Arc::downgrade(&throttles)));
+            shares.has_several_here.store(all.len() > 1, Relaxed);
             throttles
         })
     }
@@ -200,6 +202,7 @@ impl Drop for Throttles {
         let mut all = self.shares.throttles.lock();
         if all.get(&self.tenant).is_some_and(|it| it.strong_count() == 0) {
             all.remove(&self.tenant);
+            self.shares.has_several_here.store(all.len() > 1, Relaxed);
         }
     }
 }
@@ -245,7 +248,7 @@ impl SessionShare {
             if at_gateway.is_in_debt(began) && shares.pool.is_crowded() {
                 lease = Some(Box::pin(at_gateway.take_worker(shares, &self.budget)).await);
                 began = shares.env.now();
-            } else if at_gateway.deferral.is_on(began) && shares.pool.is_crowded() {
+            } else if at_gateway.deferral.is_on(began) && shares.defers_tasks() {
                 shares.env.defer().await;
                 began = shares.env.now();
             }

@@ -29,6 +29,8 @@ mod machine;
 #[cfg(test)]
 mod migrations;
 #[cfg(test)]
+mod neighbours;
+#[cfg(test)]
 mod notifications;
 #[cfg(test)]
 mod old_disks;

@@ -23,7 +23,7 @@ use rocksdb::{AsRawPtr, Options};
 pub const STEP_BYTES: u64 = 128 << 10;
 const BYTES_PER_SECOND_MIN: u64 = 8 << 20;
 const DOUBLINGS_MAX: u64 = 3;
-const FLUSHED_BYTES_PER_SECOND_MIN: u64 = 16 << 20;
+const FLUSHED_BYTES_PER_SECOND_MIN: u64 = 6 << 20;
 const FLUSHED_BYTES_PER_BYTE_TAKEN: f64 = 4.0;
 /// However small a row is, it takes as much processor time as this many bytes of a large one.
 const ROW_BYTES_MIN: u64 = 96;
@@ -31,6 +31,8 @@ const ROW_BYTES_MIN: u64 = 96;
 const BULK_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const BUSY_BATCHES_PER_SECOND: f64 = 40.0;
 const NICENESS: i32 = 10;
+/// Longer than a worker's, which can then take the core as soon as it wakes.
+const SLICE: Duration = Duration::from_millis(4);
 
 unsafe extern "C" {
     fn rookery_pace(
@@ -151,7 +153,15 @@ impl Pacer {
 /// Leaves the calling thread a tenth of a core that a worker wants. With less, as RocksDB's own
 /// setting gives, a busy machine would stall the store.
 pub fn lower_priority() {
-    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+    // SAFETY: all its fields are numbers.
+    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+    attributes.size = size_of_val(&attributes) as u32;
+    (attributes.sched_policy, attributes.sched_nice) = (libc::SCHED_OTHER as u32, NICENESS);
+    attributes.sched_runtime = SLICE.as_nanos() as u64;
+    // SAFETY: it only reads `attributes`, as far as their size says.
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+    }
 }
 
 #[cfg(test)]
@@ -189,7 +199,7 @@ mod tests {
         let millis = |batches, mib, memtables, has_room| {
             millis(&reviewed(batches, mib, Arrears { files: 0, memtables }, has_room), true)
         };
-        assert_eq!([2, 8].map(|mib| millis(500, mib, 0, true)), [1000, 500]);
+        assert_eq!([1, 2, 8].map(|mib| millis(500, mib, 0, true)), [2666, 2000, 500]);
         let [idle, loading] = [millis(5, 0, 0, true), millis(500, 50, 0, true)];
         let [behind, full] = [millis(500, 2, 1, true), millis(500, 2, 0, false)];
         assert_eq!([idle, loading, behind, full], [0; 4]);
@@ -199,7 +209,7 @@ mod tests {
     fn a_flush_runs_freely_only_while_it_is_awaited() {
         let busy = reviewed(500, 2, Arrears::default(), true);
         assert_eq!(busy.0.hurry(|| [millis(&busy, true), millis(&busy, false)]), [0, 2000]);
-        assert_eq!(millis(&busy, true), 1000);
+        assert_eq!(millis(&busy, true), 2000);
     }
 
     #[test]

@@ -22,6 +22,7 @@ pub(crate) mod ingestion;
 pub(super) mod leftovers;
 mod links;
 mod listings;
+mod passing;
 mod pieces;
 mod separation;
 mod snapshot;

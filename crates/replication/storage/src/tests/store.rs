@@ -269,6 +269,12 @@ fn a_row_that_is_read_in_passing_stays_until_others_have_passed() {
     let snapshot = store.snapshot();
     let is_at_hand = |key: &[u8]| snapshot.get(key, Reach::Memory).is_ok();
     scan(&*snapshot, b""..b"\xff", (Order::Ascending, Reach::DiskInPassing, 1)).1.unwrap();
+    // Its block passes too, and gives way to those of ranges that have no rows.
+    store.resize_cache(1 << 20);
+    for high in 8..u8::MAX {
+        let how = (Order::Ascending, Reach::DiskInPassing, 1);
+        scan(&*snapshot, &[high, 0, 0]..&[high, 0, 1], how).1.unwrap();
+    }
     assert!(is_at_hand(&keys[0]) && !is_at_hand(&keys[1]));
     for key in &keys {
         snapshot.get(key, Reach::DiskInPassing).unwrap();

@@ -1,11 +1,15 @@
 // What RocksDB's C interface lacks: a file's bounds and epoch (TREE-5 in trees.rs), a compaction's outcome (TREE-6),
 // the end of its flush (listings.rs), a say in where its files end (edges.rs), and a filter that flushes pass too (pacing.rs).
-// Also opening a file by itself, hearing of links and flushes (links.rs, flushed.rs), and changing the options of an open database.
+// Also opening a file by itself, hearing of links and flushes (links.rs, flushed.rs), a say in what is cached (passing.rs),
+// and changing the options of an open database.
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <functional>
+#include <mutex>
 
+#include "rocksdb/advanced_cache.h"
 #include "rocksdb/compaction_filter.h"
 #include "rocksdb/convenience.h"
 #include "rocksdb/db.h"
@@ -14,6 +18,7 @@
 #include "rocksdb/metadata.h"
 #include "rocksdb/sst_file_reader.h"
 #include "rocksdb/sst_partitioner.h"
+#include "rocksdb/table.h"
 
 // As in RocksDB's db/c.cc.
 struct rocksdb_options_t {
@@ -158,6 +163,45 @@ struct PacedFactory : rocksdb::CompactionFilterFactory {
   }
 };
 
+// As in passing.rs.
+enum class Stay : uint8_t { kLasting, kPassing, kRefused };
+using Judge = Stay (*)();
+
+struct GuardedCache : rocksdb::CacheWrapper {
+  Judge judge;
+  size_t bytes_per_passing_byte, passing_bytes = 0;
+  std::mutex mutex;
+  // Keys and sizes, the oldest first.
+  std::deque<std::pair<std::string, size_t>> passing;
+
+  GuardedCache(std::shared_ptr<Cache> cache, Judge judge, size_t bytes_per_passing_byte)
+      : CacheWrapper(std::move(cache)), judge(judge), bytes_per_passing_byte(bytes_per_passing_byte) {}
+  const char* Name() const override { return "guarded"; }
+
+  void make_room_to_pass(const rocksdb::Slice& key, size_t bytes) {
+    std::lock_guard guard(mutex);
+    passing_bytes += bytes;
+    for (; !passing.empty() && passing_bytes > GetCapacity() / bytes_per_passing_byte; passing.pop_front()) {
+      Erase(passing.front().first);
+      passing_bytes -= passing.front().second;
+    }
+    passing.emplace_back(key.ToString(), bytes);
+  }
+
+  // A block that is refused lasts as long as its handle.
+  rocksdb::Status Insert(const rocksdb::Slice& key, ObjectPtr block, const CacheItemHelper* helper, size_t bytes,
+                         Handle** handle, Priority priority, const rocksdb::Slice& compressed,
+                         rocksdb::CompressionType compression) override {
+    auto stay = handle && block ? judge() : Stay::kLasting;
+    if (stay == Stay::kPassing) make_room_to_pass(key, bytes);
+    if (stay != Stay::kRefused) {
+      return target_->Insert(key, block, helper, bytes, handle, priority, compressed, compression);
+    }
+    *handle = target_->CreateStandalone(key, block, helper, bytes, true);
+    return rocksdb::Status::OK();
+  }
+};
+
 struct WatchedLinks : rocksdb::FileSystemWrapper {
   bool (*has_linked)(Text);
   explicit WatchedLinks(bool (*it)(Text)) : FileSystemWrapper(rocksdb::FileSystem::Default()), has_linked(it) {}
@@ -196,6 +240,12 @@ extern "C" void rookery_pace(rocksdb_options_t* options, void* state, void (*ste
                              void (*release)(void*), uint64_t step_bytes, uint64_t row_bytes_min) {
   Pace pace{{state, release}, step, step_bytes, row_bytes_min};
   options->rep.compaction_filter_factory = std::make_shared<PacedFactory>(std::move(pace));
+}
+
+extern "C" void rookery_guard_cache(rocksdb_options_t* options, Judge judge, size_t bytes_per_passing_byte) {
+  auto table = *options->rep.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.block_cache = std::make_shared<GuardedCache>(table.block_cache, judge, bytes_per_passing_byte);
+  options->rep.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
 }
 
 extern "C" void rookery_end_files(rocksdb_options_t* options, EndsFile ends_file) {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rocksdb::{DBRawIterator, ReadOptions, ReadTier};
 use smallvec::SmallVec;
 
+use super::passing::InPassing;
 use super::trees::{Routes, Tree};
 use super::{STAMP_KEY, Shared};
 use crate::durable::absent::Endings;
@@ -147,7 +148,9 @@ impl Snapshot for DurableSnapshot {
             }
             visit(key, value)
         };
-        let is_free = reach == Reach::DiskEagerly && shared.has_room_for_blocks();
+        let in_passing = (reach == Reach::DiskInPassing).then(InPassing::begin);
+        let is_free =
+            in_passing.is_some() || reach == Reach::DiskEagerly && shared.has_room_for_blocks();
         let is_admitted = matches!(reach, Reach::Disk | Reach::DiskEagerly)
             && !is_free
             && shared.admission.lock().has_room();
@@ -187,7 +190,7 @@ struct Scan<'a, 'v> {
     order: Order,
     reach: Reach,
     visit: &'a mut Visit<'v>,
-    /// Whether it fills the cache without limit, or up to one.
+    /// Whether it offers the cache all its blocks, or up to a limit.
     is_free: bool,
     is_admitted: bool,
     admitted_bytes: usize,

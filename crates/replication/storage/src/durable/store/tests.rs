@@ -178,6 +178,32 @@ fn a_read_that_misses_the_cache_fetches_only_a_part_of_a_filter_and_of_an_index(
     assert!(cached_before < cached && cached < 64 << 10, "{cached_before}, then {cached}");
 }
 
+#[test]
+fn short_ranges_that_are_read_in_passing_stay_for_a_moment_and_take_little_of_the_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, rows) = (new_store(directory.path()), 50_000);
+    load(&store, 1, rows, 400);
+    let scan = |numbers: Range<usize>, reach| {
+        let (start, end, mut found) = (key(1, numbers.start), key(1, numbers.end), 0);
+        let mut count = |_: &[u8], _: &[u8]| {
+            found += 1;
+            std::ops::ControlFlow::Continue(())
+        };
+        let outcome =
+            store.snapshot().scan(&start..&end, crate::Order::Ascending, reach, &mut count);
+        outcome.map(|()| found)
+    };
+    for first in (0..rows).step_by(20) {
+        assert_eq!(scan(first..first + 10, Reach::DiskInPassing), Ok(10));
+        assert_eq!(scan(first..first + 10, Reach::Memory), Ok(10), "from {first}");
+    }
+    assert_eq!(scan(0..10, Reach::Memory), Err(Error::NotInMemory));
+    assert_eq!(scan(0..rows, Reach::DiskInPassing), Ok(rows));
+    assert_eq!(scan(rows - 20..rows - 10, Reach::Memory), Ok(10), "a long scan displaced it");
+    let Shared { blocks, block_bytes, .. } = &*store.shared;
+    assert!(blocks.get_usage() < block_bytes.load(Ordering::Relaxed) / 8);
+}
+
 /// The reclaimer is driven by hand, beside a store that deletes the range in its own way.
 #[test]
 fn the_room_of_a_range_comes_back_though_its_deletion_is_late_or_a_snapshot_outlasts_it() {

@@ -6,6 +6,7 @@ use rocksdb::{
 };
 
 use super::edges::{NAME_BYTES, end_files_anywhere, end_files_with_indexes};
+use super::passing::guard_cache;
 use crate::durable::{StorageOptions, pacing};
 use crate::{Merge, Result};
 
@@ -141,6 +142,7 @@ fn tuning(options: &StorageOptions, blocks: &Cache, memtable_bytes: u64) -> Resu
     ))?;
     tuning.set_allow_concurrent_memtable_write(false);
     tuning.set_block_based_table_factory(&table);
+    guard_cache(&mut tuning);
     tuning.set_compression_type(DBCompressionType::Lz4);
     let merge = options.merge;
     tuning.set_merge_operator_associative(

@@ -30,6 +30,8 @@ const ROW_BYTES_MIN: u64 = 96;
 /// A store that takes more than this is being loaded, and one with fewer batches is idle.
 const BULK_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const BUSY_BATCHES_PER_SECOND: f64 = 40.0;
+/// Commits that have stopped for less may be waiting for the disk, which is when they need the pace most.
+const STALL_MAX: Duration = Duration::from_secs(2);
 const NICENESS: i32 = 10;
 /// Longer than a worker's, which can then take the core as soon as it wakes.
 const SLICE: Duration = Duration::from_millis(4);
@@ -68,6 +70,8 @@ struct Pace {
     /// How many threads wait for a flush.
     awaiting: usize,
     reviewed: (Instant, Intake),
+    /// When small commits were last seen, unless a load has been since.
+    busy_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +89,7 @@ impl Pacer {
             flushes: free,
             awaiting: 0,
             reviewed,
+            busy_at: None,
         })))
     }
 
@@ -110,9 +115,10 @@ impl Pacer {
         let (then, before) = std::mem::replace(&mut pace.reviewed, (now, intake));
         let per_second = |count: u64| count as f64 / (now - then).as_secs_f64();
         let taken = per_second(intake.bytes - before.bytes);
-        let is_paced = per_second(intake.batches - before.batches) >= BUSY_BATCHES_PER_SECOND
-            && taken < BULK_BYTES_PER_SECOND
-            && has_room;
+        let is_busy = per_second(intake.batches - before.batches) >= BUSY_BATCHES_PER_SECOND;
+        let busy_at = is_busy.then_some(now).or(pace.busy_at);
+        pace.busy_at = busy_at.filter(|&at| now - at < STALL_MAX && taken < BULK_BYTES_PER_SECOND);
+        let is_paced = pace.busy_at.is_some() && has_room;
         pace.compactions.bytes_per_second = (is_paced && arrears.files <= DOUBLINGS_MAX)
             .then(|| BYTES_PER_SECOND_MIN << arrears.files);
         pace.flushes.bytes_per_second = (is_paced && arrears.memtables == 0).then(|| {
@@ -203,6 +209,17 @@ mod tests {
         let [idle, loading] = [millis(5, 0, 0, true), millis(500, 50, 0, true)];
         let [behind, full] = [millis(500, 2, 1, true), millis(500, 2, 0, false)];
         assert_eq!([idle, loading, behind, full], [0; 4]);
+    }
+
+    #[test]
+    fn commits_that_stall_for_a_moment_are_not_taken_for_an_idle_store() {
+        let millis_after = |seconds, mib: u64| {
+            let (pacer, then) = reviewed(500, 0, Arrears::default(), true);
+            let now = then + Duration::from_secs(seconds);
+            pacer.review(now, Intake { batches: 500, bytes: mib << 20 }, Arrears::default(), true);
+            millis(&(pacer, now), false)
+        };
+        assert_eq!([millis_after(1, 0), millis_after(2, 0), millis_after(1, 50)], [2000, 0, 0]);
     }
 
     #[test]

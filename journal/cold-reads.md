@@ -53,7 +53,7 @@ That may be all. But it was also the only run with the autopilot on, and the onl
 
 ## What is left
 - At 900 tps the profile is spread out: statements 38% (reads of the store 11 of those), reads on other threads 6, applying 7, the log 7, checking files for rot 5.
-- A range beyond the tenant's share of the cache is read twice, the second time from the kernel's cache.
+- A range beyond the tenant's share of the cache is read twice, the second time from the kernel's cache ([no longer](lasting-rate.md#what-was-changed)).
 - The foreign keys of a whole tenant's `INSERT` of many rows are still checked one by one, and the first statement of a pipeline that begins its transaction is not preloaded with the rest.
 - The packer has no ceiling for a disk's reads.
 - The autopilot took the load of nine warehouses for lasting work, and split the tenants in its midst. That load was stopped after five minutes. With the autopilot off and more memory it took two.
@@ -114,3 +114,5 @@ That is well above the least pace, so the pace must swing between that and none.
 | --- | --- |
 | a pace that falls back slowly | it would spread the same work evenly |
 | levels five times apart, not ten | it halves the rewriting of the last level, and takes an eighth more of the disk |
+
+**That arithmetic was wrong,** and neither option gains anything: see [the rate that lasts](lasting-rate.md).

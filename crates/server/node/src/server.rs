@@ -176,6 +176,8 @@ impl Server {
             seeds,
         } = self;
         let node = &reception.node;
+        // Every login waits for this thread to accept it.
+        crate::threads::priority::wake_promptly();
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let remembering = tokio::spawn(remember_peers(network.clone(), directory.clone()));

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::{FutureExt, OptionFuture, pending};
+use futures::future::{FutureExt, OptionFuture, pending, poll_fn};
 use rookery_budget::Budget;
 use rookery_runtime::panic::Mutex;
 use rookery_runtime::{
@@ -32,6 +32,7 @@ use super::frame::{CallId, Flow, Inbox, Kind, Outbox, TURN_BYTES_MAX};
 use super::replay::{ACKNOWLEDGED_BYTES_MIN, ReplayBuffer};
 use super::resumption::{LinkToken, Resumption};
 use super::secure::Stream;
+use crate::threads::express::LANE;
 
 /// This bounds the requests that wait to be sent, and the tasks and the replies that they can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
@@ -475,11 +476,13 @@ impl Peer {
         flow: Flow,
         request: Bytes,
     ) {
+        // Whoever looks a database's name up waits for one of these.
+        let is_express = service == ServiceId::Cell;
         let Some(service) = network.service(service) else {
             return self.tell(Kind::Unserved(id), Bytes::new());
         };
         let peer = self.clone();
-        network.env.spawn(async move {
+        let answer = async move {
             let caller = Caller { node: peer.id, link: peer.link.clone() };
             match service.answer(caller, request).await {
                 reply if reply.len() <= MESSAGE_BYTES_MAX => {
@@ -487,7 +490,15 @@ impl Peer {
                 }
                 _ => peer.tell(Kind::Unanswerable(id), Bytes::new()),
             }
-        });
+        };
+        let mut answer = answer.boxed();
+        if is_express {
+            let mut pass = LANE.pass();
+            let answer = poll_fn(move |context| pass.poll(context, |it| answer.poll_unpin(it)));
+            LANE.admit(|| network.env.spawn(answer));
+        } else {
+            network.env.spawn_boxed(answer);
+        }
     }
 
     fn finish(&self, id: CallId, outcome: Outcome) {

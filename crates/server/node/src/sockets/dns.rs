@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::zone::{Transport, Zone};
 use crate::sockets::port::{self, Port};
 use crate::sockets::shared_ports::DEFERENCE;
+use crate::threads::priority;
 
 const QUERY_BYTES_MAX: usize = 1232;
 const DATAGRAMS_IN_PROGRESS_MAX: usize = 2048;
@@ -70,7 +71,10 @@ impl NameServer {
                 }
             }
         };
-        std::thread::Builder::new().name("dns".into()).spawn(move || runtime.block_on(serve))?;
+        std::thread::Builder::new().name("dns".into()).spawn(move || {
+            priority::wake_promptly();
+            runtime.block_on(serve)
+        })?;
         Ok(NameServer(sender))
     }
 

@@ -28,6 +28,7 @@ use crate::latency::Latency;
 use crate::sockets::api::Api;
 use crate::sockets::guard::{Guard, GuardedPort};
 use crate::sockets::port::{self, Port};
+use crate::threads::express::LANE;
 use crate::{Node, Plaintext};
 
 const PROXY_HEAD_BYTES: usize = 16;
@@ -86,8 +87,10 @@ impl Acceptor {
         self.node.cluster.env().spawn(usher(queue, serve, move |task| env.spawn_boxed(task)));
         loop {
             tokio::select! {
-                            (stream, _) = sql.accept() => drop(stream.into_std().map(|it| arrivals.send(it))),
-                            (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
+                (stream, _) = sql.accept() => {
+                    drop(stream.into_std().map(|it| LANE.admit(|| arrivals.send(it))))
+                }
+                (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
             }
         }
     }
@@ -148,16 +151,16 @@ async fn usher<F: Future<Output = ()> + Send + 'static>(
         // All of it is one block, since each further one would cost every message a miss in the cache.
         let connection = async move {
             let served = pin!(serve(stream));
-            let mut contained = contain(served);
+            let (mut contained, mut pass) = (contain(served), LANE.pass());
             let poll = |context: &mut Context<'_>| {
                 registration.prefetch_to_write();
-                contained.poll_unpin(context).map(drop)
+                pass.poll(context, |it| contained.poll_unpin(it).map(drop))
             };
             poll_fn(poll).await
         };
         let mut connection = connection.boxed();
         if futures::poll!(poll_fn(|context| poll_vital(&mut connection, context))).is_pending() {
-            spawn(connection);
+            LANE.admit(|| spawn(connection));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod batching;
 pub mod cpu;
+pub mod express;
 pub mod priority;
 pub mod scheduler;
 pub mod spares;

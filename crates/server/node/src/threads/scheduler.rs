@@ -15,6 +15,7 @@
 //! host at both ends. Those tasks are *urgent*: they run after each look, ahead of all that is queued, and so
 //! do the tasks that they wake. They wait for that look so that they serve a whole round's sessions at once.
 //! A task that is in a *hurry* has those that it wakes run next too. Or a busy row's lock would pass on only once in a backlog.
+//! So does a new connection, by the `express` lane.
 //!
 //! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread. In a node that
 //! is ending of a panic or a crash, any task does. Or the links might never get to warn its peers.
@@ -73,14 +74,33 @@ const BLOCKING_THREADS_MAX: usize = 512;
 
 thread_local! {
     static SEAT: Cell<Option<WorkerLocal>> = const { Cell::new(None) };
-    static DEFERS: Cell<bool> = const { Cell::new(false) };
+    static ON_YIELD: Cell<Option<Place>> = const { Cell::new(None) };
+    static WAKES_FIRST: Cell<bool> = const { Cell::new(false) };
     static RUNS_URGENT: Cell<bool> = const { Cell::new(false) };
     static HURRIES: Cell<bool> = const { Cell::new(false) };
 }
 
+#[derive(Clone, Copy)]
+enum Place {
+    Next,
+    Deferred,
+}
+
 /// Takes effect if the task yields at the end of this poll.
 pub fn defer_present_task() {
-    DEFERS.set(true);
+    ON_YIELD.set(Some(Place::Deferred));
+}
+
+/// The same. Whichever of the two is called last holds.
+pub fn resume_present_task_next() {
+    ON_YIELD.set(Some(Place::Next));
+}
+
+/// The ordinary tasks that `work` wakes or spawns run next, on whichever thread it is.
+pub fn waking_first<T>(work: impl FnOnce() -> T) -> T {
+    let (former, outcome) = (WAKES_FIRST.replace(true), work());
+    WAKES_FIRST.set(former);
+    outcome
 }
 
 pub struct Scheduler {
@@ -92,7 +112,7 @@ pub struct Scheduler {
     /// Tasks that were woken by other threads than the workers.
     arrivals: Injector<Runnable>,
     urgent: Injector<Runnable>,
-    /// Ordinary tasks that an urgent one has woken, or one in a hurry.
+    /// Ordinary tasks that an urgent one has woken, or one in a hurry, and those in the express lane.
     resumed: Injector<Runnable>,
     deferred: Injector<Runnable>,
     desks: Box<[CachePadded<WorkerShared>]>,
@@ -246,14 +266,18 @@ impl Scheduler {
     }
 
     fn queue(&self, task: Runnable, has_yielded: bool) {
-        match self.seat() {
-            Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
-            Some(_) if RUNS_URGENT.get() || HURRIES.get() && !has_yielded => {
+        let place =
+            if has_yielded { ON_YIELD.take() } else { WAKES_FIRST.get().then_some(Place::Next) };
+        match (self.seat(), place) {
+            (Some(_), Some(Place::Deferred)) => self.deferred.push(task),
+            (Some(_), Some(Place::Next)) => self.resumed.push(task),
+            (Some(_), None) if RUNS_URGENT.get() || HURRIES.get() && !has_yielded => {
                 self.resumed.push(task)
             }
-            Some(seat) => seat.desk().queue.lock().push(task),
-            None => {
-                self.arrivals.push(task);
+            (Some(seat), None) => seat.desk().queue.lock().push(task),
+            (None, place) => {
+                let is_next = matches!(place, Some(Place::Next));
+                if is_next { &self.resumed } else { &self.arrivals }.push(task);
                 self.call_unless_attended();
             }
         }

@@ -56,11 +56,10 @@ pub trait Env: Send + Sync + 'static {
     /// The task that is being polled is about to yield, and may then wait for all ordinary tasks.
     fn lower_priority(&self) {}
 
-    /// Somebody has many waits in a row ahead, so for a moment no task should wait to be batched.
-    /// Those that the present task wakes before it pauses run next.
+    /// The tasks that the present one wakes before it pauses run next.
     fn hurry(&self) {}
 
-    /// How much latency this node is spending to save processor time: from 0, with time to spare, to 100.
+    /// How much latency this node is spending to send fewer packets: from 0, with time to spare, to 100.
     fn batching_percent(&self) -> u32 {
         0
     }

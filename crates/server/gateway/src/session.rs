@@ -39,8 +39,6 @@ use crate::wire::tcp::TcpTuner;
 /// Replies are written once this many have gathered, even if the client has not asked for them.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
 const LOCKS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A transaction with more exchanges than this has no latency to spare for batches.
-const SHORT_EXCHANGES_MAX: u32 = 6;
 const PREFETCHED_BLOCKS_MAX: usize = 24;
 
 enum Event {
@@ -158,7 +156,6 @@ impl Session {
         self.ready(blocks).await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let (mut skipping, mut is_ready) = (false, true);
-        let mut exchanges = 0_u32;
         let (env, tenant) = (self.gateway.env.clone(), self.remote.last_tenant().account.tenant.0);
         let waiter = Waiter::Session { tenant, pid: self.seat.pid };
         loop {
@@ -201,10 +198,6 @@ impl Session {
             is_ready = matches!(tag, b'S' | b'Q' | b'F');
             if is_ready {
                 skipping = false;
-                exchanges = if self.block.is_under_way() { exchanges.saturating_add(1) } else { 0 };
-                if exchanges >= SHORT_EXCHANGES_MAX {
-                    self.gateway.env.hurry();
-                }
                 self.ready(blocks).await?;
             } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
                 self.client.flush().await?;

@@ -1,10 +1,9 @@
 //! The messages that wait to leave, one envelope for each peer, and when each envelope goes.
 //!
-//! A packet costs far more than the messages in it. While a node sends few, every envelope leaves
-//! at once. Beyond [`ENVELOPE_INTERVAL`] they leave at that rate, oldest first, and gather more
-//! messages meanwhile. But none waits longer than that interval, however many peers there are: a transaction
-//! passes six outboxes, and a tenant with a small pool is late for that long before the processors are full.
-//! A node that is short of processor time has a longer interval.
+//! A packet costs far more than the messages in it, but a transaction passes six outboxes, and a tenant with a small
+//! pool is late for their waits long before the processors are full. So an envelope leaves at once, unless the node is
+//! short of processor time. It then has an *interval*: envelopes leave at that rate, oldest first, and gather more
+//! messages meanwhile. None waits longer than the interval, however many peers there are.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +14,7 @@ use crate::messaging::message::Message;
 
 /// An envelope is closed at about this size, so that none nears the network's limit.
 const ENVELOPE_BYTES: usize = 1 << 20;
-const ENVELOPE_INTERVAL: Duration = Duration::from_micros(250);
-const BUSY_ENVELOPE_INTERVAL: Duration = Duration::from_micros(750);
+const ENVELOPE_INTERVAL_MAX: Duration = Duration::from_micros(500);
 /// How far ahead of that rate a node may be.
 const BURST: Duration = Duration::from_millis(4);
 /// With a shorter round trip a lone client could exceed the rate, and would wait for nobody.
@@ -25,9 +23,9 @@ const WAITING_ROUND_TRIP_MIN: Duration = Duration::from_micros(500);
 #[derive(Default)]
 pub(crate) struct Outbox {
     unsent: BTreeMap<NodeId, Unsent>,
-    /// When the envelopes so far would all have left, one every [`ENVELOPE_INTERVAL`].
+    /// When the envelopes so far would all have left, one in each interval.
     paced_until: Moment,
-    /// How far the interval has grown toward [`BUSY_ENVELOPE_INTERVAL`].
+    /// How far the interval has grown toward [`ENVELOPE_INTERVAL_MAX`].
     pub batching_percent: u32,
 }
 
@@ -80,8 +78,7 @@ impl Outbox {
     }
 
     fn interval(&self) -> Duration {
-        ENVELOPE_INTERVAL
-            + (BUSY_ENVELOPE_INTERVAL - ENVELOPE_INTERVAL) / 100 * self.batching_percent
+        ENVELOPE_INTERVAL_MAX / 100 * self.batching_percent
     }
 }
 
@@ -93,7 +90,8 @@ mod tests {
 
     /// Sends for a second to so many peers in turn. Returns the envelopes, and the longest wait.
     fn send(messages_per_second: u32, peers: u32, round_trip: Duration) -> (u32, Duration) {
-        let (mut outbox, mut envelopes, mut longest) = (Outbox::default(), 0, Duration::ZERO);
+        let mut outbox = Outbox { batching_percent: 50, ..Outbox::default() };
+        let (mut envelopes, mut longest) = (0, Duration::ZERO);
         for number in 0..messages_per_second {
             let now = Moment(Duration::from_secs(1) * number / messages_per_second);
             let partition = PartitionId(now.0.as_micros() as u64);
@@ -115,7 +113,7 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_is_short_of_processor_time_sends_a_third_as_many_envelopes() {
+    fn only_a_node_that_is_short_of_processor_time_keeps_envelopes_waiting() {
         let envelopes = |batching_percent| {
             let mut outbox = Outbox { batching_percent, ..Outbox::default() };
             let leaves = |&number: &u64| {
@@ -126,7 +124,7 @@ mod tests {
             };
             (0..20_000).filter(leaves).count()
         };
-        assert_eq!([0, 50, 100].map(|percent| envelopes(percent) / 100), [40, 20, 13]);
+        assert_eq!([0, 50, 100].map(|percent| envelopes(percent) / 100), [200, 40, 20]);
     }
 
     #[test]
@@ -137,7 +135,7 @@ mod tests {
         for peers in [1, 8] {
             let (envelopes, longest) = send(100_000, peers, far);
             assert!(envelopes < 4_100 * peers, "{envelopes} to {peers}");
-            assert!(longest <= ENVELOPE_INTERVAL, "{longest:?} with {peers}");
+            assert!(longest <= ENVELOPE_INTERVAL_MAX / 2, "{longest:?} with {peers}");
         }
     }
 }

@@ -227,7 +227,6 @@ impl Unauthenticated<'_> {
         // From here on the tenant pays, and not its address, which others may share. Not before: a
         // stranger must not be able to spend a tenant's share.
         self.visit.welcome();
-        gateway.env.hurry();
         let permit = gateway.shares.permit(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         let note = |error: &Error| gateway.note_error(&tenant.name, error);

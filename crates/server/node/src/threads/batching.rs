@@ -2,53 +2,37 @@
 //!
 //! A *batch* is the tasks that one look at the sockets made ready, and all that those wake. The
 //! larger it is, the more statements share each packet to a peer and each waking of a thread. A node
-//! with time to spare spends nothing on that. A busier one lets a batch last longer:
+//! with time to spare spends nothing on that. A busier one lets a batch last longer before its worker
+//! looks at the sockets again, so that what was begun is answered first.
 //!
-//! - before its worker looks at the sockets again, so that what was begun is answered first;
-//! - before it calls for help. That leaves a core idle while tasks wait, so it is not done while
-//!   anybody is in a hurry.
-//!
-//! It also sends its peers fewer packets (`multiraft/src/messaging/outbox.rs`).
+//! Only one that is nearly full also keeps packets for its peers waiting (`multiraft/src/messaging/outbox.rs`).
+//! That costs a transaction milliseconds, and before then it would only leave the cores idle for longer.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-/// The share of the workers' time that ordinary tasks take. Batches grow evenly over this range.
-const LOAD: std::ops::Range<f64> = 0.62..0.7;
+/// The share of the workers' time that ordinary tasks take. Each delay grows evenly over its range.
+const LOOK_DELAY_LOAD: Range<f64> = 0.62..0.7;
+const PACKET_DELAY_LOAD: Range<f64> = 0.85..0.95;
 const LOOK_DELAY_MAX: Duration = Duration::from_micros(800);
-const HELP_DELAY_MAX: Duration = Duration::from_millis(1);
 /// Long enough that a burst is not taken for load.
 const LOAD_PERIOD: Duration = Duration::from_millis(100);
-/// Longer than the gaps between a transaction's exchanges.
-const HURRY: Duration = Duration::from_millis(10);
 
+/// In percent of the longest delays.
 #[derive(Default)]
 pub struct Batching {
-    /// Of the longest delays.
-    percent: AtomicU64,
-    hurried_until_nanos: AtomicU64,
+    look_percent: AtomicU32,
+    packet_percent: AtomicU32,
 }
 
 impl Batching {
-    pub fn hurry(&self, now: Duration) {
-        self.hurried_until_nanos.store((now + HURRY).as_nanos() as u64, Relaxed);
-    }
-
-    pub fn percent(&self) -> u32 {
-        self.percent.load(Relaxed) as u32
+    pub fn packet_percent(&self) -> u32 {
+        self.packet_percent.load(Relaxed)
     }
 
     pub fn look_delay(&self) -> Duration {
-        self.share_of(LOOK_DELAY_MAX)
-    }
-
-    pub fn help_delay(&self, now: Duration) -> Duration {
-        let is_hurried = now < Duration::from_nanos(self.hurried_until_nanos.load(Relaxed));
-        if is_hurried { Duration::ZERO } else { self.share_of(HELP_DELAY_MAX) }
-    }
-
-    fn share_of(&self, longest: Duration) -> Duration {
-        longest / 100 * self.percent()
+        LOOK_DELAY_MAX / 100 * self.look_percent.load(Relaxed)
     }
 }
 
@@ -64,8 +48,11 @@ impl LoadMeter {
     pub fn update(&mut self, batching: &Batching, now: Duration, busy: Duration) {
         if now >= self.read_at + LOAD_PERIOD {
             let load = (busy - self.busy).div_duration_f64(now - self.read_at);
-            let share = ((load - LOAD.start) / (LOAD.end - LOAD.start)).clamp(0.0, 1.0);
-            batching.percent.store((share * 100.0).round() as u64, Relaxed);
+            let percent = |Range { start, end }: Range<f64>| {
+                (((load - start) / (end - start)).clamp(0.0, 1.0) * 100.0).round() as u32
+            };
+            batching.look_percent.store(percent(LOOK_DELAY_LOAD), Relaxed);
+            batching.packet_percent.store(percent(PACKET_DELAY_LOAD), Relaxed);
             *self = LoadMeter { read_at: now, busy };
         }
     }
@@ -76,22 +63,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_busy_node_delays_anything_and_it_calls_for_help_at_once_in_a_hurry() {
+    fn only_a_busy_node_delays_its_looks_and_only_one_that_is_nearly_full_its_packets() {
         let (batching, mut meter) = (Batching::default(), LoadMeter::default());
         let (mut now, mut busy) = (Duration::ZERO, Duration::ZERO);
-        let mut after = |load: f64, is_hurried: bool| {
+        let mut after = |load: f64| {
             (now, busy) = (now + LOAD_PERIOD, busy + LOAD_PERIOD.mul_f64(load));
             meter.update(&batching, now, busy);
-            if is_hurried {
-                batching.hurry(now);
-            }
-            (batching.look_delay(), batching.help_delay(now))
+            (batching.look_delay(), batching.packet_percent())
         };
-        let none = (Duration::ZERO, Duration::ZERO);
-        assert_eq!(after(0.5, false), none);
-        assert_eq!(after(0.9, true), (LOOK_DELAY_MAX, Duration::ZERO));
-        assert_eq!(after(0.9, false), (LOOK_DELAY_MAX, HELP_DELAY_MAX));
-        assert_eq!(after(LOAD.start.midpoint(LOAD.end), false).0, LOOK_DELAY_MAX / 2);
-        assert_eq!(after(0.1, false), none);
+        let none = (Duration::ZERO, 0);
+        assert_eq!(after(0.5), none);
+        assert_eq!(after(0.66), (LOOK_DELAY_MAX / 2, 0));
+        assert_eq!(after(0.8), (LOOK_DELAY_MAX, 0));
+        assert_eq!(after(0.9), (LOOK_DELAY_MAX, 50));
+        assert_eq!(after(1.0), (LOOK_DELAY_MAX, 100));
+        assert_eq!(after(0.1), none);
     }
 }

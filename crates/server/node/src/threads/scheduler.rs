@@ -8,7 +8,7 @@
 //! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
-//! On a busy node, `batching` lets a worker go on for several rounds before it looks or calls. The
+//! On a busy node, `batching` lets a worker go on for several rounds before it looks. The
 //! watch still times each round, so a heavy task is noticed as soon.
 //!
 //! A transaction crosses to its followers several times, and each crossing passes the links and the replicas'
@@ -232,11 +232,10 @@ impl Scheduler {
 
     pub fn hurry(&self) {
         HURRIES.set(true);
-        self.batching.hurry(self.now());
     }
 
     pub fn batching_percent(&self) -> u32 {
-        self.batching.percent()
+        self.batching.packet_percent()
     }
 
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
@@ -418,12 +417,12 @@ impl WorkerLocal {
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
-        let (mut placement_due, mut backlog_since) = (Duration::ZERO, Duration::ZERO);
+        let mut placement_due = Duration::ZERO;
         loop {
             SEAT.set(Some(self));
-            let has_looked = !self.continues_batch(batch_began, &mut backlog_since);
+            let has_looked = !self.continues_batch(batch_began);
             if has_looked {
-                self.find_tasks(&mut backlog_since);
+                self.find_tasks();
                 batch_began = scheduler.now();
             }
             self.round += 1;
@@ -524,25 +523,20 @@ impl WorkerLocal {
     }
 
     /// Whether its next round is to be of the tasks that it has, with no look at the sockets.
-    fn continues_batch(&self, began: Duration, backlog_since: &mut Duration) -> bool {
+    fn continues_batch(&self, began: Duration) -> bool {
         let (scheduler, waiting) = (self.scheduler, self.waiting());
-        let now = scheduler.now();
         // A lone task gains nothing from another thread.
-        if waiting <= 1 {
-            *backlog_since = now;
-        } else if now >= *backlog_since + scheduler.batching.help_delay(now)
-            && scheduler.call(&mut scheduler.crew.lock())
-        {
+        if waiting > 1 && scheduler.call(&mut scheduler.crew.lock()) {
             return true;
         }
-        let continues = waiting > 0 && now < began + scheduler.batching.look_delay();
+        let continues = waiting > 0 && scheduler.now() < began + scheduler.batching.look_delay();
         if continues {
             self.begin_round();
         }
         continues
     }
 
-    fn find_tasks(&self, backlog_since: &mut Duration) {
+    fn find_tasks(&self) {
         let scheduler = self.scheduler;
         self.begin_round();
         if let Some(turn) = scheduler.looking.try_lock() {
@@ -557,7 +551,6 @@ impl WorkerLocal {
             && !scheduler.may_run_deferred()
         {
             self.rest();
-            *backlog_since = scheduler.now();
         }
     }
 

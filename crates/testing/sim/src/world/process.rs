@@ -160,6 +160,11 @@ impl Env for Process {
         self.world.expects_panics.load(Relaxed)
     }
 
+    /// Its work takes no time, but its envelopes are to wait in a burst, as on a node that is filling up.
+    fn batching_percent(&self) -> u32 {
+        50
+    }
+
     fn now(&self) -> Moment {
         self.world.note_reading();
         let micros = self.world.now_micros.load(Relaxed) - self.frozen_micros.load(Relaxed);

@@ -58,9 +58,35 @@ impl LoadMeter {
     }
 }
 
+/// What one of a worker's ordinary tasks has lately taken.
+#[derive(Default)]
+pub struct TaskTime(Duration);
+
+impl TaskTime {
+    pub fn note_round(&mut self, tasks: u32, took: Duration) {
+        self.0 = took.checked_div(tasks).map_or(self.0, |mean| (self.0 * 15 + mean) / 16);
+    }
+
+    /// Whether so many tasks would. A lone one gains nothing from another thread.
+    pub fn outlast(&self, tasks: usize, round: Duration) -> bool {
+        tasks > 1 && self.0.saturating_mul(tasks as u32) > round
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lighter_tasks_have_been_the_more_of_them_a_worker_keeps_to_itself() {
+        let (mut time, round) = (TaskTime::default(), Duration::from_micros(300));
+        let mut kept_after = |tasks, rounds| {
+            (0..rounds).for_each(|_| time.note_round(tasks, round));
+            (1..).find(|&it| time.outlast(it + 1, round)).unwrap()
+        };
+        assert_eq!([kept_after(8, 200), kept_after(0, 200), kept_after(1, 1)], [8, 8, 5]);
+        assert_eq!([kept_after(1, 200), kept_after(30, 200)], [1, 30]);
+    }
 
     #[test]
     fn only_a_busy_node_delays_its_looks_and_only_one_that_is_nearly_full_its_packets() {

@@ -5,7 +5,8 @@
 //! worker goes in *rounds*: it looks at the sockets and timers, and then runs all that this made
 //! ready, and all that those tasks wake, by itself. Others are woken only for two reasons:
 //!
-//! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
+//! - A round has gone on for [`ROUND_MAX`] with tasks still waiting, or a look has found more than a round will take.
+//!   Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
 //! On a busy node, `batching` lets a worker go on for several rounds before it looks. The
@@ -48,7 +49,7 @@ use tokio::task::coop::has_budget_remaining;
 
 use crate::crash::IS_ENDING;
 use crate::memory::heap;
-use crate::threads::batching::{Batching, LoadMeter};
+use crate::threads::batching::{Batching, LoadMeter, TaskTime};
 use crate::threads::priority;
 use crate::threads::spares::Spares;
 use crate::threads::thread_clock;
@@ -417,12 +418,15 @@ impl WorkerLocal {
         *desk.thread.lock() = Some(thread.clone());
         desk.is_in_deferred_round.store(false, SeqCst);
         let (mut deferred_due, mut batch_began) = (Duration::ZERO, Duration::ZERO);
-        let mut placement_due = Duration::ZERO;
+        let (mut placement_due, mut task_time) = (Duration::ZERO, TaskTime::default());
         loop {
             SEAT.set(Some(self));
             let has_looked = !self.continues_batch(batch_began);
             if has_looked {
                 self.find_tasks();
+                if task_time.outlast(self.waiting(), ROUND_MAX) {
+                    scheduler.call(&mut scheduler.crew.lock());
+                }
                 batch_began = scheduler.now();
             }
             self.round += 1;
@@ -444,18 +448,19 @@ impl WorkerLocal {
                 true => scheduler.deferred.steal().success(),
                 false => scheduler.resumed.steal().success().or_else(|| desk.queue.lock().pop()),
             };
-            let mut ends_at = began + ROUND_MAX;
+            let (mut ordinary_since, mut tasks) = (began, 0);
             if has_looked && !is_deferred_round && !scheduler.urgent.is_empty() {
                 self.run_urgent(began);
                 batch_began = scheduler.now();
-                ends_at = batch_began + ROUND_MAX;
+                ordinary_since = batch_began;
             }
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
                 while let Some(task) = self.is_held().then(next).flatten() {
                     task.run();
                     HURRIES.set(false);
-                    if scheduler.now() >= ends_at || !has_budget_remaining() {
+                    tasks += 1;
+                    if scheduler.now() >= ordinary_since + ROUND_MAX || !has_budget_remaining() {
                         break;
                     }
                 }
@@ -471,7 +476,9 @@ impl WorkerLocal {
                 batch_began = Duration::ZERO;
             } else {
                 // One heavy task is no load that batches could lighten.
-                let busy = (scheduler.now() - began).min(URGENT_MAX + 2 * ROUND_MAX);
+                let ended = scheduler.now();
+                task_time.note_round(tasks, (ended - ordinary_since).min(ROUND_MAX));
+                let busy = (ended - began).min(URGENT_MAX + 2 * ROUND_MAX);
                 desk.busy_nanos.fetch_add(busy.as_nanos() as u64, Relaxed);
             }
             self = seat;

@@ -43,7 +43,7 @@ pub fn resident_bytes() -> Option<u64> {
     Some(pages.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
 }
 
-pub(crate) fn listed_bytes(file: &str, label: &str) -> Option<u64> {
+fn listed_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let kibibytes = text.split_once(label)?.1.split_whitespace().next()?;
     Some(kibibytes.parse::<u64>().ok()? << 10)

@@ -1,4 +1,4 @@
-//! Puts a busy node's heap and code on transparent huge pages, and takes them off again. See `journal/huge-pages.md`.
+//! Puts a busy node's heap on transparent huge pages, and takes it off them again. See `journal/huge-pages.md`.
 //!
 //! A transaction touches hundreds of small blocks, on as many pages, so it misses the TLB all the time. But
 //! a worker that faults a huge page in can stall for milliseconds, and handing any freed page back splits one.
@@ -19,12 +19,11 @@ use std::{fs, io, thread};
 
 use rookery_transaction::LatencyCounter;
 
-use crate::memory::code_pages::Code;
 use crate::memory::heap;
 use crate::process;
 
 const PAGE_BYTES: usize = 4 << 10;
-pub(super) const HUGE_BYTES: usize = 2 << 20;
+const HUGE_BYTES: usize = 2 << 20;
 const PAGES: usize = HUGE_BYTES / PAGE_BYTES;
 const RESIDENT_PAGES_MIN: usize = PAGES / 2;
 const MADV_COLLAPSE: c_int = 25;
@@ -35,7 +34,7 @@ const BUSY_TRANSACTIONS_PER_SECOND: f64 = 1000.0;
 const BUSY_AFTER: Duration = Duration::from_secs(2);
 const QUIET_AFTER: Duration = Duration::from_secs(30);
 const BUSY_DECAY: Duration = Duration::from_secs(600);
-/// Huge pages take some 100 MiB more, which a smaller node cannot spare.
+/// Huge pages take some 50 MiB more, which a smaller node cannot spare.
 const MEMORY_BYTES_MIN: u64 = 1536 << 20;
 /// Of the node's memory. Up to the first it begins, and beyond the second it gives up.
 const RESIDENT_PERCENT: std::ops::Range<u64> = 65..80;
@@ -47,8 +46,6 @@ const RECOLLAPSE_AFTER: Duration = Duration::from_secs(120);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(4);
 
 pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> {
-    let code = Code::of_this_program();
-    code.refuse_huge_pages();
     // A collapse does not heed this setting by itself.
     let setting = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
     if memory_bytes < MEMORY_BYTES_MIN
@@ -67,7 +64,7 @@ pub fn start(commits: Arc<LatencyCounter>, memory_bytes: u64) -> io::Result<()> 
             (reviewed_at, counted) = (now, count);
             let percent = || process::resident_bytes().unwrap_or(0) * 100 / memory_bytes;
             if demand.wants_huge_pages(pages.is_some(), percent) {
-                pages.get_or_insert_with(|| HugePages::begin(code.clone())).tend(now);
+                pages.get_or_insert_with(HugePages::begin).tend(now);
             } else {
                 pages = None;
             }
@@ -101,25 +98,22 @@ impl Demand {
 
 /// Dropping it splits them.
 struct HugePages {
-    code: Code,
     /// The start of each stretch that was collapsed, and when it last was.
     collapsed: BTreeMap<usize, Instant>,
     search_at: Option<Instant>,
 }
 
 impl HugePages {
-    fn begin(code: Code) -> HugePages {
-        code.accept_huge_pages();
+    fn begin() -> HugePages {
         heap::keep_freed_pages_for(BUSY_DECAY);
-        HugePages { code, collapsed: BTreeMap::new(), search_at: None }
+        HugePages { collapsed: BTreeMap::new(), search_at: None }
     }
 
     /// Returns by about the next review.
     fn tend(&mut self, now: Instant) {
         if self.search_at.is_none_or(|it| now >= it) {
             let (maps, until) = (fs::read_to_string("/proc/self/maps"), now + REVIEW_INTERVAL);
-            let heap = heap_stretches(&maps.unwrap_or_default());
-            self.collapse(self.code.stretches().chain(heap).collect(), until);
+            self.collapse(heap_stretches(&maps.unwrap_or_default()), until);
             self.search_at = (Instant::now() < until).then_some(now + SEARCH_INTERVAL);
         }
     }
@@ -128,7 +122,7 @@ impl HugePages {
         for start in stretches.into_iter().take_while(|_| Instant::now() < until) {
             let is_recent =
                 self.collapsed.get(&start).is_some_and(|it| it.elapsed() < RECOLLAPSE_AFTER);
-            if !is_recent && (self.code.has(start) || resident_pages(start) >= RESIDENT_PAGES_MIN) {
+            if !is_recent && resident_pages(start) >= RESIDENT_PAGES_MIN {
                 let began = Instant::now();
                 touch_a_free_huge_page();
                 advise(start, HUGE_BYTES, MADV_COLLAPSE);
@@ -141,7 +135,6 @@ impl HugePages {
 
 impl Drop for HugePages {
     fn drop(&mut self) {
-        self.code.refuse_huge_pages();
         // Advice about part of a huge page splits it.
         let halves = self.collapsed.keys().flat_map(|&start| [start, start + HUGE_BYTES / 2]);
         halves.for_each(|start| advise(start, HUGE_BYTES / 2, libc::MADV_COLD));
@@ -233,7 +226,7 @@ mod tests {
         // SAFETY: those bytes are this test's, and stay zeros.
         unsafe { libc::madvise(without_provenance_mut(unused), HUGE_BYTES, libc::MADV_DONTNEED) };
 
-        let mut pages = HugePages::begin(Code::default());
+        let mut pages = HugePages::begin();
         pages.collapse(vec![unused, dense], Instant::now() + Duration::from_secs(3600));
         assert_eq!(Vec::from_iter(pages.collapsed.keys()), [&dense]);
         drop(pages);

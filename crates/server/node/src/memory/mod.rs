@@ -1,6 +1,5 @@
 //! The allocator, its pages, and the limit on them.
 
-mod code_pages;
 pub mod heap;
 pub mod huge_pages;
 pub mod memory_limit;

@@ -100,3 +100,47 @@ Then every 2 s for three minutes at 16,770 tps, to see the tail. These are about
 
 **So it saves processor time, and the tail is no better.** It is not shown to raise the highest rate on one machine. It should count for more where the network's own work competes for the cores.
 It starts no lower than 62%, which was half the peak of payments above. The medians at half the peak were not measured again.
+
+## Spending idle time
+**Problem.** A settled fleet mostly waited: a payment took 16 to 27 ms with a third of the cores idle. We timed each queue in a guided build with switches. On seven nodes at 52,000 tps, which were 74% busy:
+
+| a wait, µs | | how often a payment has it |
+| --- | --- | --- |
+| a session for its turn, once a look has found it | 870 | 4 |
+| a crossing's wire, looks and links, without the outboxes | 1,940, where the wire takes 1,070 | 3 |
+| the same with the outboxes, by the client's clock | about 3,000 | |
+| the answered session for its turn | 170 | 3 |
+| a write of the log | 2,610, of which the flush is 2,000 | 1, and part of the one before |
+
+The node was batching as hard as it could, since that was whole at a load of 70%. And an envelope's wait of 250 µs is ended by the next event or by a timer, whose grain is a millisecond. A quiet node takes 13.5 ms, and that is the floor of this design in the measure.
+
+**Trials in turn showed little,** since the machine's speed changed by a third between them. So the switches were drawn by the wall clock, on all nodes at once, every 0.4 s, and each node timed its own payments from BEGIN's answer to COMMIT's.
+These are medians of ten or eleven slots, on five nodes at 34,000 tps. Each row adds to the one above.
+
+| | a payment, ms | cores busy, % | a session's wait, µs | envelopes a second |
+| --- | --- | --- | --- | --- |
+| before | 20.2 (±0.5) | 75 (±1) | 625 | 3,700 |
+| **a call for help is never put off** | 18.6 (±0.4) | 77 | 478 | 3,600 |
+| **envelopes wait only from a load of 85%,** and for 500 µs at most | 16.9 (±0.3) | 81 | 521 | 10,500 |
+| **[the express lane](logins-in-a-busy-node.md)** | 16.4 (±0.2) | 81 | 473 | 10,600 |
+| **help is called at once if a look finds more than a round's work** | 15.6 (±0.2) | 81 | 395 | 11,300 |
+
+The last was measured with a fixed eight tasks. As built, it goes by what the worker's tasks have lately taken, which came to the same there.
+
+**It costs 7% more processor time** at that load, for three times the packets. A node that fills up takes most of that back. At 38,000 tps, with the cores 91 to 94% busy, a payment took 34.2 ms (±1.1) before and 30.2 (±1.9) after.
+Where packets cost more than here, nodes will reach the load at which envelopes wait sooner. That was not measured.
+
+| also tried, in the same way | | |
+| --- | --- | --- |
+| envelopes never wait | 30.9 ms against 30.2, on full nodes | the wait is kept for them, and for dearer networks |
+| they wait from a load of 75% | 30.8 against 30.2 | |
+| a look every 0.4 ms, or after every round | 34.2 against 30.2; 38.8 against 36.7, on full nodes | the delay stays |
+| urgent tasks after every round, without a look | 41.3 against 36.7 | |
+| rounds of 200 µs; an idle worker always watches the sockets | 36.4; 35.8, against 36.7 | too little to tell |
+| all partitions prefer the same followers for their confirmations | 17.8 against 18.4 (±0.7), and no fewer envelopes | |
+| no prefetching of a task, or of a session's blocks | a task takes 3 to 9% longer | it still pays |
+| spinning for 300 µs before resting | 16.0 ms by the client, in one trial on three nodes, the best that we saw | no core is ever idle, so the autopilot could not tell a full node |
+
+**What stands in the way** is processor time. On that machine a transaction takes 190 to 240 µs, and two cores have 233 for each of 8,600 a second. The profile is flat: the statement's own work has 24% (the store's reads 9),
+the replicas' host 11, applying commits 9, sending 6, prefetching 6, the log 4, receiving 3 and the links 3. The check of a login that each request now has does not show, though it may be inlined. A step at its own leader is not encoded, so it has neither that check's 20 bytes nor its allocation.
+The third crossing, for the serial id, [cannot go without a lease](fewer-trips.md#insert--returning-id).

@@ -18,7 +18,7 @@ Every ten seconds a round goes to all. Otherwise a follower of a tenant that onl
 A node has a budget of 4,000 envelopes a second. Below it nothing waits. Above it envelopes leave oldest first at that rate, and none waits longer than
 its peer's round trip or 2 ms. So the cost of talking to peers is nearly level once a node is busy, where it grew with the load.
 
-With nine nodes every envelope then waited that long, and [the wait was cut to a quarter of a millisecond](where-the-time-goes.md#the-third-table).
+With nine nodes every envelope then waited that long, and [the wait was cut to a quarter of a millisecond](where-the-time-goes.md#the-third-table). Now [only a node that is nearly full has one](batching-by-load.md#spending-idle-time).
 
 Three rules were rejected without being built.
 - *One question in flight to each peer,* as in Nagle's algorithm. It needs no timer, but a lone read can wait a whole round trip behind somebody else's.

@@ -54,3 +54,10 @@ Of the shipped build's samples, with 3,000 tenants: the kernel 22%, RocksDB 16 a
 Rust's own allocations take 2%, so going from 32 for a read to 10 could save about one. That and a separate path for lone reads were not built.
 
 In one trial of three minutes, the last 40 s cost a quarter more, and had nearly all of its late transactions. The bytes written suggest a compaction, but no profile was running.
+
+## The program's code, again
+On an Intel machine, a busy node's samples fell on about a thousand pages of code. A preloaded library put a copy of the code on huge and on small pages in turn, every second, and the huge ones took about 5% less processor time.
+So we linked the program with its segments aligned to 2 MiB, and had a busy node collapse the file's own pages (the commit "Put a busy node's code on huge pages").
+
+**It was removed.** Mapped huge and small in turn, every 0.4 s, the cores were 74.0 and 72.9% busy in one trial, 82.9 and 84.2 in another, and 83.8 and 83.5 in a third, each ±1. A task took 1 to 3% less. That does not pay for 40 MB and more unsafe code.
+The first trial probably compared with scattered pages, whereas the kernel's cache already holds the file in large pieces. Keeping hot functions together (`-z keep-text-section-prefix`) left the number of pages as it was.

@@ -15,6 +15,7 @@
 
 **Fix.** It was taken out. A transaction that has written stays where it is, and the cutter counts it as crossing again. What nodes of 0.3.0 send for it is read, and refused.
 A rollback now names every field of the router, and keeps its note that the statement has gathered orphans.
+The shortcut has since been built again, [as one handover](../headers-that-move.md#one-handover).
 
 **Test.** `a_header_that_an_exception_undid_is_not_committed`, `a_deadlock_through_a_header_is_found_also_in_a_pipeline`.
 

@@ -106,23 +106,6 @@ impl<'a> CostModel<'a> {
         model
     }
 
-    /// Schemes are compared as if a row could be made beside those that its transaction uses later, since no
-    /// other placement of it does better. In truth a transaction stays where it is once a statement has made one.
-    pub fn as_it_runs(&self) -> CostModel<'a> {
-        let mut model = CostModel::new(self.evidence, self.scheme().clone());
-        for transaction in &self.evidence.transactions {
-            let touches = self.evidence.touches(transaction);
-            let Some(first) = touches.iter().position(|it| self.is_made(it)) else { continue };
-            let end = first + statements(&touches[first..]).next().map_or(0, <[_]>::len);
-            let anchor = self.tie_of(&touches[..end]);
-            let anchor = anchor.unwrap_or_else(|| self.anywhere(touches[first].traced.key));
-            model
-                .made
-                .extend(touches.iter().filter(|it| self.is_made(it)).map(|it| (it.row, anchor)));
-        }
-        model
-    }
-
     fn is_made(&self, Touch { traced, .. }: &Touch<'_>) -> bool {
         traced.act == Act::Insert && *self.scheme().placement(traced.index) == Placement::WhereMade
     }

@@ -82,8 +82,7 @@ struct Found {
 }
 
 pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, Vec<RowKey>> {
-    let (judge, all) =
-        (CostModel::new(evidence, request.present.clone()).as_it_runs(), &evidence.transactions);
+    let (judge, all) = (CostModel::new(evidence, request.present.clone()), &evidence.transactions);
     let latest = &all[all.len() - (all.len() / HELD_BACK).min(HELD_BACK_MAX)..];
     if request.may_want
         && request.present.partitions.len() > 1
@@ -450,8 +449,7 @@ impl<'a> Search<'a> {
         let partitions = self.partitions;
         let naive = CostModel::new(self.evidence, Scheme::hashed(numbered(partitions)));
         let (by_rows, naive_cost) = self.appraise(&naive);
-        let (staying, may_stay) =
-            (self.present.as_it_runs().figures(&self.judged), self.may_stay());
+        let (staying, may_stay) = (self.present.figures(&self.judged), self.may_stay());
         let rival = |name: &str, figures| Rival { name: name.to_owned(), figures };
         let mut rivals = vec![rival("a hash of each row's key", by_rows)];
         rivals.extend(contest.iter().map(|it| {
@@ -483,7 +481,6 @@ impl<'a> Search<'a> {
             (self.appraise(&judge).1 <= best.cost).then_some(judge)
         });
         let scheme = relearnt.as_ref().unwrap_or(judge).scheme().clone();
-        let judge = &judge.as_it_runs();
         let figures = judge.figures(&self.judged);
         let fewer = self.present.scheme().partitions.len();
         let to_beat =

@@ -22,6 +22,7 @@ use std::sync::atomic::AtomicBool;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
 use rookery_value::{AbortCause, Error, ErrorKind, Result, SqlState};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::bind::Binder;
@@ -104,6 +105,71 @@ pub struct TransactionState {
 impl TransactionState {
     pub fn counted_against(allowance: Arc<rookery_memory::Allowance>) -> TransactionState {
         TransactionState { allowance: Some(allowance), ..TransactionState::default() }
+    }
+}
+
+/// What a transaction knows itself to have locked in the catalog, for one that adopts its locks (C6).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reliance {
+    entries: Vec<Oid>,
+    names: Vec<Name>,
+}
+
+impl TransactionState {
+    /// `None` if its statements have left anything behind but rows and locks.
+    pub fn reliance(&mut self) -> Option<Reliance> {
+        // Each field is named, so that a new one forces a decision.
+        let TransactionState {
+            locked,
+            locked_names,
+            private,
+            held,
+            lookups,
+            duties,
+            rechecks_children,
+            searches,
+            suspension,
+            notifications,
+            described,
+            tids,
+            advisory,
+            asked_for_lock,
+            session_has_waited,
+            // Any transaction finds these for itself.
+            committed: _,
+            upheld: _,
+            allowance: _,
+            has_written: _,
+            // These matter only while a statement runs, or a cursor is open.
+            snapshots: _,
+            writing_statements: _,
+            nesting: _,
+            routine_work: _,
+            namings: _,
+            has_asked_for_setting: _,
+            has_failed_to_plan: _,
+            must_bind_again: _,
+            stands_alone: _,
+        } = self;
+        let is_all = private.is_none()
+            && held.is_empty()
+            && lookups.is_empty()
+            && duties.is_untouched()
+            && searches.is_empty()
+            && suspension.is_none()
+            && notifications.is_empty()
+            && tids.is_empty()
+            && advisory.is_empty()
+            && !(*rechecks_children || described.has_recorded)
+            && !(*asked_for_lock || *session_has_waited);
+        let names = locked_names.iter().cloned();
+        is_all.then(|| Reliance { entries: locked.to_vec(), names: names.collect() })
+    }
+
+    /// For one that has run no statement, and has been given the rows and the locks of another.
+    pub fn adopt(&mut self, Reliance { entries, names }: Reliance) {
+        (self.locked, self.locked_names) = (entries.into(), names.into_iter().collect());
+        self.has_written = true;
     }
 }
 

@@ -48,7 +48,7 @@ mod write;
 
 pub use advisory::AdvisoryLock;
 pub use cache::Cache;
-pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
+pub use context::{Context, Reliance, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::{
     DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules, stores,

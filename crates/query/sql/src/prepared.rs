@@ -205,6 +205,10 @@ impl Prepared {
             && !matches!(self.action, Action::Utility)
     }
 
+    pub fn is_insert(&self) -> bool {
+        self.writing_command() == Some("INSERT")
+    }
+
     /// Whether it locks rows with NOWAIT or SKIP LOCKED.
     pub fn declines_to_wait(&self) -> bool {
         self.bound.declines_to_wait

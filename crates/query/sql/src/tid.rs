@@ -31,6 +31,10 @@ pub struct Tids {
 }
 
 impl Tids {
+    pub fn is_empty(&self) -> bool {
+        self.given.is_empty()
+    }
+
     /// For [`Tids::roll_back`].
     pub fn writes(&self) -> usize {
         self.retired.len()

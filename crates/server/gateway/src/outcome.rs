@@ -22,12 +22,15 @@
 //! O8. Once a connection has been reset for this node, no step of it is sent, and none gets consent.
 //!     Its client may have sent the same elsewhere since.
 
+mod adoption;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rookery_backend::adoption::Adoption;
 use rookery_backend::protocol::{
     Action, Backlog, HeldLock, Need, Progress, Reply, Request, Step, StepId, Then, TxnOutcome,
     Verdict, Work,
@@ -104,6 +107,8 @@ pub struct RemoteTransaction {
     was_routed: bool,
     /// All the steps of a transaction that is adrift, and otherwise none.
     replay_log: Vec<ReplayedStep>,
+    /// That of the last reply.
+    adoption: Option<Box<Adoption>>,
     pub backlog: Backlog,
     /// The transaction of a step whose reply has yet to be acted on.
     in_flight: Option<StepId>,
@@ -162,6 +167,7 @@ impl RemoteTransaction {
             writing_queries: WritingQueries::default(),
             was_routed: false,
             replay_log: Vec::new(),
+            adoption: None,
             backlog,
             in_flight: None,
             may_owe_outcome: false,
@@ -372,7 +378,9 @@ impl RemoteTransaction {
 
     fn route(&mut self, work: &Work<'_>, begins: bool) -> Route {
         let route = match work {
-            Work::Execute(query, _) if begins || !self.replay_log.is_empty() => {
+            Work::Execute(query, _)
+                if begins || !self.replay_log.is_empty() || self.adoption.is_some() =>
+            {
                 let otherwise = if begins { self.default_anchor() } else { self.anchor };
                 self.gateway.route_cache.consult(self.tenant.account.tenant, query, otherwise)
             }
@@ -411,6 +419,9 @@ impl RemoteTransaction {
         watch: Watch<'_>,
         mut client: Option<&mut Client>,
     ) -> Result<Option<Reply>> {
+        if let Some(adoption) = self.adoption.take() {
+            return self.adopt(anchor, adoption, step, ending, watch, client).await;
+        }
         let former @ (State::Open { node, transaction }, former_anchor) = (self.state, self.anchor)
         else {
             return Ok(None);
@@ -519,6 +530,7 @@ impl RemoteTransaction {
         let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = self.read_answer(answer, step, is_too_large);
         reply.tie_writes_to_anchor();
+        self.adoption = reply.take_adoption();
         if reply.fate == TxnOutcome::Unknown {
             let if_aborted = match reply.result {
                 Err(error) if reply.effects.refused => {
@@ -729,6 +741,7 @@ impl RemoteTransaction {
         }
         self.state = State::Unbegun;
         self.replay_log.clear();
+        self.adoption = None;
         self.backlog = Backlog::default();
     }
 
@@ -776,9 +789,12 @@ impl RemoteTransaction {
             *self.clock.lock() = leader.clock();
             return Ok((me, reply));
         }
-        let is_timed = self.tenant.replicas.len() > 1;
-        let request =
-            self.encode(if is_timed { Action::StepAfter(clock, step) } else { Action::Step(step) });
+        let is_timed = self.tenant.replicas.len() > 1 || step.adoption.is_some();
+        let request = self.encode(match &step.adoption {
+            Some(adoption) => Action::Adopt(adoption.clone(), clock, step),
+            None if is_timed => Action::StepAfter(clock, step),
+            None => Action::Step(step),
+        });
         *is_too_large = request.len() > REQUEST_BYTES_MAX;
         let (node, mut bytes) = self.send_step(request, watch).await?;
         let clock = is_timed.then(|| Reply::take_clock(&mut bytes)).flatten();

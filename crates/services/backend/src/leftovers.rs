@@ -134,6 +134,7 @@ impl Backend {
             witness: None,
             arrived_by: None,
             address: None,
+            adoption: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::Never,

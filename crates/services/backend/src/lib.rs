@@ -23,6 +23,7 @@
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
 //! its `advisory` locks and the `channels` that it listens to.
 
+pub mod adoption;
 mod advisory;
 pub mod channels;
 mod chores;
@@ -227,6 +228,7 @@ impl LeaderService for Backend {
 }
 
 impl Backend {
+    #[allow(clippy::too_many_lines, reason = "one arm for each action")]
     async fn act(
         &self,
         leader: &Arc<Leader>,
@@ -242,6 +244,15 @@ impl Backend {
             Action::StepAfter(clock, step) => {
                 leader.hear_clock(clock);
                 return take(step).await.encode_at(leader.clock());
+            }
+            Action::Adopt(adoption, clock, mut step) => {
+                leader.hear_clock(clock);
+                step.adoption = Some(adoption);
+                return take(step).await.encode_at(leader.clock());
+            }
+            Action::GiveUp(first, witness) => {
+                let witness = witness.map(|term| (caller.node, term));
+                reply = format::encode(&Box::pin(self.give_up(leader, first, witness)).await);
             }
             Action::StepApart(waiter, step) => {
                 return self.answer_apart(leader, caller, account, &step, waiter).await;

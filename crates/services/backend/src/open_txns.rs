@@ -71,6 +71,11 @@ impl OpenTransactions {
         self.shard(transaction.session).lock().open.remove(&transaction)
     }
 
+    pub fn take_if(&self, transaction: StepId, test: impl Fn(&Open) -> bool) -> Option<Box<Open>> {
+        let open = &mut self.shard(transaction.session).lock().open;
+        test(open.get(&transaction)?).then(|| open.remove(&transaction))?
+    }
+
     /// Says so only once.
     pub fn was_evicted(&self, transaction: StepId) -> bool {
         self.shard(transaction.session).lock().evicted.remove(&transaction).is_some()

@@ -97,6 +97,9 @@ impl Worker<'_, '_, '_> {
             && !self.session.has_held_locks()
             && !self.open.kv.has_detour();
         let is_relocatable = &mut self.session.effects.is_relocatable;
-        is_plain && self.open.pin_anchor(progress, is_relocatable).is_none() && !*is_relocatable
+        is_plain
+            && self.open.pin_anchor(progress, is_relocatable).is_none()
+            && !*is_relocatable
+            && self.open.packed.is_none()
     }
 }

@@ -17,6 +17,7 @@ use rookery_value::{Error, ErrorKind, Notice, Result, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::adoption::{Adoption, Version};
 pub use crate::advisory::HeldLock;
 use crate::hint::Hint;
 use crate::replay_log::ReplayedStep;
@@ -91,6 +92,11 @@ pub enum Action<S> {
     For(Login, Box<Action<S>>),
     /// From format 15, to a tenant's home: see [`crate::rights::review`].
     Review(Vec<Login>),
+    /// From format 16: a [`Action::StepAfter`] whose transaction has yet to adopt another. See [`crate::adoption`].
+    Adopt(Box<Adoption>, Timestamp, S),
+    /// From format 16, with the sender's witness: ends a transaction that has been adopted, if it is as it was (ADOPT-3).
+    /// It is answered with whether it has.
+    GiveUp(Version, Option<u64>),
 }
 
 /// A transaction goes by the id of its first step.
@@ -129,6 +135,9 @@ pub struct Step<'a> {
     /// Its client's, which comes in [`Action::For`].
     #[serde(skip)]
     pub address: Option<std::net::IpAddr>,
+    /// It comes in [`Action::Adopt`].
+    #[serde(skip)]
+    pub adoption: Option<Box<Adoption>>,
     /// It was running at a leader that was lost, and may have been the cause.
     pub is_resent: bool,
     /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
@@ -169,6 +178,7 @@ impl<'a> Step<'a> {
             witness: None,
             arrived_by: None,
             address: None,
+            adoption: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::IfLong,
@@ -414,6 +424,8 @@ pub enum Progress {
     Made(Box<(Progress, MadeRows)>),
     /// From format 13, for [`Work::SnapshotForSlot`], with the id by which others can import it.
     Snapshot(Box<(rookery_coordinator::StreamSnapshot, u128)>),
+    /// From format 16, for a transaction that could go on elsewhere. The gateway [takes that off](Reply::take_adoption).
+    Adoptable(Box<Progress>, Box<Adoption>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

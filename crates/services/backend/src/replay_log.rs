@@ -10,7 +10,8 @@
 //! P2. The first stays open until then. If the second fails in a way that applied nothing, the
 //!     first goes on, so the client sees no error that it would not have seen anyway.
 //! P3. Only a statement that has done nothing but send rows is taken again. No bytes show what
-//!     else one did, so a write, a notice or any change of the session ties the transaction to its anchor.
+//!     else one did, so a write, a notice or any change of the session ends the prelude.
+//!     One that has only inserted a header can still be adopted ([`crate::adoption`]).
 
 use std::pin::pin;
 

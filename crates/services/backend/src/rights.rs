@@ -55,11 +55,12 @@ impl<S> Action<S> {
     fn refusal(&self) -> Option<fn(&Leader, Error) -> Vec<u8>> {
         match self {
             // A step is checked where it is taken, since one from this node is no request.
-            Action::Step(_) | Action::StepAfter(..) | Action::For(..) => None,
+            Action::Step(_) | Action::StepAfter(..) | Action::Adopt(..) | Action::For(..) => None,
             // These only end or free something, or tell what has become of it.
             Action::Cancel(_)
             | Action::TimeOut(_)
             | Action::Rollback(_)
+            | Action::GiveUp(..)
             | Action::Undo { .. }
             | Action::Resolve(_)
             | Action::Unlock { .. }
@@ -93,7 +94,9 @@ impl Backend {
             Action::For(login, action) => (Some(login), *action),
             action => (None, action),
         };
-        if let Action::Step(step) | Action::StepAfter(_, step) = &mut action {
+        if let Action::Step(step) | Action::StepAfter(_, step) | Action::Adopt(_, _, step) =
+            &mut action
+        {
             step.address = login.map(|it| it.address);
         }
         let checked = login.zip(action.refusal());

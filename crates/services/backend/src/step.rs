@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_admission::{Permit, RequestKind};
 use rookery_budget::prefetch::Lines;
@@ -20,9 +21,10 @@ use rookery_transaction::{CommitRecord, GlobalTxnId, Leader, NOTE_BYTES_MAX, Rea
 use rookery_value::{Error, ErrorKind, Result, SqlState};
 
 use crate::Backend;
+use crate::adoption::Contents;
 use crate::advisory::{AdvisoryLocks, Freeing, Prolonged};
 use crate::consent::Consent;
-use crate::contention::Predictor;
+use crate::contention::{History, Predictor};
 use crate::local_views::{LocalViews, views_allowed};
 use crate::owners::Listed;
 use crate::protocol::{
@@ -124,7 +126,7 @@ pub(crate) struct Open {
     /// Its session is at this node.
     is_local: bool,
     began: Moment,
-    last_step: StepId,
+    pub last_step: StepId,
     /// A step that only commits has done its deferred work, so the next has nothing to wait for.
     has_tried_to_commit: bool,
     /// Unless it leaves the shelf before.
@@ -152,6 +154,13 @@ pub(crate) struct Open {
     pub viewing: Option<kv::QueryId>,
     /// How many more views it may try, with this one.
     pub views_left: u8,
+    /// Its last statement is of a kind after which it could be.
+    pub may_be_adopted: bool,
+    is_adoption_in_force: bool,
+    /// From the end of such a statement until the step is answered.
+    pub packed: Option<Box<Contents>>,
+    /// Until its next statement is scheduled.
+    pub adopted_history: Option<Box<History>>,
 }
 
 pub(crate) struct Savepoint {
@@ -189,20 +198,23 @@ impl Open {
         reply.result = result;
     }
 
-    /// After a step that `is_relocatable` unless this finds otherwise. Returns the
-    /// partition that the transaction has failed for want of.
+    /// After a step that `is_relocatable` unless this finds otherwise. One that has written may be packed instead.
+    /// Returns the partition that the transaction has failed for want of.
     pub fn pin_anchor(
         &mut self,
         result: &Result<Progress>,
         is_relocatable: &mut bool,
     ) -> Option<PartitionId> {
-        *is_relocatable = *is_relocatable
-            && matches!(result, Ok(Progress::Done { .. }))
+        let is_at_rest = matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
-            && self.portals.is_empty()
+            && self.portals.is_empty();
+        let may_pack = self.may_be_adopted && self.is_adoption_in_force && self.kv.has_writes();
+        self.packed = if is_at_rest && may_pack { self.pack() } else { None };
+        *is_relocatable = *is_relocatable
+            && is_at_rest
             && self.kv.drift()
             && self.kv.scheduling.as_mut().is_none_or(|it| it.let_drift());
-        if *is_relocatable { None } else { self.kv.pin_anchor() }
+        if *is_relocatable || self.packed.is_some() { None } else { self.kv.pin_anchor() }
     }
 }
 
@@ -519,9 +531,10 @@ impl Backend {
         let (caller, holds_locks) = (advisory_locks.caller, step.session.holds_locks);
         let begins = step.transaction.is_none();
         holds_locks.then(|| advisory_locks.require_for(begins)).transpose()?;
-        let mut open = match step.transaction {
-            Some(transaction) => self.take(transaction, step)?,
-            None => self.begin(advisory_locks, step, *began).await?,
+        let mut open = match (step.transaction, &step.adoption) {
+            (Some(_), Some(it)) => Box::pin(self.adopt(advisory_locks, step, it, *began)).await?,
+            (Some(transaction), None) => self.take(transaction, step)?,
+            (None, _) => self.begin(advisory_locks, step, *began).await?,
         };
         open.begin_step(advisory_locks.account.quota.size_bytes, *began, *views_left);
         let budget = open.budget.clone();
@@ -582,6 +595,7 @@ impl Backend {
                 }
                 open.prolonged = std::mem::take(&mut advisory_locks.prolonged);
                 reply.effects.holds_locks = advisory_locks.holds_any();
+                let result = result.map(|it| self.offer(&mut open, step, it));
                 open.conclude_reply(reply, result);
                 Ok(Some(open))
             }
@@ -610,7 +624,7 @@ impl Backend {
         Ok(open)
     }
 
-    async fn begin(
+    pub(crate) async fn begin(
         &self,
         advisory_locks: &mut AdvisoryLocks<'_>,
         step: &Step<'_>,
@@ -634,8 +648,14 @@ impl Backend {
             Some(imported) => *imported,
             None => {
                 let begin = pin!(self.coordinator.begin(leader, account, step.loose));
-                let begun = self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin);
-                match begun.await?.map_err(kv_error)? {
+                let begun = match step.adoption {
+                    // ADOPT-2.
+                    Some(_) => begin.now_or_never().unwrap_or(Err(kv::Error::StaleLayout)),
+                    None => {
+                        self.unless_stopped(step.id, permit.budget(), Duration::ZERO, begin).await?
+                    }
+                };
+                match begun.map_err(kv_error)? {
                     Begun::Here(transaction) => (leader.clone(), transaction),
                     Begun::Elsewhere(home) => return Err(Reply::elsewhere(home).into()),
                 }
@@ -667,6 +687,10 @@ impl Backend {
             prolonged: Prolonged::new(),
             viewing: None,
             views_left: 0,
+            may_be_adopted: false,
+            is_adoption_in_force: self.cluster.format() >= Format::SIXTEEN,
+            packed: None,
+            adopted_history: None,
         });
         if !step.replay_log.is_empty() {
             Box::pin(self.replay(step, &mut open, advisory_locks)).await?;
@@ -683,8 +707,9 @@ impl Backend {
         step: &Step<'_>,
     ) -> Result<Permit, Failure> {
         let permit = self.shares.permit(account, Some(leader), caller.node);
-        // One with a prelude has paid for its beginning already.
-        let errand = if matches!(step.then, Then::Leave) || !step.replay_log.is_empty() {
+        // One that began elsewhere has paid for that already.
+        let has_paid = !step.replay_log.is_empty() || step.adoption.is_some();
+        let errand = if matches!(step.then, Then::Leave) || has_paid {
             RequestKind::Description
         } else {
             RequestKind::Transaction

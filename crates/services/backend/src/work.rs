@@ -63,6 +63,7 @@ impl<'a, 's, 'k> Worker<'a, 's, 'k> {
     pub async fn work(&mut self, work: &Work<'_>, then: Option<Then>) -> Result<Progress> {
         let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
         let commits = matches!(then, Then::Commit(_));
+        self.open.may_be_adopted = false;
         // The gateway times such a step's waits, and would miss one that ends at once.
         let is_timed_here = !matches!(work, Work::DdlContinuation(it, _) if !it.times_its_waits());
         let lock_timeout = self.session.undoable.summary.lock_timeout;
@@ -87,6 +88,8 @@ impl<'a, 's, 'k> Worker<'a, 's, 'k> {
         let earlier_bytes = self.wire.len();
         let mut progress = self.perform(work, then).await;
         self.session.is_planning = false;
+        self.open.may_be_adopted &= matches!((work, then), (Work::Execute(..), Then::Stay))
+            && !self.session.has_held_locks();
         if self.session.undoable.summary.has_role
             && !matches!(work, Work::Nothing)
             && progress.as_ref().err().is_none_or(sql::may_show_catalog)
@@ -363,6 +366,11 @@ impl<'a, 's, 'k> Worker<'a, 's, 'k> {
             Box::pin(self.finish_portals(Some(&prepared))).await?;
         }
         self.session.effects.is_relocatable = prepared.is_pure_read();
+        // Only after its first INSERT, or a pipeline of them would be cut after each.
+        self.open.may_be_adopted = match self.open.kv.has_writes() {
+            true => prepared.is_pure_read(),
+            false => prepared.is_insert(),
+        };
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         let mut outcome = self.run_bound(query, earlier, &prepared, arguments).await;

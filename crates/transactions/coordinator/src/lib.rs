@@ -12,6 +12,7 @@
 //!
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh`, `key_map` and `parents`. SKIP LOCKED `claims` them where they lie.
+//! A header that is inserted first follows the rest of its transaction by an `adoption`.
 //!
 //! Rows that change partitions are built anew from a cut and the logs, and then handed over (`repartition`).
 //!
@@ -53,6 +54,7 @@ pub use export::{Export, Inventory};
 pub use repartition::leader_asks::NEEDS_UPGRADE;
 pub use repartition::relayout::Progress;
 pub use report::{PartitionReport, Report};
+pub use route::adoption::{NewRow, Parcel};
 pub use route::made_rows::MadeRows;
 pub use sequence::Draws;
 pub use tenant::{Begun, Redirect, TenantTransaction};

@@ -14,6 +14,7 @@ use rookery_transaction::{
     PresentLeaders, ReadyCommit, Returned, SAMPLE_RUNS, Until, ViewVerdict,
 };
 
+use crate::route::adoption::{NewRow, Parcel};
 use crate::route::router::AnchorChoice;
 use crate::route::split::SplitTransaction;
 use crate::two_phase::branches::Branches;
@@ -246,6 +247,28 @@ impl TenantTransaction {
     pub fn drift(&mut self) -> bool {
         let Kind::Split(split) = &mut self.kind else { return false };
         split.is_unattached().then(|| split.set_adrift()).is_some()
+    }
+
+    /// The same for one that has written. Gives all that it has done, if another could adopt that (ADOPT-1).
+    pub fn pack(&mut self) -> Option<Parcel> {
+        if let Kind::Split(split) = &mut self.kind { split.pack() } else { None }
+    }
+
+    /// ADOPT-2, for one that has done nothing. Each row then needs [`TenantTransaction::adopt_key`] and its insert, and
+    /// [`TenantTransaction::end_adoption`] comes last. If any of the three says no, it can only be dropped.
+    pub async fn begin_adoption(&mut self, parcel: &Parcel) -> kv::Result<bool> {
+        let Kind::Split(split) = &mut self.kind else { return Ok(false) };
+        split.begin_adoption(parcel).await
+    }
+
+    pub async fn adopt_key(&mut self, new: &NewRow) -> kv::Result<bool> {
+        let Kind::Split(split) = &mut self.kind else { return Ok(false) };
+        split.adopt_key(new).await
+    }
+
+    pub async fn end_adoption(&mut self) -> kv::Result<bool> {
+        let Kind::Split(split) = &mut self.kind else { return Ok(false) };
+        split.end_adoption().await
     }
 
     pub fn has_detour(&self) -> bool {

@@ -72,7 +72,7 @@ pub use rookery_multiraft::{
 };
 pub use sequence::{Drawn, Streak};
 pub use tenancy::tenant_at_rest;
-pub use transaction::LocalTransaction;
+pub use transaction::{Contents, LocalTransaction, ReadLocks};
 pub use transfer::forwarded::{Forwarded, Returned};
 pub use transfer::forwarding::Until;
 pub use transfer::handover::{Draining, LeadershipPin, MovePriority, PresentLeaders};

@@ -11,6 +11,7 @@
 //! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
 mod carried;
+mod contents;
 mod fenced_off;
 mod stand_in;
 
@@ -31,6 +32,7 @@ use rookery_runtime::format;
 use rookery_runtime::{Moment, NodeId};
 use tokio::sync::oneshot;
 
+pub use self::contents::{Contents, ReadLocks};
 pub(crate) use self::stand_in::StandIns;
 use crate::commit::clock::trace_timestamp;
 use crate::commit::early_release::{CommitDependencies, LENDER_BYTES_MAX};

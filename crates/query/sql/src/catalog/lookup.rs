@@ -18,7 +18,7 @@ pub(crate) const MISSED_NAMES_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 128;
 
 /// A name in a schema. The names of schemas themselves are in [`Oid::HEAD`].
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Name(Oid, String);
 
 /// Where lookups are recorded.

@@ -82,6 +82,16 @@ impl DeferredChecks {
         self.due.is_empty() && self.deferred.is_empty()
     }
 
+    pub fn is_untouched(&self) -> bool {
+        let DeferredChecks { due, deferred, waiting, passed, defer_all, defer } = self;
+        due.is_empty()
+            && deferred.is_empty()
+            && waiting.is_empty()
+            && passed.is_empty()
+            && defer_all.is_none()
+            && defer.is_empty()
+    }
+
     pub fn wait_on(&self, table: Oid) -> bool {
         self.waiting.contains(&table)
     }

@@ -43,6 +43,7 @@ use rookery_sql::Prepared;
 use rookery_transaction::{GlobalTxnId, SerialKey, SerialScope, SoftLockRequest, SoftWait};
 use rookery_value::{Result, Value};
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use accesses::Accesses;
@@ -101,7 +102,17 @@ pub(crate) struct Scheduling {
     split_layout: Option<Arc<Layout>>,
 }
 
-#[derive(Clone, Copy)]
+/// What a transaction's statements so far mean for its predictions. One that adopts it goes on from there.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct History {
+    outlines: Vec<u64>,
+    patience: Duration,
+    span: Option<Span>,
+    is_unsure: bool,
+    has_queried: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Span {
     key: Option<u64>,
 }
@@ -135,6 +146,9 @@ impl Worker<'_, '_, '_> {
                 Box::new(Scheduling::new(predictor.clone(), surroundings, owner, layout))
             };
             let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
+            if let Some(history) = self.open.adopted_history.take() {
+                scheduling.go_on_from(*history);
+            }
             // THROTTLE-5. It comes before any soft lock, which the wait would cost it.
             let leader = &self.open.leader;
             if is_first
@@ -369,6 +383,17 @@ impl Scheduling {
             self.serial_lock = None;
         }
         !self.has_update_locks
+    }
+
+    pub fn history(&self) -> History {
+        let Scheduling { ref outlines, patience, span, is_unsure, has_queried, .. } = *self;
+        History { outlines: outlines.to_vec(), patience, span, is_unsure, has_queried }
+    }
+
+    fn go_on_from(&mut self, history: History) {
+        let History { outlines, patience, span, is_unsure, has_queried } = history;
+        (self.outlines, self.patience, self.span) = (outlines.into(), patience, span);
+        (self.is_unsure, self.has_queried) = (is_unsure, has_queried);
     }
 
     /// For a transaction whose next statement is this query.

@@ -72,6 +72,11 @@ impl Traced {
             .for_each(|it| it.note_range(scan.index, &scan.range, scan.access));
     }
 
+    /// For a key that no client chose.
+    pub fn note_made_up(&mut self, key: &[u8]) {
+        self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
+    }
+
     pub fn name_statement(&mut self, text: &str) {
         if let Some(sample) = &mut self.sample {
             sample.name_statement(text);
@@ -331,7 +336,7 @@ impl Transaction for Traced {
     }
 
     fn declare_random(&mut self, key: &[u8]) {
-        self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
+        self.note_made_up(key);
         self.inner.kv().declare_random(key);
     }
 

@@ -62,6 +62,7 @@ impl Gateway {
             witness: None,
             arrived_by: None,
             address: None,
+            adoption: None,
             is_resent: false,
             is_sent_once: false,
             needs_consent: Need::Never,

@@ -121,6 +121,11 @@ impl FreshKeys {
         self.0.contains_key(key)
     }
 
+    /// The latest first.
+    pub fn origins(&self, key: &[u8]) -> &[Origin] {
+        self.0.get(key).map_or(&[], |it| it)
+    }
+
     /// Of a key that the transaction has made itself.
     pub fn streak(&self, key: &[u8]) -> Option<Streak> {
         self.0.get(key)?.iter().find_map(|it| it.streak())

@@ -1,6 +1,6 @@
 //! What nodes of 0.3.0 send to take a transaction to another anchor after it has inserted rows.
 //!
-//! This build never does that (journal/headers-that-move.md), and only reads the shapes.
+//! This build does that [in another way](super::adoption), and only reads the shapes.
 //! It ignores an offer of such rows, adopts none, and vouches for no maker's locks. The maker then goes on where it is.
 //! If another node has adopted them all the same, the maker is aborted when that node asks, lest the two wait for each other.
 

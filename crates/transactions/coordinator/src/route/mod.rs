@@ -1,5 +1,6 @@
 //! Sending each read and write of a split tenant to as few partitions as may have its rows.
 
+pub mod adoption;
 pub mod claims;
 pub mod fresh;
 pub mod glance;

@@ -13,6 +13,7 @@ use rookery_transaction::Drawn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Redirect;
+use crate::route::adoption::Proofs;
 use crate::route::claims::Claims;
 use crate::route::fresh::{self, FreshKeys, Origin};
 use crate::route::merge::Merge;
@@ -42,6 +43,8 @@ pub(crate) struct Router {
     pub vouchers: FreshKeys,
     /// The key that was last found to be fresh, until it is used.
     pub fresh: Option<(IndexId, Vec<u8>)>,
+    /// `None` once it cannot be adopted.
+    pub proofs: Option<Proofs>,
     pub parents: Parents,
     pub claims: Claims,
     /// For their key maps to hear of, if it commits.
@@ -79,6 +82,7 @@ impl Router {
             prefetch,
             vouchers,
             fresh,
+            proofs,
             parents,
             claims,
             // These say where it runs.
@@ -96,6 +100,7 @@ impl Router {
         } = self;
         (*whereabouts, *merges, *prefetch, *vouchers, *fresh, *claims) = Default::default();
         parents.forget();
+        *proofs = None; // ADOPT-1
     }
 
     pub fn route(&mut self, owners: &[PartitionId]) -> kv::Result<()> {
@@ -243,6 +248,7 @@ impl Router {
             site.ceilings.maps.count_insert(index, streak.is_some());
         }
         if is_fresh {
+            self.note_proof(index, &lookup.key);
             self.fresh = Some((index, lookup.key.into_vec()));
             return Ok(None);
         }

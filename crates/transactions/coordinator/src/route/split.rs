@@ -20,6 +20,7 @@ use rookery_transaction::{
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
+use crate::route::adoption::{NewRow, Parcel};
 use crate::route::fresh::{self, FreshKeys, Origin};
 use crate::route::merge::Merge;
 use crate::route::offers::Wanted;
@@ -116,6 +117,7 @@ impl SplitTransaction {
             drawn,
             vouchers,
             fresh,
+            proofs: Some(Vec::new()),
             parents,
             claims: Default::default(),
             new_keys: Vec::new(),
@@ -206,6 +208,35 @@ impl SplitTransaction {
 
     pub fn set_adrift(&mut self) {
         self.router.mooring = AnchorChoice::Adrift;
+    }
+
+    /// See [`crate::TenantTransaction::pack`].
+    pub fn pack(&mut self) -> Option<Parcel> {
+        let is_settled = self.unsent.is_empty() && self.savepoints == 0 && self.id.is_none();
+        let mut branches = self.cell.branches.try_lock().ok().filter(|_| is_settled)?;
+        let parcel = self.router.pack(&mut branches)?;
+        self.router.mooring = AnchorChoice::Adrift;
+        Some(parcel)
+    }
+
+    pub async fn begin_adoption(&mut self, parcel: &Parcel) -> kv::Result<bool> {
+        // The first has waited for the throttle of a move already.
+        self.unadmitted_since = None;
+        self.intend_to_write().await?;
+        let (mut branches, router) = self.enter().await?;
+        router.adopt_reads(&mut branches, parcel).await
+    }
+
+    pub async fn adopt_key(&mut self, new: &NewRow) -> kv::Result<bool> {
+        let (mut branches, router) = self.enter().await?;
+        router.adopt_key(&mut branches, new).await
+    }
+
+    pub async fn end_adoption(&mut self) -> kv::Result<bool> {
+        self.begin_statement();
+        // Its gateway has yet to learn if this is the wrong partition.
+        self.set_adrift();
+        Ok(self.branches().await?.members.len() == 1)
     }
 
     async fn draw(&mut self, id: SequenceId, rule: &SequenceRule) -> kv::Result<Option<Drawn>> {

@@ -173,6 +173,11 @@ impl Leader {
         }
     }
 
+    /// Whether a transaction that writes still has here all the locks that it took.
+    pub fn has_locks(&self, owner: GlobalTxnId) -> bool {
+        self.lock().is_ok_and(|it| it.locks.is_writer(owner) && it.check_unwounded(owner).is_ok())
+    }
+
     pub(crate) fn wound_locked(&self, shared: &mut Shared, owner: GlobalTxnId, error: kv::Error) {
         if self.note_wound(shared, owner, error) {
             shared.locks.release(owner);

@@ -422,18 +422,21 @@ impl Branches {
                 }
             }
         }
-        let (env, keys) =
-            (&self.terms.coordinator.env, proved.iter().map(|it| Fingerprint::of(it.0)));
-        // KEYS-6.
-        let values =
-            site.ceilings.maps.read(env, index, &Vec::from_iter(keys), |_, it| Some(it)).await;
         let unclaimed =
-            values.unwrap_or_default().into_iter().map(|it| it.is_none_or(|it| it == REGISTERED));
+            self.are_unclaimed(index, &Vec::from_iter(proved.iter().map(|it| it.0))).await;
         Ok(proved
             .into_iter()
             .zip(unclaimed)
             .filter_map(|(it, is_unclaimed)| is_unclaimed.then_some(it))
             .collect())
+    }
+
+    /// KEYS-6, for keys that are locked at the anchor. It is empty if the map cannot tell.
+    pub async fn are_unclaimed(&mut self, index: IndexId, keys: &[&[u8]]) -> Vec<bool> {
+        let (env, maps) = (&self.terms.coordinator.env, &self.terms.site.ceilings.maps);
+        let keys = Vec::from_iter(keys.iter().map(|it| Fingerprint::of(it)));
+        let values = maps.read(env, index, &keys, |_, it| Some(it)).await.unwrap_or_default();
+        values.into_iter().map(|it| it.is_none_or(|it| it == REGISTERED)).collect()
     }
 
     /// For a key that a client chose, and that had to be locked at every partition.

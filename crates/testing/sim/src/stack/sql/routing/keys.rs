@@ -133,7 +133,7 @@ fn inserts_that_arrive_during_a_survey_wait_for_it_and_keep_to_one_partition() {
     }
 }
 
-async fn fail_leaders(it: &Story) {
+pub(super) async fn fail_leaders(it: &Story) {
     let (fleet, dice) = (&it.fleet, it.fleet.dice());
     for _ in 0..4 {
         it.wait(1000 + dice.below(3000) as u64).await;

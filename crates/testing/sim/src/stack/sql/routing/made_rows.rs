@@ -72,8 +72,7 @@ async fn headers(it: Story) {
     // Its leader may have changed, which skips values.
     ask(&client, "SELECT setval('posting_id_seq', 399)").await.unwrap();
     post(&client, 400..420).await;
-    let crossing = it.crossing(post(&client, 420..460)).await;
-    assert!(crossing > 0.0 && crossing < 1.0, "{crossing} cross");
+    assert_eq!(it.crossing(post(&client, 420..460)).await, 0.0);
     // It sees its own header, and does not wait for that.
     for turn in 460..468 {
         assert_eq!(number(&client, HEADER).await, turn);
@@ -148,7 +147,7 @@ fn a_header_is_stored_once_and_keeps_its_key_to_itself() {
     for key in KEYS {
         play(0, move |it| async move {
             let (client, rival) = (trained(&it, key).await, it.connect().await);
-            post_by_id(&client, 440..480).await;
+            assert_eq!(it.crossing(post_by_id(&client, 440..480)).await, 0.0);
             // The rival comes before the next statement, and after.
             for turn in 480..496 {
                 let id = begin_posting(&client, turn).await;

@@ -1,6 +1,7 @@
 //! What a split tenant's statements ask of other partitions, and that asking less changes no answer.
 
 mod absences;
+mod adoptions;
 mod beginnings;
 mod carried_locks;
 mod carried_scripts;

@@ -1,5 +1,4 @@
-//! One shop, varied in ordinary ways by the seed. Every variation can be cut so that only gifts cross, and
-//! purchases that begin with a header.
+//! One shop, varied in ordinary ways by the seed. Every variation can be cut so that only gifts cross.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -149,15 +148,9 @@ async fn vary(it: Story, has_header: impl FnOnce(bool) -> bool) {
         .about(&it.fleet, name(0), |it, name| async move { it.explain_database(&name).await });
     let explained = explain.await.unwrap().unwrap();
     let predicted = explained.predicted.unwrap().cross_partition_share;
-    let by_chance = 1.0 - 1.0 / PARTITIONS as f64;
-    let best = by_chance / GIFT_ODDS as f64;
-    // A header stays where its transaction began.
-    let is_near = match shop.has_header {
-        true => crossing <= by_chance + 0.1 && (crossing - predicted).abs() <= 0.25,
-        false => crossing <= best + 0.02 && (crossing - predicted).abs() <= 0.03,
-    };
+    let best = (1.0 - 1.0 / PARTITIONS as f64) / GIFT_ODDS as f64;
     assert!(
-        is_near,
+        crossing <= best + 0.02 && (crossing - predicted).abs() <= 0.03,
         "{crossing} cross, and {predicted} were to: {shop:?}\n{:#?}",
         Vec::from_iter(
             explained

@@ -21,6 +21,8 @@ const SPARE_BYTES_PER_LOGGED_BYTE: u64 = 4;
 const URGENT_BYTES_MIN: u64 = 2 << 20;
 /// Each snapshot wants a flush, and each flush makes a file. A store that has too many to compact holds all writes up.
 const PAUSE_WHILE_BEHIND: Duration = Duration::from_secs(1);
+/// Among many tenants each such file spans all keys, however small it is. This is about what paced compactions take for one.
+const PAUSE_WHILE_CROWDED: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -28,6 +30,7 @@ pub(crate) struct Checkpoints {
     next_look: Moment,
     logged_bytes_at_look: usize,
     rests_until: Moment,
+    pub is_crowded: bool,
     /// On the disk, after the last flush.
     pub spare_bytes: Option<u64>,
 }
@@ -61,7 +64,8 @@ impl Checkpoints {
     }
 
     pub fn finish(&mut self, now: Moment, is_store_behind: bool) {
-        self.rests_until = now + PAUSE_WHILE_BEHIND * is_store_behind.into();
+        let pause = PAUSE_WHILE_CROWDED * self.is_crowded.into();
+        self.rests_until = now + pause.max(PAUSE_WHILE_BEHIND * is_store_behind.into());
     }
 
     /// Whether there may be one before it is due.
@@ -86,15 +90,16 @@ mod tests {
     }
 
     #[test]
-    fn snapshots_have_a_store_that_is_behind_flushed_only_once_a_second() {
-        let flushes_in_ten_seconds = |is_behind| {
-            let mut checkpoints = Checkpoints::default();
+    fn snapshots_share_their_flushes_in_a_store_that_is_behind_or_serves_many() {
+        let flushes_in_ten_seconds = |(is_behind, is_crowded)| {
+            let mut checkpoints = Checkpoints { is_crowded, ..Default::default() };
             let moments = (0..100).map(|it| Moment(Duration::from_millis(100 * it)));
             let flush =
                 |now| checkpoints.may_hurry(now).then(|| checkpoints.finish(now, is_behind));
             moments.filter_map(flush).count()
         };
-        assert_eq!([false, true].map(flushes_in_ten_seconds), [100, 10]);
+        let stores = [(false, false), (true, false), (false, true)];
+        assert_eq!(stores.map(flushes_in_ten_seconds), [100, 10, 4]);
     }
 
     #[test]

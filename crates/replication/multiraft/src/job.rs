@@ -168,6 +168,11 @@ impl Job {
         }
     }
 
+    /// Whether it can wait for idle processors, since it is for a move and takes no lock that commits need.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.0, Work::ReadChunk { purpose: Purpose::Move, .. })
+    }
+
     pub fn writes_log(&self) -> bool {
         matches!(self.0, Work::WriteLog(_))
     }

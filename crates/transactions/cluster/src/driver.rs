@@ -125,12 +125,15 @@ async fn run_brief_jobs(cluster: Arc<Cluster>, disk: Disk, mut jobs: mpsc::Unbou
 
 async fn tick(cluster: Arc<Cluster>) {
     let linked = || cluster.network.linked_ids();
-    let mut reporter = Reporter::default();
+    let (mut reporter, mut is_crowded) = (Reporter::default(), false);
     for ticks in 1_u64.. {
         let told = linked();
         reporter.tick(&cluster, &told, ticks);
         cluster.hand_over_for_room();
         cluster.tell(Event::Tick { linked: told.clone() });
+        if std::mem::replace(&mut is_crowded, cluster.pace.is_crowded()) != is_crowded {
+            cluster.tell(Event::Crowded(is_crowded));
+        }
         cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let (now, is_short) = (cluster.env.now(), cluster.is_short_of_memory.load(Relaxed));
@@ -223,6 +226,7 @@ impl Cluster {
 
     fn run(self: &Arc<Self>, job: Job, disk: Disk) {
         let (cluster, began) = (self.clone(), job.writes_log().then(|| self.env.now()));
+        let can_wait = job.can_wait();
         let work = Box::new(move || match job.run(&*disk.log, &*disk.store) {
             Ok(done) => {
                 began.inspect(|&began| cluster.delays.log_writes.count(cluster.env.now() - began));
@@ -232,6 +236,7 @@ impl Cluster {
         });
         match began {
             Some(_) => self.env.offload_boxed_to(Lane::Log, work),
+            None if can_wait => self.env.offload_boxed_to(Lane::Bulk, work),
             None => self.env.offload_boxed(work),
         }
     }

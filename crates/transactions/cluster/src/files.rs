@@ -5,7 +5,8 @@
 //! a link breaks or the sender restarts, the next export has few that are new. A replica that has
 //! fallen behind the log begins with those that it has. See `journal/replicas-as-files.md`.
 //!
-//! Both ends keep to their copy throttles. Whatever is copied here counts for nothing until the host has adopted it.
+//! Both ends keep to their copy throttles, and for a move read, write and verify on threads that yield to tenants.
+//! Whatever is copied here counts for nothing until the host has adopted it.
 
 mod load;
 
@@ -119,10 +120,8 @@ impl Sender {
                 let purpose = if is_repair { Purpose::Repair } else { Purpose::Move };
                 self.0.leader(key.0).inspect(|leader| leader.meter().count_copy(bytes));
                 self.0.rest(env.now(), bytes, purpose).await;
-                env.offload(move || export.bundle.read(file, offset, bytes))
-                    .await
-                    .ok()
-                    .map(Bytes::from)
+                let read = move || export.bundle.read(file, offset, bytes);
+                self.0.offload_for(purpose, read).await.ok().map(Bytes::from)
             }
             FilesRequest::Check(files) => {
                 let export =
@@ -214,6 +213,18 @@ struct Taker {
 }
 
 impl Cluster {
+    /// A repair waits neither for idle processors nor behind the steps of a split.
+    async fn offload_for<T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match purpose {
+            Purpose::Move => self.env.offload_bulk(job).await,
+            Purpose::Repair => self.env.offload(job).await,
+        }
+    }
+
     /// A disk that is nearly full keeps none that is idle, and a purge waits for those of its partitions.
     pub(crate) fn expire_exports(self: &Arc<Self>, now: Moment) {
         let is_full = self.room().is_some_and(|it| it.is_exhausted);
@@ -315,7 +326,7 @@ impl Taker {
             Vec::new(),
             lacking.iter().filter(|it| !self.own.contains(&it.id)).map(|it| it.bytes).sum::<u64>(),
         );
-        let outcome = self.fetch_all(sender, lacking, &mut verified).await;
+        let outcome = self.fetch_all(sender, lacking, wanted.purpose, &mut verified).await;
         self.verified.extend(verified);
         if let Err(Interruption::Disk(storage::Error::Damaged(_)) | Interruption::Unread) = outcome
         {
@@ -359,11 +370,13 @@ impl Taker {
         &self,
         sender: NodeId,
         files: Vec<StoreFile>,
+        purpose: Purpose,
         verified: &mut Vec<FileId>,
     ) -> Result<(), Interruption> {
         let fetched = stream::iter(files).map(|it| self.fetch(sender, it)).buffered(2).boxed();
         let groups = fetched.try_chunks(FILES_PER_CHECK).map_err(|it| it.1);
-        let mut checked = pin!(groups.map_ok(|it| self.verify(sender, it)).try_buffered(2).boxed());
+        let mut checked =
+            pin!(groups.map_ok(|it| self.verify(sender, it, purpose)).try_buffered(2).boxed());
         while let Some(files) = checked.try_next().await? {
             verified.extend(files.iter().map(|it| it.id));
         }
@@ -374,9 +387,10 @@ impl Taker {
         &self,
         sender: NodeId,
         files: Vec<StoreFile>,
+        purpose: Purpose,
     ) -> Result<Vec<StoreFile>, Interruption> {
         let (bundle, copies) = (self.bundle.clone(), files.clone());
-        let outcome = self.cluster.env.offload(move || bundle.verify(&copies)).await;
+        let outcome = self.cluster.offload_for(purpose, move || bundle.verify(&copies)).await;
         if let Err(storage::Error::Damaged(_)) = outcome {
             self.call(sender, FilesRequest::Check(files.clone())).await;
         }
@@ -421,6 +435,6 @@ impl Taker {
         let piece = self.call(sender, request).await.ok_or(Interruption::NoSender)?;
         let piece = Some(piece).filter(|it| it.len() == bytes).ok_or(Interruption::Unread)?;
         let bundle = self.bundle.clone();
-        Ok(cluster.env.offload(move || bundle.write(file, offset, &piece)).await?)
+        Ok(cluster.offload_for(purpose, move || bundle.write(file, offset, &piece)).await?)
     }
 }

@@ -9,12 +9,13 @@
 //! within it there is *room*, and the rate grows whatever the statements' p99 does. It grows by as much as
 //! their latency could, which is safe unless latency rises faster than the rate: at 20 ms of 40 it doubles.
 //! A *crowded* node has no such room. Most of its tenants send so little that one late transaction takes them over the limit.
+//! By the time that its p99 tells of a queue, they are. So it also copies no more than its idle processors could.
 //!
 //! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
 //! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
 //! higher least rate.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ const TRANSACTIONS_PER_SLOW_ONE: u32 = 200;
 const GROWTH_MAX: f64 = 2.0;
 /// A node is crowded if it leads more partitions in use.
 const PARTITIONS_WITH_ROOM_MAX: usize = 16;
+/// It then copies so much for each idle core, though the first rate in any case.
+const BYTES_PER_IDLE_CORE: f64 = 100.0 * MIB;
 
 /// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
 const LEVELS_PER_DOUBLING: u32 = 8;
@@ -66,12 +69,14 @@ struct Histogram([AtomicU32; LEVELS]);
 pub struct CopyThrottle {
     statements: Histogram,
     transactions: Histogram,
-    is_crowded: AtomicBool,
     throttle: Mutex<Throttle>,
 }
 
 struct Throttle {
     bytes_per_second: f64,
+    /// The most that it may be, while the node is crowded.
+    crowded_max: Option<f64>,
+    was_idle: bool,
     /// When all that has been charged is paid for, and when the repairs among it are.
     free_at: Moment,
     repairs_free_at: Moment,
@@ -87,6 +92,8 @@ impl Default for CopyThrottle {
         let bytes_per_second = BYTES_PER_SECOND_FIRST;
         let throttle = Throttle {
             bytes_per_second,
+            crowded_max: None,
+            was_idle: false,
             free_at,
             repairs_free_at,
             levels,
@@ -96,7 +103,6 @@ impl Default for CopyThrottle {
         CopyThrottle {
             statements: Histogram([const { AtomicU32::new(0) }; LEVELS]),
             transactions: Histogram([const { AtomicU32::new(0) }; LEVELS]),
-            is_crowded: false.into(),
             throttle: throttle.into(),
         }
     }
@@ -143,9 +149,16 @@ impl CopyThrottle {
         self.transactions.add(latency);
     }
 
-    /// Notes how many of the partitions that the node leads have lately had a transaction.
-    pub fn observe_partitions(&self, in_use: usize) {
-        self.is_crowded.store(in_use > PARTITIONS_WITH_ROOM_MAX, Relaxed);
+    /// Notes how many of the partitions that the node leads have lately had a transaction, and the cores that it could spare.
+    pub fn observe_node(&self, in_use: usize, idle_cores: Option<f32>) {
+        let most =
+            idle_cores.map_or(BYTES_PER_SECOND_MAX, |it| f64::from(it) * BYTES_PER_IDLE_CORE);
+        self.throttle.lock().crowded_max =
+            (in_use > PARTITIONS_WITH_ROOM_MAX).then(|| most.max(BYTES_PER_SECOND_FIRST));
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.throttle.lock().crowded_max.is_some()
     }
 
     /// How much a copy should take in one go. Statements may wait behind all of it.
@@ -183,9 +196,14 @@ impl CopyThrottle {
         throttle.window_began = now;
         let room = |level: f64| TRANSACTION_WITH_ROOM_MAX.as_micros() as f64 / micros(level + 1.0);
         let room = self.transactions.take_tail(TRANSACTIONS_PER_SLOW_ONE).map(room);
-        let room = room.filter(|&it| it > 1.0 && !self.is_crowded.load(Relaxed));
+        let room = room.filter(|&it| it > 1.0 && throttle.crowded_max.is_none());
+        let was_idle = std::mem::replace(&mut throttle.was_idle, samples <= IDLE_SAMPLES_MAX);
         throttle.bytes_per_second = match samples {
             ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
+            // What it could copy in a lull says nothing of now.
+            SAMPLES_MIN.. if was_idle && room.is_none() => {
+                throttle.next_rate(p99_level, copied, room).min(BYTES_PER_SECOND_FIRST)
+            }
             _ => throttle.next_rate(p99_level, copied, room),
         };
     }
@@ -220,7 +238,7 @@ impl Throttle {
             true => self.bytes_per_second.min(copied_per_second) / 1.5,
             false => self.bytes_per_second * 1.2,
         };
-        rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
+        rate.min(self.crowded_max.unwrap_or(rate)).clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
     }
 }
 
@@ -310,9 +328,30 @@ mod tests {
         let (mut node, latency_ms) = (Node::default(), |mib: f64| 4.0 + mib / 8.0);
         node.run(10, false, latency_ms);
         node.commits = true;
-        node.pace.observe_partitions(100);
+        node.pace.observe_node(100, None);
         let rates = Vec::from_iter((0..100).map(|_| node.run(1, true, latency_ms)));
         assert!(rates.iter().all(|&it| it > 10.0 && latency_ms(it) < 20.0), "{rates:?}");
+    }
+
+    #[test]
+    fn a_crowded_node_copies_no_more_than_its_idle_processors_could_before_any_tenant_feels_it() {
+        let rate = |in_use, idle_cores| {
+            let mut node = Node::default();
+            node.pace.observe_node(in_use, Some(idle_cores));
+            node.run(30, true, |_| 4.0);
+            node.run(10, true, |_| 4.0).round()
+        };
+        let rates = [rate(100, 0.5), rate(100, -0.2), rate(10, 0.5)];
+        assert!(matches!(rates, [50.0..52.0, 16.0..18.0, 500.0..2e3]), "{rates:?}");
+    }
+
+    #[test]
+    fn a_copy_that_has_raced_through_a_lull_is_slow_again_as_soon_as_tenants_are_back() {
+        let mut node = Node::default();
+        node.run(10, false, |_| 4.0);
+        node.run(3, true, |_| 0.0);
+        node.run(1, true, |_| 4.0);
+        assert!(node.run(1, true, |_| 4.0) < 20.0);
     }
 
     #[test]

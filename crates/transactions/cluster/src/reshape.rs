@@ -18,6 +18,8 @@ use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError, SEQUENCES_PATIENC
 
 /// One request waits this long for the shape, so that none outlives a caller that gave up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
+/// While a learner is filled it looks ever less often, and so sees the shape late by this part of its wait at most.
+const POLLS_PER_WAIT: u32 = 4;
 const HEIR_LAG_MAX: Duration = Duration::from_millis(30);
 /// How long a handover holds new transactions up while it waits for running ones. With the election
 /// that follows, that is under 100 ms.
@@ -202,8 +204,8 @@ impl Cluster {
         }
         // Even a goal that will be refused, since a swap that has begun needs one to end.
         self.tell(Event::Reshape { partition, term, goal: Box::new(goal.clone()) });
-        let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
-        while self.env.now() < deadline {
+        let (me, began) = (self.network.me(), self.env.now());
+        while self.env.now() - began < WAIT_MAX {
             let members = leader.state().members.clone();
             if let Some(transferees) = heirs_of_an_unwanted_swap(&members, &goal, me) {
                 return self.leave(leader, transferees, insistence).await;
@@ -224,7 +226,10 @@ impl Cluster {
                 let transferees = lead.map_or_else(|| goal.clone(), |lead| vec![lead]);
                 return self.leave(leader, transferees, insistence).await;
             }
-            if self.env.timeout(POLL_INTERVAL, leader.deposed()).await.is_ok() {
+            // Hundreds may be waiting for their copies.
+            let pause = POLL_INTERVAL
+                .max((self.env.now() - began) * learners.len() as u32 / POLLS_PER_WAIT);
+            if self.env.timeout(pause, leader.deposed()).await.is_ok() {
                 break;
             }
         }

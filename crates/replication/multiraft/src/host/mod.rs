@@ -101,6 +101,8 @@ pub enum Event {
         partition: PartitionId,
         voters: Vec<NodeId>,
     },
+    /// Whether this node serves many tenants, from now on.
+    Crowded(bool),
     /// Works toward the goal, unless that is refused. A leader does not remove itself.
     Reshape {
         partition: PartitionId,
@@ -438,6 +440,7 @@ impl Host {
             Event::Confirm { partition, term, round } => {
                 self.with_rounds(partition, |replica, _| replica.confirm(term, round));
             }
+            Event::Crowded(is_crowded) => self.checkpoints.is_crowded = is_crowded,
             Event::Create { partition, voters } => self.found(partition, voters),
             Event::Reshape { partition, term, goal } => {
                 self.with(partition, |replica, _| replica.reshape(term, goal));

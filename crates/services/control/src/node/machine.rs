@@ -27,6 +27,8 @@ const BRIEFING_LASTS: Duration = Duration::from_secs(10);
 /// Until the next readings.
 const LONG_WORK_REPRIEVE: Duration = Duration::from_secs(5);
 const SIZES_AT_ONCE_MAX: usize = 4;
+/// Beyond this share of its cores, no node has any to spare for a copy.
+const BUSY_SHARE_MAX: f32 = 0.85;
 
 /// The computer that a node runs on.
 pub trait Machine: Send + Sync + 'static {
@@ -282,7 +284,8 @@ impl Agent {
         });
         let partitions = Vec::from_iter(partitions);
         let in_use = partitions.iter().filter(|it| it.latencies.transactions() > 0);
-        self.cluster.pace().observe_partitions(in_use.count());
+        let idle_cores = cpu_use.map(|it| it.cores * (BUSY_SHARE_MAX - it.utilization()));
+        self.cluster.pace().observe_node(in_use.count(), idle_cores);
         Readings {
             elapsed: now.at - last.at,
             cpu_time: now.cpu_time.saturating_sub(last.cpu_time),

@@ -104,7 +104,7 @@ impl Cluster {
             (taker.bundle, taker.own) = (held.bundle.clone(), Default::default());
             lacking.drain(..held.files.len());
         }
-        taker.fetch_all(leader, lacking, &mut Vec::new()).await?;
+        taker.fetch_all(leader, lacking, Purpose::Move, &mut Vec::new()).await?;
         let Some(tag) = tag else {
             let held = Arc::new(Export { bundle: taker.bundle, files });
             self.files.exports.lock().insert(key, (held, self.env.now()));

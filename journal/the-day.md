@@ -94,6 +94,8 @@ Nodes took about 240 µs for a transaction there, against 150 to 170 when the or
 Likewise the descent's 7,500 tps were no load for three: six nodes of one core had 2.3 cores of work, and four are given 1.75.
 
 ## What stands in the way
+[Since then](moves-that-cost-less-than-the-room.md) all four nodes stay in use, a node's log may wait behind its copies, and a rise is told by unpriced counts. A repair onto the nodes that will stay was tried, and lost.
+
 - **Logins.** From about 60% of two cores, 4 to 16% of the waking tenants' transactions are late, and they have over a third of the windows. The knee of 75% is that of lasting tenants.
 - **Pools that stay** gather on the nodes of the night. The next things to try are to keep all four in use, since the spare runs anyway, and to end a pool for a node that is overloaded, as for one that is to stop.
 - **A repair** should fill the nodes that will stay, and should not put off the emptying of nodes that it has no use for.

@@ -55,6 +55,11 @@ pub struct Bin {
 }
 
 impl Bin {
+    /// In the last spans too.
+    pub fn fullness_lately(&self) -> Amounts {
+        self.weigh(&self.sums, Slots::All)
+    }
+
     fn weigh(&self, sums: &Sums, slots: Slots) -> Amounts {
         self.ceilings
             .map(|it| sums.peak(slots).zip(it, |used, most| used / most))
@@ -134,6 +139,16 @@ impl<'a> Board<'a> {
     /// The node at which a partition's leader would be with its connections.
     pub fn anchor(&self, partition: usize) -> Option<usize> {
         self.pins[partition].filter(|_| !self.fleet.partitions[partition].is_part)
+    }
+
+    /// Takes every node to be so many times as busy as it is.
+    pub fn suppose_busier(&mut self, factor: f32) {
+        for (bin, node) in self.bins.iter_mut().zip(&self.fleet.nodes) {
+            bin.ceilings = node.ceilings;
+            bin.ceilings.iter_mut().for_each(|it| it[Resource::Processor] /= factor);
+            bin.fullness = bin.weigh(&bin.sums, Slots::Coming);
+            bin.strain = strain(bin.fullness, bin.sums.leaders);
+        }
     }
 
     /// The connections at `node` are going to be ended, and will then be wherever their leaders are.

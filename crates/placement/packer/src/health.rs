@@ -13,6 +13,7 @@
 //! SLOW-6. Other tasks do not make a node slow whose tenants are served about as quickly as its peers'.
 //! SLOW-7. While its peers are nearly full, a node need be well only briefly: its absence would cost more than a relapse.
 //! SLOW-8. One that is *starved*, with tenants late and a delay of twice the threshold, needs two rounds, however much it carries.
+//! SLOW-9. A log that waits behind a copy or a bulk load makes no node slow, unless that is strained.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -52,6 +53,8 @@ pub struct Vitals {
     pub round_trip: Option<f32>,
     /// The median write of its log.
     pub flush: Option<f32>,
+    /// It takes part in a copy or a bulk load, which may have all of the disk that its tenants leave.
+    pub is_copying: bool,
     /// The share of its processors' time that the hypervisor gave to others.
     pub stolen: f32,
     /// The share that the machine's other tasks took. In slices of a few milliseconds it delays no probe much.
@@ -308,6 +311,7 @@ fn diagnose<'a, Peers: Iterator<Item = &'a Vitals>>(
             Symptom::Others => {
                 (vitals.yields_to_others || strictness < 1.0) && has_several_peers && !serves_well
             }
+            Symptom::Flush => !vitals.is_copying || vitals.is_strained(),
             Symptom::ServiceTime => vitals.is_strained(),
             _ => true,
         };

@@ -4,7 +4,7 @@
 //! that asks of a leader and of a follower. Each node has ceilings, at the `knees` beyond which its tenants wait too
 //! long. The `disk` has a model of its own for that, and a node whose `health` is poor leads nothing.
 //!
-//! The [`Planner`] is asked every round. By sums it chooses the nodes that serve (`sizing`). Then it moves leaders and
+//! The [`Planner`] is asked every round. By sums and their `trend` it chooses the nodes that serve (`sizing`). Then it moves leaders and
 //! replicas among those wherever that lowers one score (`board`) by more than the move costs (`search`).
 //!
 //! Everything here is a pure function of measurements and of the time that it is told, and knows nothing of the cluster.
@@ -19,6 +19,7 @@ mod prices;
 mod profile;
 mod search;
 mod sizing;
+mod trend;
 
 use std::collections::BTreeSet;
 
@@ -41,6 +42,8 @@ pub struct Fleet {
     /// In order of arrival. Later ones are the first to be switched off.
     pub nodes: Vec<Node>,
     pub partitions: Vec<Partition>,
+    /// All its work of the last round, at fixed prices. Fitted ones fall as nodes fill, which would hide a rise.
+    pub counted_cores: f32,
 }
 
 #[derive(Clone)]
@@ -86,6 +89,8 @@ pub struct Partition {
     pub is_part: bool,
     /// The node that is meant to lead it, if something has driven it from there.
     pub displaced_from: Option<NodeId>,
+    /// While an earlier plan's move is copying it: the voters that it still has, and why it is leaving them.
+    pub leaving: Option<(Vec<NodeId>, Reason)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,6 +155,8 @@ pub enum Reason {
     /// Its heir would be past a ceiling if its leader failed.
     Secure,
     Empty(NodeId),
+    /// The copy that is under way has lost its reason.
+    GiveUp,
 }
 
 /// One node before and after the moves. Fullness is one at the node's ceilings.
@@ -182,10 +189,10 @@ pub enum Stay {
     NoRoom(usize),
     /// See [`Node::keeps_sessions`].
     Sessions,
-    /// It would run as the spare anyway, and has connections that would stay.
+    /// It would run as the spare anyway, and has connections that would stay or a part of much work.
     Spare,
     /// That node is away, slow, past a ceiling, or has a tenant near the limit.
     Trouble(NodeId),
-    /// The fleet has lately changed, or other nodes are being emptied first.
+    /// The fleet has lately changed or needed it, the load is rising, or other nodes are being emptied first.
     Later,
 }

@@ -3,17 +3,21 @@
 //! More are called on at once, as soon as the load that is expected in a minute would not fit. Fewer are tried only
 //! when the fleet has been calm for a while, and then a quarter of the nodes at a time. The nodes that are to go later
 //! are given nothing meanwhile, so that nothing is moved twice and no connection is ended twice.
+//!
+//! A node that is emptied in vain is copied twice, the second time under the load that wants it back. So it goes only if the
+//! rest could carry a late rise that went on, and could have done without it for as long as emptying it will take.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_runtime::{Moment, NodeId};
 
 use crate::board::Board;
 use crate::demand::Slots;
-use crate::search::{COPY_BYTES_PER_SECOND, Search};
+use crate::search::{COPY_BYTES_PER_SECOND, MOVE_BYTES, Search};
 use crate::sizing::Sizing;
+use crate::trend::{self, Trend};
 use crate::{Amounts, Condition, FILL, Fleet, Mobility, Outlook, Plan, Resource, Stay};
 
 const CALM: Duration = Duration::from_secs(45);
@@ -41,15 +45,13 @@ const LIGHT_FILL: f32 = 0.7;
 const STEP_PAUSE: Duration = Duration::from_secs(12);
 /// Three copies, and a spare.
 const NODES_WANTED_MIN: usize = 4;
-/// How long a machine takes to start and be given its share.
-const LEAD_TIME: Duration = Duration::from_secs(45);
-/// A trend is taken from so many spans. A load that has jumped has none.
-const TREND_SPAN: Duration = Duration::from_secs(7);
-const TREND_SPANS: u32 = 4;
+/// With this share of one node's work in all, the spare may as well take its part. Pools that stay are then not all on three.
+const SHARED_WORK_MIN: f32 = 0.25;
+/// In a rise, nodes are evened out for up to so many times their work.
+const RISE_MAX: f32 = 1.5;
 /// While any node in use is emptier than this, one more would not end a shortage.
 const ROOMY_FULLNESS: f32 = 0.5;
-/// What moving a replica costs besides its bytes, and what ending its connections does, in bytes.
-const MOVE_BYTES: u64 = 1 << 20;
+/// What ending a partition's connections costs, in bytes.
 const PIN_BYTES: u64 = 16 << 20;
 const RETURN_PAUSE: Duration = Duration::from_secs(6);
 /// Heirs are reviewed this often, and a third as often while other moves keep changing what they would inherit.
@@ -67,6 +69,8 @@ pub struct Planner {
     absent: BTreeSet<NodeId>,
     /// Those that have lately come into service or back, and when.
     newcomers: BTreeMap<NodeId, Moment>,
+    /// Those that are far busier than another, which handovers do not mend, and since when.
+    uneven: BTreeMap<NodeId, Moment>,
     calm_at: Moment,
     /// The most nodes that were lately wanted, and until when they are.
     wanted: (usize, Moment),
@@ -75,9 +79,14 @@ pub struct Planner {
     unsettled_at: Moment,
     /// How many there have been, and when the last was.
     regrets: (u32, Moment),
-    totals: VecDeque<(Moment, Amounts)>,
+    trend: Trend,
+    /// The load before this says nothing of what will be needed.
+    watched_since: Moment,
+    /// When the load will have been watched for long enough to empty the next node.
+    informed_at: Moment,
     return_at: Moment,
     secure_at: Moment,
+    was_secured_at_ease: bool,
 }
 
 /// A plan in the making.
@@ -92,6 +101,12 @@ struct Round<'a> {
     expected: Amounts,
     /// The nodes that serve could do without any one of them, by sums, also in a minute.
     has_reserve: bool,
+    /// And with room for copies that can wait, under a level load. A lull of seconds is no room.
+    is_at_ease: bool,
+    /// The factor of work that the nodes are evened out for.
+    rise: f32,
+    /// So many of the surplus are worth emptying by now.
+    ripe: usize,
     /// So many could go at once, and leave the rest lightly loaded.
     light_step: usize,
 }
@@ -102,6 +117,12 @@ impl Planner {
         let regrets = if now - self.regrets.1 < 2 * CALM_MAX { self.regrets.0 } else { 0 };
         let calm = CALM.saturating_mul(4_u32.saturating_pow(regrets.saturating_sub(REGRETS_FREE)));
         self.calm_at = self.calm_at.max(now + calm.min(CALM_MAX));
+    }
+
+    /// The same, and what the load has been so far says nothing either.
+    pub fn begin_anew(&mut self, now: Moment) {
+        self.watched_since = now;
+        self.disturb(now);
     }
 
     /// Goes on from a copy of itself that has planned meanwhile.
@@ -117,7 +138,7 @@ impl Planner {
 
     /// How long until a node may be emptied, if nothing changes.
     pub fn wait(&self, now: Moment) -> Duration {
-        self.calm_at - now
+        self.calm_at.max(self.informed_at) - now
     }
 
     /// The hours for which nodes are kept ahead of need, if each holds so much. A small one is filled again in minutes.
@@ -157,26 +178,21 @@ impl Planner {
             stays,
             expected: Amounts::default(),
             has_reserve: false,
+            is_at_ease: false,
+            rise: 1.0,
+            ripe: 0,
             light_step: 0,
         };
         let surplus = Sizing::new(fleet).map(|it| self.size(&mut round, &it)).unwrap_or_default();
         let takes = |it| round.serving.contains(&it) && !surplus.contains(&it);
         round.search.takers = Vec::from_iter((0..nodes.len()).map(takes));
+        round.search.give_up(&round.serving, round.rise);
         round.search.evacuate();
         self.welcome(&mut round);
-        round.search.relieve();
+        self.relieve(&mut round);
         self.shrink(&mut round, surplus);
-        let Round { start, mut search, serving, stays, mut wanted, expected, has_reserve, .. } =
-            round;
-        if now >= self.return_at {
-            search.return_some();
-            self.return_at = now + RETURN_PAUSE;
-        }
-        let patience = if search.has_moved() { 2 * SECURING_PAUSE } else { Duration::ZERO };
-        if has_reserve && (is_preview || now >= self.secure_at + patience) {
-            search.secure();
-            self.secure_at = now + SECURING_PAUSE;
-        }
+        self.tidy(&mut round);
+        let Round { start, search, serving, stays, mut wanted, expected, .. } = round;
         let outlooks = Vec::from_iter(
             (0..nodes.len()).map(|it| outlook(&start, &search.board, it, stays[it])),
         );
@@ -235,6 +251,28 @@ impl Planner {
         search.fill(&newcomers);
     }
 
+    fn relieve(&mut self, Round { now, start, search, rise, .. }: &mut Round) {
+        let id = |node: usize| start.fleet.nodes[node].id;
+        let since = |node| self.uneven.get(&id(node)).copied().unwrap_or(*now);
+        let uneven = search.relieve(*rise, |node| (*now - since(node)).as_secs_f32());
+        self.uneven = uneven.into_iter().map(|node| (id(node), since(node))).collect();
+    }
+
+    /// Now and then sends leaders back, and gives them other heirs.
+    fn tidy(&mut self, round: &mut Round) {
+        let Round { now, is_preview, ref mut search, has_reserve, is_at_ease, .. } = *round;
+        if now >= self.return_at {
+            search.return_some();
+            self.return_at = now + RETURN_PAUSE;
+        }
+        let patience = if search.has_moved() { 2 * SECURING_PAUSE } else { Duration::ZERO };
+        let is_due = now >= self.secure_at + patience || is_at_ease && !self.was_secured_at_ease;
+        if has_reserve && (is_preview || is_due) {
+            search.secure(is_at_ease);
+            (self.secure_at, self.was_secured_at_ease) = (now + SECURING_PAUSE, is_at_ease);
+        }
+    }
+
     /// Calls on more nodes, or returns those that may now be emptied.
     fn size(&mut self, round: &mut Round, sizing: &Sizing) -> Vec<usize> {
         let Round { now, is_preview, ref start, ref mut serving, ref mut stays, .. } = *round;
@@ -244,10 +282,18 @@ impl Planner {
         let is_leaving = |it: &usize| nodes[*it].is_spare && !nodes[*it].keeps_sessions;
         (0..nodes.len()).filter(is_leaving).for_each(|it| settled.unpin(it));
         let present = settled.total().peak(Slots::Coming);
-        let [expected, at_worst] = self.expect(now, present);
+        self.trend.note(now, present, start.fleet.counted_cores);
+        let expected = self.trend.expected();
         (round.wanted, round.expected) =
             (self.grow(now, start, sizing, [present, expected], serving), expected);
-        round.has_reserve = sizing.shortfall(serving, expected, 1.0).is_none();
+        let total = settled.total().peak(Slots::All).zip(expected, f32::max);
+        let at_worst = self.trend.at_worst();
+        let work = |total| sizing.in_nodes(total, Resource::Processor);
+        let foreseen = work(at_worst).min(FILL * serving.len() as f32);
+        round.rise = (foreseen / work(present).max(f32::EPSILON)).clamp(1.0, RISE_MAX);
+        round.has_reserve = sizing.shortfall(serving, total, 1.0).is_none();
+        round.is_at_ease =
+            self.trend.is_level() && sizing.shortfall(serving, total, FILL).is_none();
         let is_troubled = |it: &usize| {
             let is_past_a_ceiling = start.bins[*it].fullness.greatest().1 > 1.0;
             !is_preview && (nodes[*it].condition != Condition::Sound || is_past_a_ceiling)
@@ -264,7 +310,6 @@ impl Planner {
         } else if trouble.is_some() {
             self.calm_at = self.calm_at.max(now + TROUBLE_PAUSE);
         }
-        let total = settled.total().peak(Slots::All).zip(expected, f32::max);
         let surplus = surplus_of(start, sizing, total, &sound, stays);
         let less = Amounts(expected.0.map(|it| it * NEXT_STEP_LOAD));
         let later = surplus_of(start, sizing, less, serving, &mut stays.clone());
@@ -284,8 +329,17 @@ impl Planner {
             stays[node] = Some(trouble.map_or(Stay::Later, |it| Stay::Trouble(nodes[it].id)));
         }
         // A rise that has only begun has no trend yet, and is no reason for more nodes. But it is one to wait.
-        let rest = &sound - &BTreeSet::from_iter(surplus.iter().copied());
-        let is_early = now < self.calm_at || sizing.shortfall(&rest, at_worst, 1.0).is_some();
+        let (mut rest, watched) = (sound, self.trend.length().min(now - self.watched_since));
+        let is_ripe = |node: &&usize| {
+            let time = emptying_time(start, **node);
+            let load = self.trend.peak(time).zip(at_worst, f32::max);
+            rest.remove(node);
+            time <= watched && sizing.shortfall(&rest, load, 1.0).is_none()
+        };
+        round.ripe = surplus.iter().take_while(is_ripe).count();
+        let time = surplus.first().map(|&it| emptying_time(start, it)).unwrap_or_default();
+        self.informed_at = now + time.saturating_sub(watched);
+        let is_early = now < self.calm_at || round.ripe == 0;
         if trouble.is_some() || !is_preview && is_early { Vec::new() } else { surplus }
     }
 
@@ -317,8 +371,8 @@ impl Planner {
         }
         let step = serving.len().div_ceil(STEP_DIVISOR).max(round.light_step);
         let mut step = if must_wait { 0 } else { step };
-        for node in surplus {
-            if step == 0 && !is_preview {
+        for (turn, node) in surplus.into_iter().enumerate() {
+            if (step == 0 || turn == round.ripe) && !is_preview {
                 break;
             }
             let mut trial = search.clone();
@@ -327,35 +381,10 @@ impl Planner {
                 search.takers[node] = true;
             } else {
                 (*search, _) = (trial, serving.remove(&node));
-                step = step.saturating_sub(1);
+                step = step.saturating_sub(start.held(node).min(1));
                 (round.wanted, self.emptied_at) = (serving.len(), Some(now));
             }
         }
-    }
-
-    /// What `total` will be by the time that another machine could help: by its trend, and by its latest slope alone.
-    fn expect(&mut self, now: Moment, total: Amounts) -> [Amounts; 2] {
-        self.totals.push_back((now, total));
-        while self.totals.get(1).is_some_and(|it| now - it.0 >= TREND_SPAN * TREND_SPANS) {
-            self.totals.pop_front();
-        }
-        let before = |spans| self.totals.iter().rev().find(|it| now - it.0 >= TREND_SPAN * spans);
-        let Some(points) = Option::<Vec<_>>::from_iter((0..=TREND_SPANS).map(before)) else {
-            return [total; 2];
-        };
-        let [mut expected, mut at_worst] = [total; 2];
-        for resource in [Resource::Processor, Resource::DiskWrites] {
-            let slope = |it: &[&(Moment, Amounts)]| {
-                (it[0].1.of(resource) - it[1].1.of(resource))
-                    / (it[0].0 - it[1].0).as_secs_f32().max(1.0)
-            };
-            let mut slopes = Vec::from_iter(points.windows(2).map(slope));
-            let latest = slopes[0];
-            slopes.sort_by(f32::total_cmp);
-            expected[resource] += slopes[1].min(latest).max(0.0) * LEAD_TIME.as_secs_f32();
-            at_worst[resource] += latest.max(0.0) * LEAD_TIME.as_secs_f32();
-        }
-        [expected, at_worst]
     }
 
     /// Takes spare nodes into service as far as they are needed and run. Returns how many are wanted.
@@ -422,13 +451,12 @@ fn surplus_of(
     serving: &BTreeSet<usize>,
     stays: &mut [Option<Stay>],
 ) -> Vec<usize> {
-    let Fleet { nodes, partitions } = board.fleet;
+    let Fleet { nodes, partitions, .. } = board.fleet;
     let mut pins = vec![0; nodes.len()];
     (0..partitions.len()).filter_map(|it| board.pin(it)).for_each(|node| pins[node] += 1);
     let on = |node: usize| board.bins[node].partitions.iter().map(|&it| (it, &partitions[it]));
     let cost = |node: usize| {
-        let bytes = on(node).map(|it| it.1.demand.stored_bytes + MOVE_BYTES).sum::<u64>()
-            + pins[node] * PIN_BYTES;
+        let bytes = bytes_to_move(board, node) + pins[node] * PIN_BYTES;
         // Roughly, so that the same nodes stay from day to day, and with them the connections.
         (nodes[node].leads_directory, bytes.checked_ilog2().map(|it| it / 2), Reverse(node))
     };
@@ -443,16 +471,28 @@ fn surplus_of(
         let (_, node) = candidates.swap_remove(at);
         rest.remove(&node);
         let held = on(node).find(|it| matches!(it.1.mobility, Mobility::Held | Mobility::Yielding));
+        let has_work =
+            pins[node] > 0 || sizing.in_nodes(total, Resource::Processor) >= SHARED_WORK_MIN;
         stays[node] = (sizing.shortfall(&rest, total, FILL))
             .or(held.map(|it| Stay::Immovable(it.0)))
             .or(nodes[node].keeps_sessions.then_some(Stay::Sessions))
-            .or((pins[node] > 0 && rest.len() < NODES_WANTED_MIN).then_some(Stay::Spare));
+            .or((has_work && rest.len() < NODES_WANTED_MIN).then_some(Stay::Spare));
         match stays[node] {
             Some(_) => _ = rest.insert(node),
             None => surplus.push(node),
         }
     }
     surplus
+}
+
+fn bytes_to_move(board: &Board, node: usize) -> u64 {
+    let held = board.bins[node].partitions.iter();
+    held.map(|&it| board.fleet.partitions[it].demand.stored_bytes + MOVE_BYTES).sum()
+}
+
+fn emptying_time(board: &Board, node: usize) -> Duration {
+    let seconds = bytes_to_move(board, node) / COPY_BYTES_PER_SECOND as u64;
+    Duration::from_secs(seconds).min(trend::MEMORY)
 }
 
 fn outlook(start: &Board, end: &Board, node: usize, stays: Option<Stay>) -> Outlook {

@@ -23,6 +23,8 @@ const FACTOR: std::ops::RangeInclusive<f32> = 0.05..=4.0;
 const MARGINAL_SHARE: f32 = 0.6;
 /// How far one round that is as busy as any takes the factor toward its own.
 const GAIN: f32 = 0.2;
+/// The same for one that is busier than any by this factor, of which the earlier ones said little.
+const SURPRISE: (f32, f32) = (1.5, 0.6);
 /// The busiest round is forgotten by half in about an hour.
 const BUSIEST_MEMORY: f32 = 0.9996;
 /// A round in which less of a node's cores is counted says little but what an idle node costs.
@@ -139,13 +141,32 @@ impl Prices {
         }
         let (fitted, share) = (products / squares, cubes / squares);
         if fitted.is_finite() && share.is_finite() {
+            let gain = if share > SURPRISE.0 * self.busiest { SURPRISE.1 } else { GAIN };
             // A backlog that drains is quicker than any steady load, so one round is not believed in full.
             self.busiest =
                 TELLING_SHARE.max(share.min(1.2 * self.busiest).max(self.busiest * BUSIEST_MEMORY));
             let step = fitted.clamp(self.factor / 2.0, self.factor * 2.0) - self.factor;
             let weight = (share / self.busiest).min(1.0).powi(4);
             self.factor =
-                (self.factor + GAIN * weight * step).clamp(*FACTOR.start(), *FACTOR.end());
+                (self.factor + gain * weight * step).clamp(*FACTOR.start(), *FACTOR.end());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_real_load_is_priced_within_a_tenth_after_three_rounds() {
+        let work = Work { timed: 0.3, counted: 1.2 };
+        let (mut prices, cpu) =
+            (Prices::default(), CpuUse { cores: 2.0, own_cores: 1.1, ..CpuUse::default() });
+        let mut round = || {
+            prices.observe([(work, cpu)].into_iter());
+            prices.cores(work)
+        };
+        let priced = Vec::from_iter((0..50).map(|_| round()));
+        assert!(priced[2] < 1.1 * priced[49], "{priced:?}");
     }
 }

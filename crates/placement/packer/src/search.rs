@@ -4,20 +4,31 @@
 //! hysteresis. A handover's is the least: it pays from about 70% of a ceiling, and across five points at the ceiling.
 //! A copy's is higher, and the more so the longer it takes. So leaders follow the load of the moment, and large replicas
 //! move only for a peak. To leave connections behind costs most, and relieves least.
+//!
+//! For the processor, a move must also bridge a *gap*, since work is measured only to a few points and a move costs both ends
+//! more than that. And a copy is work itself. So it waits until the gap has lasted for as long as its relief will take to pay that back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::board::{Board, Seats, pressure};
 use crate::demand::Slots;
-use crate::{Condition, Mobility, Move, Reason, Resource, Stay};
+use crate::{Condition, FILL, Mobility, Move, Reason, Resource, Stay};
 
 const HANDOVER_FEE: f32 = 0.25;
 const COPY_FEE: f32 = 0.35;
 /// For each time that a copy's seconds grow by a factor of e.
 const COPY_TIME_FEE: f32 = 0.05;
 pub const COPY_BYTES_PER_SECOND: f32 = 50e6;
+/// What moving a replica costs besides its bytes.
+pub const MOVE_BYTES: u64 = 1 << 20;
 /// Each statement then takes another round trip.
 const FORWARDING_FEE: f32 = 0.6;
+/// In shares of a ceiling: for a node that gets the lead, and for one that gets a replica or is forwarded to.
+const HANDOVER_GAP: f32 = 0.08;
+const COPY_GAP: f32 = 0.2;
+/// With the compactions that follow, a copy takes about a core for its seconds. It waits for the least as soon as it is thought of.
+const PAYBACK_SECONDS: Range<f32> = 2.0..600.0;
 /// For any move, so that a crowd of tiny tenants is stirred only in need.
 const FIXED_FEE: f64 = 4e-4;
 /// Each further set of nodes is one more way for three failures to lose data.
@@ -71,13 +82,49 @@ impl<'a> Search<'a> {
         let moves = moved.into_iter().filter_map(|(&partition, &(_, from, reason))| {
             let to = self.board.seats[partition].filter(|&to| to != from)?;
             let voters = to.map(|node| self.board.fleet.nodes[node].id).to_vec();
-            Some(Move { partition, voters, copies: copies(from, to), reason })
+            let copies = if reason == Reason::GiveUp { 0 } else { copies(from, to) };
+            Some(Move { partition, voters, copies, reason })
         });
         moves.collect()
     }
 
     pub fn has_moved(&self) -> bool {
         !self.moved.is_empty()
+    }
+
+    /// Calls off the large copies that would no longer be begun, by a margin. Small ones are over before that could be done.
+    pub fn give_up(&mut self, serving: &BTreeSet<usize>, rise: f32) {
+        let fleet = self.board.fleet;
+        for (partition, it) in fleet.partitions.iter().enumerate() {
+            let (Some((voters, reason)), Some(to)) = (&it.leaving, self.board.seats[partition])
+            else {
+                continue;
+            };
+            let from = voters.iter().flat_map(|it| self.board.indexes.get(it)).copied();
+            let Ok(from) = Seats::try_from(Vec::from_iter(from)) else { continue };
+            if it.demand.stored_bytes <= SMALL_BYTES_MAX
+                || !from.iter().all(|it| serving.contains(it))
+                || fleet.nodes[from[0]].condition == Condition::Slow
+                || self.board.effect(partition, from, Slots::All).overfills
+            {
+                continue;
+            }
+            self.board.reseat(partition, from);
+            let has_reason = match *reason {
+                Reason::Relieve { node, .. } => self.board.indexes.get(&node).is_some_and(|&it| {
+                    let mut fullness = self.board.bins[it].fullness_lately();
+                    fullness[Resource::Processor] *= rise;
+                    pressure(fullness).1 > HANDOVER_FEE
+                }),
+                Reason::Secure => self.board.after_failure(from[0], from[1]).1 > FILL,
+                Reason::Empty(_) => false,
+                _ => true,
+            };
+            self.board.reseat(partition, to);
+            if !has_reason || !to.iter().all(|it| serving.contains(it)) {
+                self.make(partition, from, Reason::GiveUp);
+            }
+        }
     }
 
     /// Takes the leaders that are in use off slow nodes. Those hand idle ones over by themselves (R8).
@@ -101,11 +148,20 @@ impl<'a> Search<'a> {
     }
 
     /// The node under the most pressure gives next, its heaviest partitions first, by the cheapest means first.
-    pub fn relieve(&mut self) {
+    /// Returns the nodes that handovers leave a copy's gap above another. Each has been so for its `uneven_seconds`.
+    /// Moves cost tenants least while there is room, so all but forwarding are made as if the load had grown by `rise` already.
+    pub fn relieve(&mut self, rise: f32, uneven_seconds: impl Fn(usize) -> f32) -> Vec<usize> {
         let (nodes, most) = (0..self.takers.len(), self.moved.len() + RELIEFS_MAX);
         let before = Vec::from_iter(self.board.bins.iter().map(|it| it.fullness));
+        let mut uneven = Vec::new();
         for means in [Means::Handovers, Means::Copies, Means::Forwarding] {
+            self.board.suppose_busier(if means == Means::Forwarding { 1.0 } else { rise });
             let pressed = nodes.clone().filter(|&it| self.pressure(it).1 > HANDOVER_FEE);
+            if means == Means::Copies {
+                let takers = || nodes.clone().filter(|&it| self.takers[it]);
+                let is_uneven = |&it: &usize| takers().any(|taker| self.gap(it, taker) >= COPY_GAP);
+                uneven.extend(pressed.clone().filter(is_uneven));
+            }
             let queue = |it| (it, self.heaviest_on(it, self.pressure(it).0).into_iter());
             let mut queues = Vec::from_iter(pressed.map(queue));
             while self.moved.len() < most {
@@ -116,12 +172,33 @@ impl<'a> Search<'a> {
                     break;
                 };
                 let (id, resource) = (self.board.fleet.nodes[node].id, self.pressure(node).0);
-                if let Some(to) = self.relief(partition, node, means) {
+                if let Some(to) = self.relief(partition, node, means, uneven_seconds(node)) {
                     let share = before[node].of(resource);
                     self.make(partition, to, Reason::Relieve { node: id, resource, share });
                 }
             }
         }
+        uneven
+    }
+
+    fn gap(&self, giver: usize, taker: usize) -> f32 {
+        let [giver, taker] = [giver, taker].map(|it| self.board.bins[it].fullness);
+        giver.of(Resource::Processor) - taker.of(Resource::Processor)
+    }
+
+    /// Whether a move that is to spare `giver` its processors bridges a gap, and has waited for any copy to be worth it.
+    fn is_due(&self, partition: usize, giver: usize, to: Seats, uneven_seconds: f32) -> bool {
+        let from = self.board.seats[partition].expect("it is seated");
+        let demand = &self.board.fleet.partitions[partition].demand;
+        let is_forwarded = self.board.anchor(partition) == Some(giver);
+        let bridges = |taker| {
+            let is_dear = is_forwarded || !from.contains(&taker);
+            self.gap(giver, taker) >= if is_dear { COPY_GAP } else { HANDOVER_GAP }
+        };
+        let cores = demand.peak(!from.contains(&to[0])).of(Resource::Processor);
+        let payback = (demand.stored_bytes + MOVE_BYTES) as f32 / COPY_BYTES_PER_SECOND / cores;
+        let has_waited = uneven_seconds + PAYBACK_SECONDS.start >= payback.min(PAYBACK_SECONDS.end);
+        gainers(from, to).all(bridges) && (copies(from, to) == 0 || has_waited)
     }
 
     /// Whether any node has so much less pressure that the least fee could be paid.
@@ -135,7 +212,13 @@ impl<'a> Search<'a> {
         })
     }
 
-    fn relief(&self, partition: usize, giver: usize, means: Means) -> Option<Seats> {
+    fn relief(
+        &self,
+        partition: usize,
+        giver: usize,
+        means: Means,
+        uneven_seconds: f32,
+    ) -> Option<Seats> {
         let (it, seats) = (&self.board.fleet.partitions[partition], self.board.seats[partition]?);
         let (resource, _) = self.pressure(giver);
         let is_urgent = self.board.bins[giver].fullness.of(resource) > 1.0;
@@ -167,6 +250,9 @@ impl<'a> Search<'a> {
         }
         options.retain(|to| !is_pinned || (to[0] != seats[0]) == (means == Means::Forwarding));
         options.retain(|&to| !resource.is_leaders() || !self.burdens_the_full(seats, to));
+        if resource == Resource::Processor {
+            options.retain(|&to| self.is_due(partition, giver, to, uneven_seconds));
+        }
         let seconds = it.demand.stored_bytes as f32 / COPY_BYTES_PER_SECOND;
         let fee = |to: Seats| {
             let fee = match copies(seats, to) {
@@ -265,12 +351,12 @@ impl<'a> Search<'a> {
     }
 
     /// Gives leaders other heirs wherever one failure would take a node past a ceiling. To put the other follower
-    /// first costs nothing. If that will not do, a follower is replaced.
-    pub fn secure(&mut self) {
+    /// first costs nothing. If that will not do, a follower is replaced, if it `may_copy`.
+    pub fn secure(&mut self, may_copy: bool) {
         let nodes = 0..self.takers.len();
         let pairs = nodes.flat_map(|heir| self.board.testators(heir).map(move |it| (it, heir)));
         let pairs = Vec::from_iter(pairs.filter(|it| self.board.after_failure(it.0, it.1).1 > 1.0));
-        for may_copy in [false, true] {
+        for may_copy in [false].into_iter().chain(may_copy.then_some(true)) {
             for &(leader, heir) in &pairs {
                 let (resource, _) = self.board.after_failure(leader, heir);
                 for (partition, seats, _) in self.notable_leaders(leader, resource) {

@@ -45,6 +45,11 @@ impl<'a> Sizing<'a> {
         })
     }
 
+    /// How many typical nodes `total` would fill.
+    pub fn in_nodes(&self, total: Amounts, resource: Resource) -> f32 {
+        total.of(resource) / self.typical.of(resource)
+    }
+
     /// What `nodes` lack to carry `total` at `limit` of their ceilings. An index past the fleet's is a node to be added.
     pub fn shortfall(&self, nodes: &BTreeSet<usize>, total: Amounts, limit: f32) -> Option<Stay> {
         let has_room = |resource: Resource| {

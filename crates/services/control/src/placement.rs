@@ -137,6 +137,13 @@ impl Fleet {
         Fleet { start, ..self.clone() }
     }
 
+    /// Has the next partition include the node that `leads` least, of those that serve and have room.
+    pub fn start_with_least(&mut self, leads: impl Fn(NodeId) -> u64) {
+        let serving = self.nodes().filter(|it| it.is_open() && it.is_alive() && !it.is_spare);
+        let least = serving.filter(|it| !it.is_full).min_by_key(|it| (leads(it.id()), it.load));
+        self.start = least.map(Node::id);
+    }
+
     pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
         let zone = |id| self.nodes.get(&id).map(|it| &it.member.info.zone);
         zone(one) != zone(other)

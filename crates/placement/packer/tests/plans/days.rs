@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rookery_packer::{
     Condition, CpuUse, Demand, Experience, Fleet, Knees, Load, Mobility, Node, Partition, Planner,
-    Prices, Profile, Second, Work, processor_knee,
+    Prices, Profile, Reason, Second, Work, processor_knee,
 };
 use rookery_runtime::{Moment, NodeId};
 
@@ -67,6 +67,8 @@ struct Tenant {
     profile: Profile,
     /// Where it is going, and when it will be there.
     moving: Option<(Vec<NodeId>, u32)>,
+    /// While a plan has it copied.
+    reason: Option<Reason>,
     moved_at: Option<u32>,
     late_windows: BTreeSet<u32>,
 }
@@ -112,6 +114,7 @@ impl World {
                     evictions: 0,
                     profile,
                     moving: None,
+                    reason: None,
                     moved_at: None,
                     late_windows,
                 });
@@ -165,7 +168,7 @@ impl World {
             tenant.voters.sort_by_key(|it| it.0 == node as u64);
             tenant.pin =
                 tenant.pin.map(|it| if it.0 == node as u64 { tenant.voters[0] } else { it });
-            tenant.moving = None;
+            (tenant.moving, tenant.reason) = (None, None);
             if tenant.voters[2].0 == node as u64 {
                 let free = Vec::from_iter(takers.iter().filter(|it| !tenant.voters.contains(it)));
                 let rebuilt = [&tenant.voters[..2], &[*free[number % free.len()]]].concat();
@@ -192,7 +195,7 @@ impl World {
         let (second, Machines { tps, .. }) = (self.second, self.machines);
         for tenant in &mut self.tenants {
             if let Some((voters, _)) = tenant.moving.take_if(|it| it.1 <= second) {
-                (tenant.voters, tenant.moved_at) = (voters, Some(second));
+                (tenant.voters, tenant.reason, tenant.moved_at) = (voters, None, Some(second));
             }
         }
         let fullness = self.loads(|it| it.share * load);
@@ -220,6 +223,7 @@ impl World {
                 planned.voters.iter().map(|it| fleet.nodes[it.0 as usize].zone.clone().ok_or(it)),
             );
             assert_eq!(zones.len(), 3);
+            tenant.reason = (planned.copies > 0).then_some(planned.reason);
             (tenant.moving, self.moves) =
                 (Some((planned.voters.clone(), second + seconds)), self.moves + 1);
         }
@@ -295,7 +299,8 @@ impl World {
                 leads_directory: node == 0,
             }
         });
-        Fleet { nodes: nodes.collect(), partitions: self.partitions(served, fullness) }
+        let (nodes, counted_cores) = (nodes.collect(), work.iter().map(|it| it.counted).sum());
+        Fleet { nodes, partitions: self.partitions(served, fullness), counted_cores }
     }
 
     fn partitions(&mut self, served: Vec<Load>, fullness: &[f32]) -> Vec<Partition> {
@@ -314,6 +319,7 @@ impl World {
                     _ => Mobility::Free,
                 },
                 pinned_at: tenant.pin,
+                leaving: tenant.reason.map(|it| (tenant.voters.clone(), it)),
                 ..Partition::default()
             }
         });
@@ -450,6 +456,27 @@ fn no_node_is_emptied_in_the_first_seconds_of_a_ramp() {
     world.run(36, |_| 0.75);
     world.run(30, |second| 0.75 + second as f32 / 10.0);
     assert_eq!(world.in_use(), 7);
+}
+
+#[test]
+fn no_node_is_emptied_into_a_load_that_rises_by_steps_and_some_are_once_it_stays() {
+    for (seed, first_step) in (0..).zip([10, 20, 30, 40]) {
+        let mut world = World::new(Machines { count: 9, ..USUAL }, seed);
+        world.run(first_step, |_| 3.2);
+        for load in [4.0, 4.8, 5.6] {
+            world.run(24, |_| load);
+            assert!(world.spare.is_empty(), "{seed}: at {load}");
+        }
+        world.run(120, |_| 5.6);
+        assert!(world.in_use() < 9 && world.late_share() == 0.0, "{seed}");
+    }
+}
+
+#[test]
+fn a_load_that_wavers_widely_and_quickly_is_not_taken_for_a_rise() {
+    let mut world = World::new(Machines { count: 8, ..USUAL }, 0);
+    world.run(240, |second| if second % 14 < 6 { 2.0 } else { 1.4 });
+    assert_eq!((world.running(), world.late_share()), (4, 0.0));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use rookery_runtime::{Moment, NodeId};
 const WELL: Vitals = Vitals {
     round_trip: Some(0.002),
     flush: Some(0.002),
+    is_copying: false,
     stolen: 0.02,
     others: 0.1,
     yields_to_others: true,
@@ -46,6 +47,13 @@ fn verdicts(vitals: impl Fn(u64, u64) -> Vitals) -> Vec<(u64, Vec<u64>)> {
 /// Node 3 is `ill` whenever `is_ill` says so.
 fn one(ill: Vitals, is_ill: impl Fn(u64) -> bool) -> impl Fn(u64, u64) -> Vitals {
     move |node, second| if node == 3 && is_ill(second) { ill } else { WELL }
+}
+
+#[test]
+fn a_log_that_waits_behind_a_copy_makes_a_node_slow_only_if_its_tenants_suffer() {
+    let copying = |vitals| Vitals { flush: Some(0.02), is_copying: true, ..vitals };
+    assert_eq!(verdicts(one(copying(WELL), |_| true)), []);
+    assert_eq!(verdicts(one(copying(STRAINED), |_| true)), [(4, vec![3])]);
 }
 
 #[test]

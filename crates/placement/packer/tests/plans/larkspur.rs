@@ -67,8 +67,7 @@ fn pack(name: &str, shape: Capacity) {
     let mut stage = larkspur(shape, 1);
     let (at_least, began, before) = (stage.bounds().at_least, Instant::now(), stage.fleet.clone());
     let plan = stage.settle();
-    let (took, nodes) =
-        (began.elapsed() / (stage.now.0.as_secs() / 60) as u32, stage.in_use().len());
+    let (took, nodes) = (began.elapsed() / stage.plans, stage.in_use().len());
     let (mut copied, mut stored) = (0, 0);
     for (before, after) in before.partitions.iter().zip(&stage.fleet.partitions) {
         let copies = after.voters.iter().filter(|it| !before.voters.contains(it)).count() as u64;

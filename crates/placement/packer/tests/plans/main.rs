@@ -153,6 +153,70 @@ fn no_heir_would_be_past_its_ceiling_and_no_leader_moves_for_that() {
 }
 
 #[test]
+fn no_heir_gets_a_copy_in_a_rise_or_in_a_short_lull_of_a_load_that_leaves_no_room() {
+    let copies = |stage: &mut Stage| stage.act().moves.iter().map(|it| it.copies).sum::<usize>();
+    let mut rising = two_sets();
+    rising.act_on_first(0);
+    rising.fleet.counted_cores = 10.0;
+    assert!(copies(&mut rising) == 0 && copies(&mut rising) > 0);
+    let mut lull = nodes(6, 3);
+    for partition in two_sets().fleet.partitions {
+        let voters = [0, 1, 2].map(|seat| partition.voters[seat].0);
+        lull.add(voters, |slot| cpu(if slot == NOW + 1 { 0.16 } else { 0.0 }));
+    }
+    assert_eq!(copies(&mut lull), 0);
+}
+
+/// Nodes that lead twenty partitions each, of so many cores together. Those of node 0 are `large` bytes, and `may_be_handed` to the others.
+fn led_with(cores: [f32; 4], large: u64, may_be_handed: bool) -> Stage {
+    let mut stage = nodes(6, 0);
+    for node in (0..4).flat_map(|node| [node; 20]) {
+        let followers = if node == 0 && may_be_handed { [1, 2] } else { [4, 5] };
+        let (voters, bytes) =
+            ([node, followers[0], followers[1]], if node == 0 { large } else { 0 });
+        stage.add_sized(voters, bytes, 0, |_| cpu(cores[node as usize] / 20.0));
+    }
+    stage.fleet.nodes.iter_mut().for_each(|it| it.keeps_sessions = true);
+    stage.fleet.nodes[4..].iter_mut().for_each(|it| it.condition = Condition::Suspect);
+    stage
+}
+
+fn reliefs(stage: &mut Stage) -> usize {
+    stage.act().moves.iter().filter(|it| matches!(it.reason, Reason::Relieve { .. })).count()
+}
+
+#[test]
+fn a_node_just_past_its_ceiling_passes_nothing_to_one_just_short_of_it() {
+    let [close, apart] = [3.04, 2.7].map(|others| [3.26, others, others, others]);
+    assert_eq!(reliefs(&mut led_with(close, 0, true)), 0);
+    assert!(reliefs(&mut led_with(apart, 0, true)) > 0);
+    assert_eq!(reliefs(&mut led_with(apart, 0, false)), 0, "a copy needs a wider gap");
+}
+
+#[test]
+fn a_copy_waits_until_the_gap_has_lasted_as_long_as_it_will_take_to_pay_for_itself() {
+    let minutes = [GB / 1000, GB / 4, 100 * GB / 40].map(|bytes| {
+        let mut stage = led_with([3.4, 1.0, 1.0, 1.0], bytes, false);
+        // So that it is given no heirs, to which it could hand over.
+        stage.fleet.partitions.iter_mut().for_each(|it| it.mobility = Mobility::Resting);
+        (0..20).find(|_| reliefs(&mut stage) > 0)
+    });
+    assert_eq!(minutes, [0, 1, 5].map(Some));
+}
+
+#[test]
+fn in_a_rise_leaders_are_evened_out_while_there_is_room() {
+    let reliefs_after = |counted_cores| {
+        let mut stage = led_with([2.0, 1.3, 1.3, 1.3], 0, true);
+        stage.fleet.counted_cores = 1.0;
+        assert_eq!(reliefs(&mut stage), 0);
+        stage.fleet.counted_cores = counted_cores;
+        reliefs(&mut stage)
+    };
+    assert!(reliefs_after(1.0) == 0 && reliefs_after(1.3) > 0);
+}
+
+#[test]
 fn a_node_that_has_restarted_is_given_its_share_at_once_but_no_pool_is_left_behind() {
     let mut stage = nodes(3, 0);
     for tenant in 0..30 {
@@ -299,6 +363,72 @@ fn the_nodes_with_the_most_to_copy_are_the_ones_that_stay() {
     (0..50).for_each(|_| _ = stage.add([0, 1, 2], |_| Load::default()));
     stage.settle();
     assert_eq!(stage.in_use(), [3, 4, 5]);
+}
+
+#[test]
+fn a_node_is_emptied_once_the_rest_could_have_done_without_it_for_as_long_as_that_takes() {
+    let minutes_after_a_peak = |stored_bytes| {
+        let [mut stage, light] = [0.55, 0.1].map(|cores| {
+            let mut stage = nodes(6, 0);
+            for it in 0..24 {
+                stage.add_sized([0, 1, 2].map(|seat| (it + seat) % 6), stored_bytes, 0, |_| {
+                    cpu(cores)
+                });
+            }
+            stage
+        });
+        (0..30).for_each(|_| assert!(stage.act().spare.len() < 2));
+        let spare = stage.act().spare.len();
+        let demands = light.fleet.partitions.into_iter().map(|it| it.demand);
+        stage.fleet.partitions.iter_mut().zip(demands).for_each(|(it, demand)| it.demand = demand);
+        (0..60).find(|_| stage.act().spare.len() > spare)
+    };
+    assert!(matches!(minutes_after_a_peak(GB / 100), Some(..=1)));
+    assert!(matches!(minutes_after_a_peak(3 * GB), Some(9..=13)));
+}
+
+#[test]
+fn the_spare_takes_its_part_of_any_real_work() {
+    let in_use = |cores| {
+        let mut stage = spread_over_nine(|_, _| cpu(cores));
+        (stage.settle().nodes_wanted, stage.in_use().len())
+    };
+    assert_eq!([0.01, 0.05].map(in_use), [(4, 3), (4, 4)]);
+}
+
+#[test]
+fn a_large_copy_is_given_up_once_its_reason_has_gone() {
+    let is_given_up = |reason, stored_bytes, cores_there: f32, spare: Option<usize>| {
+        let mut stage = nodes(5, 0);
+        stage.add([0, 1, 2], |_| cpu(cores_there)).mobility = Mobility::Held;
+        let copied = stage.add_sized([3, 1, 2], stored_bytes, 0, |_| cpu(0.3));
+        copied.leaving = Some(([0, 1, 2].map(NodeId).to_vec(), reason));
+        copied.mobility = Mobility::Moving;
+        spare.inspect(|&it| stage.fleet.nodes[it].is_spare = true);
+        let given_up = stage.act().moves.into_iter().find(|it| it.reason == Reason::GiveUp);
+        given_up.inspect(|it| assert_eq!((it.copies, it.voters[0]), (0, NodeId(0)))).is_some()
+    };
+    let (node, resource) = (NodeId(0), Resource::Processor);
+    let relief = Reason::Relieve { node, resource, share: 1.0 };
+    assert!(is_given_up(relief, GB, 1.0, None) && !is_given_up(relief, GB, 2.5, None));
+    assert!(!is_given_up(relief, GB / 1000, 1.0, None), "a small one is soon over");
+    let (emptying, filling) = (Reason::Empty(node), Reason::Fill(NodeId(3)));
+    assert!(is_given_up(emptying, GB, 1.0, None) && !is_given_up(emptying, GB, 1.0, Some(0)));
+    assert!(!is_given_up(emptying, GB, 3.1, None), "the node has no room for it any longer");
+    assert!(is_given_up(filling, GB, 1.0, Some(3)) && !is_given_up(filling, GB, 1.0, None));
+}
+
+#[test]
+fn a_copy_that_was_begun_for_a_rise_goes_on_while_that_does() {
+    let mut stage = led_with([1.7, 1.3, 1.3, 1.3], GB, true);
+    stage.act_on_first(0);
+    let relief = Reason::Relieve { node: NodeId(0), resource: Resource::Processor, share: 0.55 };
+    let copied = &mut stage.fleet.partitions[0];
+    copied.leaving =
+        Some((std::mem::replace(&mut copied.voters, [3, 1, 2].map(NodeId).to_vec()), relief));
+    (copied.mobility, stage.fleet.counted_cores) = (Mobility::Moving, 1.0);
+    let mut gives_up = || stage.act_on_first(0).moves.iter().any(|it| it.reason == Reason::GiveUp);
+    assert_eq!([gives_up(), gives_up()], [false, true]);
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub struct Stage {
     pub fleet: Fleet,
     pub planner: Planner,
     pub now: Moment,
+    pub plans: u32,
     shape: Capacity,
     /// Each partition's working set, and its load in each slot.
     truth: Vec<(u64, Vec<Load>)>,
@@ -54,11 +55,12 @@ impl Stage {
             leads_directory: false,
         });
         let (nodes, partitions) = (nodes.collect(), Vec::new());
-        let fleet = Fleet { nodes, partitions };
+        let fleet = Fleet { nodes, partitions, ..Fleet::default() };
         Stage {
             fleet,
             planner: Planner::default(),
             now: Moment::default(),
+            plans: 0,
             shape,
             truth: Vec::new(),
         }
@@ -97,14 +99,18 @@ impl Stage {
             self.fleet.partitions[planned.partition].voters = planned.voters.clone();
         }
         self.fleet.nodes.iter_mut().for_each(|it| it.is_spare = plan.spare.contains(&it.id));
-        self.now = self.now + Duration::from_secs(60);
+        (self.now, self.plans) = (self.now + Duration::from_secs(60), self.plans + 1);
         plan
     }
 
-    /// Acts until three plans in a row move nothing, and returns the last.
+    /// Acts until three plans in a row move nothing, and returns the last. It lets the time pass that is asked for.
     pub fn settle(&mut self) -> Plan {
         let mut quiet = 0;
-        let last = (0..60).map(|_| self.act()).find(|plan| {
+        let act = |_| {
+            self.now = self.now + self.planner.wait(self.now);
+            self.act()
+        };
+        let last = (0..60).map(act).find(|plan| {
             quiet = if plan.moves.is_empty() { quiet + 1 } else { 0 };
             quiet == 3
         });

@@ -102,6 +102,7 @@ impl DirectoryLeader {
         let crowded = crowded?;
         fleet.nodes_mut().for_each(|node| node.is_full |= crowded.contains(&node.id()));
         fleet.shun_spares();
+        self.autopilot().packing().choose_start(&mut fleet, quota.tps);
         let (mut home, reservation) = self.conceive(&mut rows, &fleet).await?;
         self.autopilot().packing().choose_leader(&fleet, &mut home.replicas, quota.tps);
         self.found(&home, verifier.nonce(), &fleet).await?;

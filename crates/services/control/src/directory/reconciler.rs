@@ -26,7 +26,9 @@ use crate::record::{Change, Move, PartitionRecord, TenantRecord};
 /// How long a node is silent before its replicas are rebuilt elsewhere. A restart takes less.
 const LOST_AFTER: Duration = Duration::from_secs(60);
 /// Enough that small partitions share their flushes. Each copy is paced by the node that sends it.
-const MOVES_RUNNING_MAX: usize = 64;
+const MOVES_RUNNING_MAX: usize = 256;
+/// A partition that is not known to be this small counts as so many.
+const LARGE_MOVE: (u64, u32) = (4 << 20, 4);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// After this a move that has not finished is looked at afresh, and goes on if it still fits.
 const RESHAPE_PATIENCE: Duration = Duration::from_secs(10);
@@ -273,7 +275,15 @@ impl DirectoryLeader {
     ) {
         let Some(running) = Running::claim(self.clone(), task) else { return };
         // Splits take none, since they last long and must not keep repairs waiting.
-        let slots = u32::from(matches!(task, Task::Move(_)));
+        let is_small = |id| {
+            let census = self.directory.census.lock();
+            census.profile(id).is_some_and(|it| it.stored_bytes <= LARGE_MOVE.0)
+        };
+        let slots = match task {
+            Task::Move(id) if is_small(id) => 1,
+            Task::Move(_) => LARGE_MOVE.1,
+            _ => 0,
+        };
         let slot = self.reconciler().slots.clone().acquire_many_owned(slots).await;
         self.spawn_for_term(async move {
             match work.await {
@@ -309,7 +319,12 @@ impl DirectoryLeader {
                 && is_here
                 && fleet.check_move(voters, &wanted.voters).is_err()
         };
-        let kept = match self.reshape(id, &holders, &wanted, insistence).await {
+        let reshaped = tokio::select! {
+            biased;
+            reshaped = self.reshape(id, &holders, &wanted, insistence) => reshaped,
+            () = self.await_giving_up(&name, &planned) => return Ok(()),
+        };
+        let kept = match reshaped {
             Ok(()) => None,
             // The fleet has changed since the move was planned. The next is planned from what is.
             Err(ReshapeError::Refused { reason, voters }) if is_hopeless(reason, &voters) => {
@@ -334,6 +349,22 @@ impl DirectoryLeader {
             record.moves_done += 1;
         }
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// Resolves if the partition is told to keep the replicas that it has, in place of the move that was `planned`.
+    async fn await_giving_up(&self, name: &str, planned: &PartitionRecord) {
+        let is_given_up = |now: &PartitionRecord| {
+            let is_left = |it: &NodeId| now.abandoned.contains(it);
+            planned.destined().iter().any(is_left)
+                && now.destined().iter().all(|it| planned.replicas.contains(it))
+        };
+        loop {
+            self.cluster().env().sleep(ROUND_PAUSE).await;
+            let record = self.agent().mirror.tenant(name);
+            if record.is_some_and(|it| it.partition(planned.id).is_some_and(is_given_up)) {
+                return;
+            }
+        }
     }
 
     /// An operator's order holds its tenant, and a move within the cell that names no leader is a

@@ -62,6 +62,8 @@ pub struct Census {
     now: Second,
     machines: BTreeMap<NodeId, Machine>,
     prices: Prices,
+    /// All nodes' work of the last round, before it is priced.
+    pub(super) counted_cores: f32,
     knees: Knees,
     /// Of the last day.
     pub(super) evictions: Vec<Eviction>,
@@ -206,6 +208,16 @@ impl Census {
     /// Whether the load of some node has just changed, or is too much for it.
     pub fn is_unsteady(&self) -> bool {
         self.machines.values().any(|it| it.heard_at == self.now && (it.has_jumped || it.is_swamped))
+    }
+
+    /// Whether some node is asked for more than it does.
+    pub(super) fn is_any_swamped(&self) -> bool {
+        self.machines.values().any(|it| it.heard_at == self.now && it.is_swamped)
+    }
+
+    /// Whether it took part in a copy or a bulk load in the last round.
+    pub(super) fn is_disturbed(&self, node: NodeId) -> bool {
+        self.machines.get(&node).is_some_and(|it| it.disturbed_at == self.now)
     }
 
     /// How much makes each node full, given all `partitions`.
@@ -360,6 +372,7 @@ impl Census {
             self.prices
                 .observe(calm.filter_map(|(node, it)| Some((*work.get(node)?, it.cpu_use?))));
         }
+        self.counted_cores = work.values().map(|it| it.counted).sum();
         let asked =
             BTreeMap::from_iter(work.into_iter().map(|(node, it)| (node, self.prices.cores(it))));
         for (node, Readings { elapsed, .. }) in nodes {

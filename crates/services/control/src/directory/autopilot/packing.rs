@@ -83,6 +83,7 @@ pub(super) struct Moved {
     /// When it was last seen on its way, and the node that is to lead it.
     pub at: Moment,
     pub leader: NodeId,
+    pub reason: Reason,
     /// The slow node that it was taken off.
     pub displaced_from: Option<NodeId>,
 }
@@ -92,12 +93,22 @@ impl Packing {
         self.settled.is_some()
     }
 
+    /// A large tenant gets a replica on the node that leads least. Counts of replicas alone would leave it no such choice.
+    pub fn choose_start(&self, fleet: &mut Fleet, tps: u32) {
+        if tps >= LARGE_TPS_MIN {
+            fleet.start_with_least(|node| self.tps_led_by(node));
+        }
+    }
+
+    fn tps_led_by(&self, node: NodeId) -> u64 {
+        self.led_tps.get(&node).map_or(0, |it| it.values().sum())
+    }
+
     /// Puts first the voter that is to lead a new tenant, since its pools may never follow a later move.
     /// Next comes the one that would inherit least from that leader.
     pub fn choose_leader(&mut self, fleet: &Fleet, voters: &mut [NodeId], tps: u32) {
         if tps >= LARGE_TPS_MIN {
-            let led = |node| self.led_tps.get(&node).map(|it| it.values().sum::<u64>());
-            voters.sort_by_key(|&node| (!fleet.is_alive(node), led(node)));
+            voters.sort_by_key(|&node| (!fleet.is_alive(node), self.tps_led_by(node)));
             let heirs = self.led_tps.entry(voters[0]).or_default();
             voters[1..].sort_by_key(|&node| (!fleet.is_alive(node), heirs.get(&Some(node))));
             *heirs.entry(voters.get(1).copied()).or_default() += u64::from(tps);
@@ -126,7 +137,9 @@ impl Autopilot {
         {
             return Ok(());
         }
-        if self.is_young(now) || !is_on {
+        if self.is_young(now) {
+            self.packing().planner.begin_anew(now);
+        } else if !is_on {
             self.packing().planner.disturb(now);
         }
         let picture = self.picture(false).await;
@@ -274,8 +287,9 @@ impl Autopilot {
                 _ => None,
             };
             // To name another heir disturbs nothing.
-            if planned.copies > 0 || leader != fleet.partitions[planned.partition].voters[0] {
-                moved.insert(id, Moved { at: now, leader, displaced_from });
+            let (voters, reason) = (&fleet.partitions[planned.partition].voters, planned.reason);
+            if leader != voters[0] || planned.voters.iter().any(|it| !voters.contains(it)) {
+                moved.insert(id, Moved { at: now, leader, reason, displaced_from });
             }
             orders.push((record, id, planned.voters.clone()));
         }
@@ -352,5 +366,33 @@ impl Autopilot {
                 controller.directory.coordinator.report(id, &hints, super::ROUND_PAUSE).await;
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::NodeInfo;
+
+    use super::*;
+    use crate::placement::Health;
+    use crate::record::Member;
+
+    #[test]
+    fn large_tenants_are_led_evenly_though_their_sizes_come_round_as_the_sets_of_nodes_do() {
+        let members = (1..=9).map(|arrival| {
+            let (id, name, address) = (NodeId(arrival), arrival.to_string(), String::new());
+            let info = NodeInfo { id, name, zone: None, address, cell: None };
+            Arc::new(Member { info, arrival, draining: false })
+        });
+        let mut fleet = Fleet::new(members.collect(), |_| Health::Alive, |_| 0);
+        let mut packing = Packing::default();
+        for (id, tps) in (0..54).zip([5000, 500, 500].into_iter().cycle()) {
+            packing.choose_start(&mut fleet, tps);
+            let mut voters = packing.place(&fleet, PartitionId(id)).unwrap();
+            packing.choose_leader(&fleet, &mut voters, tps);
+            fleet.nodes_mut().filter(|it| voters.contains(&it.id())).for_each(|it| it.load += 1);
+        }
+        let led = BTreeSet::from_iter(fleet.nodes().map(|it| packing.tps_led_by(it.id())));
+        assert!(led.last().unwrap() - led.first().unwrap() <= 5000, "{led:?}");
     }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_packer::{self as packer, Bounds, Capacity, Demand, Mobility, Plan, Planner};
+use rookery_packer::{self as packer, Bounds, Capacity, Demand, Mobility, Plan, Planner, Reason};
 use rookery_runtime::NodeId;
 
 use super::Census;
-use super::packing::REST;
+use super::packing::{Moved, REST};
 use crate::directory::roles::Autopilot;
 use crate::record::{PartitionRecord, TenantRecord};
 
@@ -38,14 +38,15 @@ impl Autopilot {
             let (mut partitions, owners) = controller.partitions_to_pack();
             partitions.push(controller.directory_to_pack());
             let (nodes, capacities) = controller.nodes_to_pack(&owners);
-            let fleet = packer::Fleet { nodes, partitions };
+            let counted_cores = controller.directory.census.lock().counted_cores;
+            let fleet = packer::Fleet { nodes, partitions, counted_cores };
             let plan =
                 if is_preview { planner.preview(now, &fleet) } else { planner.plan(now, &fleet) };
             let bounds = plan.bounds(&fleet, capacities.values(), controller.declared());
             (Picture { fleet, plan, bounds, capacities, owners }, planner)
         };
-        // On a full machine, work in the background takes seconds.
-        let is_urgent = self.directory.census.lock().is_unsteady();
+        // On a full machine, work in the background takes seconds. Otherwise it takes a core from this node's tenants.
+        let is_urgent = self.directory.census.lock().is_any_swamped();
         let (picture, planner) =
             if is_urgent { env.offload(draw).await } else { env.in_background(draw).await };
         if !is_preview {
@@ -132,8 +133,18 @@ impl Autopilot {
                 let forwarded = census.pins.latest_shares(home).filter(|it| it.0 != voters[0]);
                 demand.add_forwarding(forwarded.map(|it| it.1).sum());
             }
+            let leaving = moved.filter(|_| mobility == Mobility::Moving);
+            let leaving = leaving.and_then(|it| what_it_leaves(&census, partition, it));
             (
-                packer::Partition { voters, demand, mobility, pinned_at, is_part, displaced_from },
+                packer::Partition {
+                    voters,
+                    demand,
+                    mobility,
+                    pinned_at,
+                    is_part,
+                    displaced_from,
+                    leaving,
+                },
                 (record.clone(), id),
             )
         });
@@ -146,6 +157,18 @@ impl Autopilot {
         let demand = Demand::new(DIRECTORY_BYTES, 0, std::iter::empty());
         packer::Partition { voters, demand, ..Default::default() }
     }
+}
+
+/// Its voters and the reason, if it is being given a replica by the autopilot's order. A repair names no leader.
+fn what_it_leaves(
+    census: &Census,
+    partition: &PartitionRecord,
+    moved: &Moved,
+) -> Option<(Vec<NodeId>, Reason)> {
+    let (to, mut voters) = (partition.moving.as_ref()?, partition.replicas.clone());
+    let is_copied = to.voters.iter().any(|it| !voters.contains(it));
+    voters.sort_by_key(|&node| Some(node) != census.leader(partition.id));
+    (is_copied && to.lead == Some(moved.leader)).then_some((voters, moved.reason))
 }
 
 /// Whether elections have left a split tenant's leaders less evenly spread than they were placed.

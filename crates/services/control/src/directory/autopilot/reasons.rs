@@ -136,6 +136,7 @@ impl Autopilot {
                 "give leaders other heirs".into(),
                 "one failure would take a node past its ceiling".into(),
             ),
+            Reason::GiveUp => ("give up copies".into(), "they are no longer needed".into()),
             Reason::Empty(node) => {
                 let serving = fleet
                     .nodes
@@ -179,9 +180,9 @@ impl Autopilot {
                 },
                 Some(Stay::NoRoom(index)) => format!("{} fits on no other node", database(index)),
                 Some(Stay::Sessions) => sessions(node.id)?,
-                Some(Stay::Spare) => "it would run as the spare anyway, and has connections".into(),
+                Some(Stay::Spare) => "it would run as the spare anyway, and has connections or work".into(),
                 Some(Stay::Trouble(other)) => format!("node {} is away or in trouble", self.agent().name_of(other)),
-                Some(Stay::Later) => "other nodes are emptied first".into(),
+                Some(Stay::Later) => "the load has not been low for long enough, or other nodes are emptied first".into(),
                 None if !node.is_spare => return None,
                 None if !dismissed.contains(&node.id) => "it is the spare".into(),
                 None if has_sessions && outlook.replicas == 0 => sessions(node.id)

@@ -114,7 +114,8 @@ impl Autopilot {
                 (round_trips.get(&node).copied(), monitor.usual_round_trip(node));
             let usual_round_trip =
                 round_trip.map_or(usual, |new| new + (usual - new) * ROUND_TRIP_MEMORY);
-            let vitals = Vitals { round_trip, ..Vitals::default() };
+            let is_copying = census.is_disturbed(node);
+            let vitals = Vitals { round_trip, is_copying, ..Vitals::default() };
             let mut latest = Latest { vitals, usual_round_trip, ..Latest::default() };
             if let Some((_, readings)) = answers.iter().find(|it| it.0 == node) {
                 let served = served(readings);

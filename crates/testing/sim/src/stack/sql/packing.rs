@@ -6,11 +6,11 @@ use std::time::Duration;
 use rookery_cluster::Shape;
 use rookery_control::Scope;
 use rookery_control::api::{MovePartition, NodeName};
-use rookery_layout::Scheme;
+use rookery_layout::{PartitionId, Scheme};
 use rookery_runtime::CellId;
 use rookery_transaction::MovePriority;
 
-use super::{SqlSession, SqlStack, name};
+use super::{SqlSession, SqlStack, name, voters_of};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::stack::Operator;
@@ -169,6 +169,36 @@ impl Flight {
         assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");
     }
 
+    async fn fly_past_a_short_need(self) {
+        self.found().await;
+        self.work(90).await;
+        let (fleet, in_use) = (&self.fleet, self.in_use().await);
+        let steward = fleet.leader_of(PartitionId::ROOT).unwrap().0;
+        let home = |tenant| fleet.stack.partitions(tenant)[0];
+        let led = |tenant| (tenant, fleet.leader_of(home(tenant)).unwrap().0);
+        let (tenant, leader) = (0..TENANTS).map(led).find(|it| it.1 != steward).unwrap();
+        let load = "CREATE TABLE bulk (body text);
+            INSERT INTO bulk SELECT repeat('x', 100000) FROM generate_series(1, 400)";
+        SqlSession::new(fleet, &self.stack.listing, tenant).run_script(load).await.unwrap();
+        self.work(70).await;
+        let voters = voters_of(fleet, home(tenant)).await.unwrap();
+
+        // So that the copy lasts.
+        for spare in fleet.machines().filter(|it| !in_use.contains(it)) {
+            fleet.node(spare).unwrap().process.set_job_time_max(Duration::from_millis(400));
+        }
+        let follower = in_use.iter().copied().find(|it| ![leader, steward].contains(it)).unwrap();
+        for is_squeezed in [true, false] {
+            self.stack.squeeze(follower, is_squeezed);
+            let follows = || async {
+                self.work(1).await;
+                (self.stack.settled(fleet, tenant).await.is_none() == is_squeezed).then_some(())
+            };
+            fleet.insist("a copy begins, and then ends", follows).await;
+        }
+        assert_eq!(voters_of(fleet, home(tenant)).await.unwrap(), voters);
+    }
+
     async fn cells(&self) -> Vec<u16> {
         let mut cells = Vec::new();
         for tenant in 0..TENANTS {
@@ -283,6 +313,11 @@ fn the_autopilot_takes_no_advisory_lock_from_a_session() {
 #[test]
 fn relief_waits_for_a_bulk_load_to_commit() {
     play(0, Flight::fly_past_a_load);
+}
+
+#[test]
+fn a_large_copy_is_given_up_when_the_node_that_it_was_to_relieve_has_room_again() {
+    play(0, Flight::fly_past_a_short_need);
 }
 
 #[test]

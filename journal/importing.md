@@ -33,3 +33,7 @@ The triggers read the database's setting. So the way back that 0.3.0 documented,
 
 What is left needs rights that an owner lacks. Only a superuser can refuse DDL or large objects, and whoever can alter a table can also drop its trigger. `nextval` fires nothing.
 The last comparison covers the schema and the sequences, but ends with the command.
+
+## Settings that only a file has
+PostgreSQL lists a setting such as `app.vat` nowhere: not in `pg_settings`, `SHOW ALL` or `EXPLAIN (SETTINGS)`. It can be read by its name, and found in `pg_file_settings`, which an owner may not read.
+`pg_stat_statements` has the application's queries without their literals, so without that name. Refusing every import by such a role would refuse the one that the manual asks for. So the import says that it could not look, and [the bug stays open](../docs/known-issues.md).

@@ -20,8 +20,8 @@
 **The attack.** An independent test broke the first form of these fixes three times: a row without a key was sought by a text that the source's settings had changed, a late `pg_catalog` gave an index the tenant's function,
 and a publication of all tables refused the update of the import's own. Each is mended. A trigger's body that reaches something unsupported only by the field of a `record` still passes the trial.
 
-**Not done.** The two catalogs are not compared as wholes before the switch, so a difference of yet another kind would still pass.
+**The kind.** The two catalogs [are now compared](import-did-not-compare-the-catalogs.md) before the switch.
 
-**Tests.** `imports::unwritten`. The four that need PostgreSQL 17 or 18 have none in the project, whose tests run 15.
+**Tests.** `imports::unwritten`. Three that need PostgreSQL 17 or 18 have none in the project, whose tests run 15.
 
 **Cost.** Foreign keys are checked twice.

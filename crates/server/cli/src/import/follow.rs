@@ -212,7 +212,7 @@ impl<'a, 'b> Follower<'a, 'b> {
         self.target.batch_execute(&format!("BEGIN; {}", String::from_iter(set)))?;
         Progress::note_sequences(self.target, &sequences)?;
         schema.create(Stage::Last, self.target)?;
-        let omissions = schema.bring_rules(self.target)?; // IMPORT-8
+        let omissions = schema.complete(self.source, self.target)?;
         omissions.forbid_faults()?;
         self.progress.advance(self.target, Phase::Switched(checksums.clone()))?;
         omissions.notes.iter().for_each(|note| eprintln!("{note}"));

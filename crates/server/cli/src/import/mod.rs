@@ -16,7 +16,10 @@
 //! IMPORT-7. Until then the source takes every statement that it took before, and none waits long.
 //! IMPORT-9. Rows are written and indexes built under the settings that the source's sessions have, since a function
 //!           that is said to be immutable may still depend on those.
+//! IMPORT-10. Before anything is copied, and again before the switch, the two catalogs are compared. A difference
+//!           stops the import, unless it is known to be harmless or the command names it.
 
+mod catalogs;
 mod changes;
 pub mod connection;
 mod follow;
@@ -344,7 +347,7 @@ impl Import {
     ) -> Result<Progress> {
         Progress::check_unused(target)?;
         let mut faults = Vec::from_iter(self.adopt_locale(source, schema, &created.url)?);
-        let omissions = schema.faults(target)?;
+        let omissions = schema.faults(source, target)?;
         faults.extend([source.faults()?, omissions.faults].concat());
         if faults.is_empty() {
             omissions.notes.iter().for_each(|note| eprintln!("{note}"));

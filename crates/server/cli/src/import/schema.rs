@@ -348,8 +348,19 @@ impl Schema {
     }
 
     /// In a transaction.
-    pub fn bring_rules(&self, target: &mut Client) -> Result<Omissions> {
+    fn bring_rules(&self, target: &mut Client) -> Result<Omissions> {
         rules::bring(&self.rules, &self.without, target)
+    }
+
+    /// IMPORT-8 and IMPORT-10, in a transaction that has all the objects. A fault that is known would only be listed twice.
+    pub fn complete(&self, source: &mut Source, target: &mut Client) -> Result<Omissions> {
+        let mut omissions = self.bring_rules(target)?;
+        if omissions.faults.is_empty() {
+            let found = rules::bring(&source.catalog_differences(target)?, &self.without, target)?;
+            omissions.faults = found.faults;
+            omissions.notes.extend(found.notes);
+        }
+        Ok(omissions)
     }
 
     /// Once the tables are there. It keeps none.
@@ -361,7 +372,7 @@ impl Schema {
     }
 
     /// Tries all of it, and keeps none.
-    pub fn faults(&self, target: &mut Client) -> Result<Omissions> {
+    pub fn faults(&self, source: &mut Source, target: &mut Client) -> Result<Omissions> {
         let _spinner = spinner("trying the schema".into());
         target.batch_execute("BEGIN")?;
         let mut failures = attempt_all(&self.objects, target)?;
@@ -376,7 +387,10 @@ impl Schema {
                 failures.push((trial, error));
             }
         }
-        let mut omissions = self.bring_rules(target)?;
+        let mut omissions = match failures.is_empty() {
+            true => self.complete(source, target)?,
+            false => self.bring_rules(target)?,
+        };
         target.batch_execute("ROLLBACK")?;
         let describe = |(object, error): &(&Object, anyhow::Error)| {
             format!("{}: {}", object.title, refusal(error).map_or("", DbError::message))

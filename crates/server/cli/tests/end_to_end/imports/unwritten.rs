@@ -82,3 +82,36 @@ fn an_orphan_is_found_while_the_source_is_still_in_use() {
     assert!(said.contains("c_p_fkey") && !is_read_only(&old), "{said}");
     cluster.run(&format!("{import} --cancel"));
 }
+
+/// A dump leaves out an index that is not valid, though it may refuse twins. A build that fails late leaves such a one.
+#[test]
+fn a_difference_of_the_catalogs_is_refused_by_name_at_the_start_and_at_the_switch() {
+    let (cluster, postgres, old, import) = start("CREATE TABLE t (a int, b int)");
+    let build_halfway = |index: &str, name: &str| {
+        let script = format!(
+            "CREATE {index}; UPDATE pg_index SET indisvalid = false WHERE indexrelid = '{name}'::regclass"
+        );
+        sql(&postgres.url("postgres", "old"), &script)
+    };
+    build_halfway("INDEX harmless ON t (a)", "harmless");
+    build_halfway("UNIQUE INDEX early ON t (a)", "early");
+    let said = failure(&cluster, &import);
+    assert!(said.contains("index public.early: ") && said.contains(" 1 thing"), "{said}");
+
+    let import = import + " --without early";
+    follow_once(&cluster, &import);
+    build_halfway("UNIQUE INDEX late ON t (b)", "late");
+    let said = failure(&cluster, &format!("{import} --finish"));
+    assert!(said.contains("--without late") && !is_read_only(&old), "{said}");
+    cluster.run(&format!("{import} --without late --finish"));
+}
+
+/// Only PostgreSQL 18 has it. This one keeps the name where that would, and does not heed it.
+#[test]
+fn a_locale_with_full_case_mapping_needs_consent() {
+    let (cluster, postgres, _, import) = start("SELECT");
+    let rename = "UPDATE pg_database SET daticulocale = 'PG_UNICODE_FAST' WHERE datname = 'old'";
+    sql(&postgres.url("postgres", "postgres"), rename);
+    assert!(failure(&cluster, &import).contains("locale PG_UNICODE_FAST: "));
+    cluster.run(&format!("{import} --locale C.UTF-8 --finish"));
+}

@@ -48,3 +48,5 @@ Otherwise the slot is only in doubt, and keeps its backlog.
 
 An independent test found two holes in those exceptions. A subscriber that retried was sooner or later told its own old position, so neither exception now ends a doubt.
 And a slot that was made again on old disks had a record of the present term, so a new slot's is now of the first.
+A third was found by reading: [a monitor is told every position](bugs/stale-position-passed-for-one-just-told.md), so now only a transaction block of the consumer's role counts.
+Dropping the exception would refuse Debezium's first start on a slot that was made beforehand, in any database that has had a second leader. A consumer gives nothing but the number, so no rule can do both.

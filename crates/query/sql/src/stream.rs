@@ -132,7 +132,7 @@ pub trait Slots {
     ) -> BoxFuture<'a, Result<Lsn>>;
 
     /// It is after every commit that has been acknowledged, and before any that has yet to begin.
-    fn present_position(&mut self) -> BoxFuture<'_, Result<Lsn>>;
+    fn present_position(&mut self, role: Oid) -> BoxFuture<'_, Result<Lsn>>;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -59,7 +59,10 @@ pub fn tables() -> Vec<SystemTable> {
 pub fn functions() -> Vec<Effect> {
     let present = |line| {
         Effect::action(line, |_, c| {
-            Box::pin(async { Ok(c.session.present_position().await?.into()) })
+            Box::pin(async {
+                let role = c.role();
+                Ok(c.session.present_position(role).await?.into())
+            })
         })
     };
     let create = |line| Effect::action(line, |a, c| Box::pin(create_slot(a, c)));

@@ -109,6 +109,7 @@ pub enum StreamAsk {
     /// `()`, from a writer, whose account has the tenant's present size.
     Tend,
     /// `Option<Reach>`, if the consumer may go on from this position. From format 15 on, like the next two.
+    /// Without a slot's name, it says that a transaction block has been told the position.
     Resume { slot: String, holder: Holder, from: Lsn },
     /// `Vec<(String, Oid)>`: all publications. The slot may then send up to `reach`. [`Reach::NONE`] asks for their tables too.
     Announce { slot: String, holder: Holder, publications: Vec<String>, reach: Reach },
@@ -232,8 +233,12 @@ impl Backend {
             StreamAsk::List => slots.list().await.map(done),
             StreamAsk::Present => {
                 let present = self.present(home, account).await.map_err(kv_error)?;
-                slots.attachment.stream.note_told(position_of(present.streamed_bytes));
+                slots.attachment.stream.note_given(position_of(present.streamed_bytes));
                 Ok(done(present))
+            }
+            StreamAsk::Resume { slot, holder, from } if slot.is_empty() => {
+                slots.attachment.stream.note_told(holder.role, from);
+                Ok(done(None::<Reach>))
             }
             StreamAsk::Resume { slot, holder, from } => {
                 slots.resume(&slot, holder, from).await.map(done)
@@ -329,8 +334,17 @@ impl Slots for Session<'_, '_> {
         })
     }
 
-    fn present_position(&mut self) -> BoxFuture<'_, Result<Lsn>> {
-        let route = self.stream_route();
-        Box::pin(async move { route.present_position().await })
+    fn present_position(&mut self, role: Oid) -> BoxFuture<'_, Result<Lsn>> {
+        let ((route, holder), in_block) =
+            (self.as_holder(role), rookery_sql::Session::in_block(self));
+        Box::pin(async move {
+            let from = route.present_position().await?;
+            if in_block && route.cluster.format() >= Format::FIFTEEN {
+                // SENT-2. If it is not noted, a consumer that starts there is refused.
+                let told = StreamAsk::Resume { slot: String::new(), holder, from };
+                _ = route.ask::<Option<Reach>>(told).await;
+            }
+            Ok(from)
+        })
     }
 }

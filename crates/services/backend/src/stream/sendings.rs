@@ -4,7 +4,8 @@
 //!
 //! SENT-1. A slot is lost once a partition has been salvaged since its checkpoint. That lists each origin that had been.
 //! SENT-2. From format 15, the home records how far a round goes before any of it is sent. Old disks begin a term. So a
-//!         position beyond a record of an earlier term is of another history, unless this leader has just told it to somebody.
+//!         position beyond a record of an earlier term is of another history, unless this leader has just told it to a
+//!         transaction block of the consumer's role, as one that copies the tables asks. A monitor is told all positions.
 //!         So is one beyond any record, if the tenant was restored or salvaged: its consumer may be older than its slot.
 //!         For that reason a new slot's record is of no term, unless its tenant has only had one.
 //! SENT-3. The home's disks may be current and another partition's old. So the commits up to that record must still add up to it.
@@ -77,7 +78,7 @@ impl Checkpoint {
 impl Home<'_> {
     /// SENT-2. It gives what the slot has sent, if that is known.
     pub async fn resume(&self, name: &str, holder: Holder, from: Lsn) -> Result<Option<Reach>> {
-        let was_told = self.attachment.stream.has_told(from);
+        let was_told = self.attachment.stream.has_told(holder.role, from);
         let has_one_history = !self.leader.is_restored().await.map_err(kv_error)?
             && eras_of(&self.glance().await?).is_empty();
         let judge = self.change_with_sendings(|slots, sendings| {

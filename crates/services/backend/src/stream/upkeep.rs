@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rookery_coordinator::StreamCut;
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::Moment;
+use rookery_sql::catalog::Oid;
 use rookery_sql::stream::CaptureStep;
 use rookery_sql::{DdlContinuation, kv_error};
 use rookery_value::{Lsn, Result};
@@ -35,13 +36,21 @@ struct State {
     heard_at: BTreeMap<u64, Moment>,
     /// When a writer here last told the home.
     told_at: Option<Moment>,
-    /// The last positions that it has given as the present one (SENT-2).
-    told: VecDeque<Lsn>,
+    /// The last positions that it has given as the present one, and those of them that a role's transaction block got (SENT-2).
+    given: VecDeque<Lsn>,
+    told: VecDeque<(Oid, Lsn)>,
     is_running: bool,
     is_due: bool,
     /// As a writer has said since the last time. A consumer's account may be days old.
     backlog_bytes_max: Option<u64>,
     is_ending_capture: bool,
+}
+
+fn remember<T: PartialEq>(latest: &mut VecDeque<T>, it: T) {
+    if latest.front() != Some(&it) {
+        latest.truncate(TOLD_MAX - 1);
+        latest.push_front(it);
+    }
 }
 
 impl Upkeep {
@@ -52,16 +61,20 @@ impl Upkeep {
         }
     }
 
-    pub(super) fn note_told(&self, present: Lsn) {
-        let told = &mut self.0.lock().told;
-        if told.front() != Some(&present) {
-            told.truncate(TOLD_MAX - 1);
-            told.push_front(present);
+    pub(super) fn note_given(&self, present: Lsn) {
+        remember(&mut self.0.lock().given, present);
+    }
+
+    /// Another leader may have given it, in another history.
+    pub(super) fn note_told(&self, role: Oid, position: Lsn) {
+        let mut state = self.0.lock();
+        if state.given.contains(&position) {
+            remember(&mut state.told, (role, position));
         }
     }
 
-    pub(super) fn has_told(&self, position: Lsn) -> bool {
-        self.0.lock().told.contains(&position)
+    pub(super) fn has_told(&self, role: Oid, position: Lsn) -> bool {
+        self.0.lock().told.contains(&(role, position))
     }
 
     /// One that it knows nothing of counts as heard now.

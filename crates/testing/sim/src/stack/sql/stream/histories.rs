@@ -194,6 +194,10 @@ fn a_consumer_that_is_ahead_of_old_disks_is_refused_and_one_that_skips_ahead_is_
 
         shop.copy("feed").await.unwrap();
         shop.post(52..54).await;
+        let mut copier = shop.connect().await.unwrap();
+        copier.query("BEGIN").await.unwrap();
+        copier.query("SELECT pg_current_wal_lsn()").await.unwrap();
+        copier.query("COMMIT").await.unwrap();
         let told = shop.present().await;
         shop.post(54..57).await;
         assert_eq!(shop.hear("everything", told, shop.present().await).await.unwrap().0, 3);
@@ -202,6 +206,25 @@ fn a_consumer_that_is_ahead_of_old_disks_is_refused_and_one_that_skips_ahead_is_
         shop.post(57..67).await;
         let heard = shop.hear("everything", Lsn(start.0 + 200), shop.present().await).await;
         assert!(heard.is_err(), "its consumer may be older than the disks' return");
+    });
+}
+
+/// SENT-2. The commits that replace the lost ones have the same size.
+#[test]
+fn a_position_of_lost_commits_is_refused_though_a_monitor_has_just_been_told_it() {
+    play_on(0, Some(3), async |shop, _| {
+        let (fleet, start) = (&shop.fleet, shop.copy("feed").await.unwrap().position);
+        shop.rest().await;
+        let disks = Vec::from_iter(fleet.machines().map(|it| fleet.back_up(it)));
+        let position = shop.send_ten(start).await;
+        fleet.machines().for_each(|it| fleet.restore(it, &disks[it]));
+        fleet.machines().for_each(|it| fleet.start(it));
+        shop.rest().await;
+        fleet.machines().for_each(|it| fleet.accept(fleet.id(it)));
+        shop.post(50..60).await;
+        assert_eq!(shop.present().await, position);
+        shop.connect().await.unwrap().query("IDENTIFY_SYSTEM").await.unwrap();
+        shop.expect_refusal(position).await;
     });
 }
 

@@ -3,7 +3,7 @@
 **Problem.** Under a load that rose from 40,000 tps on nine nodes, 595e66c2 missed Larkspur's limit from 50,000 on, and the release before it, which hardly moved anything, did not.
 One run with logs had shown two nodes being emptied in mid-rise. So we expected that emptying was the cause, and that the fleet would pass with the autopilot off. **Both were wrong guesses,** at least on the machine below.
 
-All real runs here are single ones of optimised builds, with the autopilot's debug log on, on 32 cores of a Xeon. A transaction costs 220 to 260 µs there, against 160 to 200 where the problem was found. Every answer was right.
+But for [the later ones](#on-a-faster-machine), the runs here are single ones of optimised builds, with the autopilot's debug log on, on 32 cores of a Xeon. A transaction costs 220 to 260 µs there, against 160 to 200 where the problem was found. Every answer was right.
 
     rookery-bench fleet larkspur --side rookery --part time --nodes-min 9 --rates-from RATES --seconds 15 --seed 8501
 
@@ -45,6 +45,17 @@ So a few moves are cheap, crowds of small copies are dear, and most of any copy'
 - Such a node copies no more than its idle processors could. The throttle had grown by a fifth four times a second until the p99 rose by half, and had left a lull at full speed. Copies ran at 20 to 60 MB/s on nodes that were 85 to 95% busy.
 - A move's files are read, written and verified on the threads that yield. Writing rows is not, since that holds the lock which all commits need.
 
+## On a faster machine
+The same rise with shipped builds, on 32 quiet cores of an EPYC, with the new seeds 1301 to 1303. A transaction took 166 to 198 µs. These builds had all the changes above, but none of that day's to the store.
+
+| tenants over the limit, in three runs | 40,000 | 50,000 | 60,000 | 72,000 |
+| --- | --- | --- | --- | --- |
+| these changes alone | 0, 0, 0 | 0, 0, 0 | 1, 0, 0 | 0, 2, 0 |
+| with the first two changes to a request's path | 1, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 72 |
+
+In the first row the misses had a p99 of 51 and 54 ms, for a second or two at one node. In the worst trial two nodes were 92% busy for nine seconds, though the leaders were even. No logs were read, so moves or compactions are only a guess.
+Without these changes the autopilot did empty nodes in mid-rise there.
+
 ## Considered, and not built
 | option | |
 | --- | --- |
@@ -63,7 +74,7 @@ That day ran on all eight nodes from its surge on, and was cut short before its 
 the kill comes 44 s after the ramp, and heirs get their copies only from 28 s after it. With 42 s there, one day had 2.9%.
 
 ## What stands in the way
-- **At 60,000 and 72,000 tps no move was under way.** Tenants were late while a node's store made its ordinary flush, which takes a tenth of the node for two or three seconds. The nodes were 70 to 76% busy at the first rate, and 77 to 89% at the second.
+- **At 60,000 and 72,000 tps on the Xeon no move was under way.** Tenants were late while a node's store made its ordinary flush, which takes a tenth of the node for two or three seconds. The nodes were 70 to 76% busy at the first rate, and 77 to 89% at the second.
   Seven nodes at 60,000 tps have more to do than nine at 72,000.
 - The busiest node stayed 14% above the mean, probably with only pinned leaders left to give.
 - A drain at 50,000 tps still takes tenants over the limit, by its compactions.

@@ -86,6 +86,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One budget for a node's log, and one for its processor](one-budget-for-a-node.md)
 - [One planner, and machines that stop](one-planner.md)
 - [Flying Larkspur's day](the-day.md)
+- [Moves that cost less than the room](moves-that-cost-less-than-the-room.md)
 - [Budgets: charging a tenant by construction](budgets.md)
 - [Stopping a statement that computes](long-computations.md)
 - [What the store's cache admits](what-the-cache-admits.md)
@@ -172,7 +173,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [As few threads as keep up](few-threads.md)
 - [Batching by load](batching-by-load.md)
 - [Peers first](peers-first.md)
+- [Logins in a busy node](logins-in-a-busy-node.md)
 - [Orders whose rows are on the disk](cold-reads.md)
+- [The rate that lasts, with data beyond memory](lasting-rate.md)
 - [A short path for a statement at its own leader](a-short-path.md)
 - [Why eight threads cost twice as much as one](the-leaders-mutex.md)
 - [The allocator](allocator.md)

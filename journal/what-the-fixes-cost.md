@@ -51,7 +51,19 @@ There are three new ones, 2 to 4. This build reads the disks and backups of all 
 Indexes whose expressions may have changed their meaning [are built again](bugs/stale-indexes.md) at their table's first write. [docs/formats.md](../docs/formats.md) has the steps.
 
 ## Since 0.3.0
-These follow from the code, and were not measured unless a figure is given. Format 15 is new, and a fleet of 0.3.0 or 0.2.0 is upgraded node by node.
+These follow from the code, and were not measured unless a figure is given. Formats 15 and 16 are new, and a fleet of 0.3.0 or 0.2.0 is upgraded node by node.
+
+**The main job** shows no cost that can be told from the noise. 595e66c2 and 56dbfc4f, which has the fixes and none of the work on speed, ran in turn: shipped builds, nine nodes, 32 quiet EPYC cores, seeds 1201 to 1203.
+
+| | 595e66c2 | 56dbfc4f |
+| --- | --- | --- |
+| µs for a transaction at 40,000 tps | 206, 179, 212 | 194, 174, and 264 while the host was taking time |
+| at 60,000 | 149, 217, 220 | 229, 221, 219 |
+| tenants over the limit there | 0, 30, 43 | 13, 62, 7 |
+| `postings` whole, tps with 128 clients | 3,118, 2,786, 3,154 | 2,556, 3,349, 2,940 |
+| `postings` as eight tenants, with 384 clients | 9,553, 9,590, 9,641 | 8,813, 8,684, 8,266 |
+
+The last row has lost 8 to 14%, and takes 11 to 20% more processor time for a commit. The cause was not traced.
 
 **Stores and replicas**
 - A new tree waits for the flushes that are under way. A flush takes as long as it really does.
@@ -69,7 +81,7 @@ These follow from the code, and were not measured unless a figure is given. Form
 - The audit reads every older table once, with a lookup for each entry and foreign key. It then locks the table once, so an open transaction that has read that table and then writes gets 40001.
 
 **Headers and locks**
-- Headers: in four partitions, 75% of transactions of a header, an update and an entry cross, where under 1% did. `postings` with 40 firms, two alternate runs on a starved machine: 14% crossed and now 64 to 65%; 2.7 requests a commit and now 9 to 10; 60 to 67 commits a second and now 44 to 49. The autopilot seldom splits such a database.
+- Headers: without their shortcut, `postings` on eight nodes lost 16 to 57% of its best rate. [The one handover](headers-that-move.md) wins that back, for one or two round trips before an order's second statement.
 - `SKIP LOCKED`: a worker whose table has changed reads its range again before it commits. `outbox` in four partitions makes 1.2 to 1.5 requests a commit, and made 0.8. The rates could not be told apart.
 - A worker that has missed a job gets 40001 if someone has meanwhile read its rows, if a snapshot from since its search is still open, or if its changes go to a replication slot. Producers then wait up to half a second for the next searches, as in 0.2.0.
 - A node that panics while a peer is silent ends up to two seconds later.
@@ -91,8 +103,12 @@ These follow from the code, and were not measured unless a figure is given. Form
 - A consumer costs one request and one small commit for each round with changes, at most 100 a second.
 - A purge waits up to 15 s for the files to be rewritten. Measured on a loaded machine: 1.5 to 2.2 s, and 5.7 s just after a split. An emptied node stays `emptying` until its own are.
 - A cell reads the head of its list every 10 s.
+- Each section of the archive has 32 bytes more, and an HMAC at its writing and at each reading of its head. After `fleet upgrade` a cluster lists its place once, and reads each manifest.
+- A round of the stream that meets changes from before format 15 for another publication reads its backlog twice. `pg_current_wal_lsn()` in a transaction block takes one more round trip.
+- `fleet verify` takes its whole time when replicas differ too.
 
 **SQL, roles and imports**
 - Each field that is read from a row value has its name compared.
 - A role's open reader gets 40001 when any view that it may read is replaced.
-- An import checks foreign keys twice.
+- An import checks foreign keys twice. While nobody can write, it makes one more round trip for each table, and reads both catalogs, which took 6 s for 1,000 tables on a busy machine. Its triggers stay at the source.
+- A `nextval` during a leader's handover takes a commit.

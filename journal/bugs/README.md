@@ -5,6 +5,13 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 [One table](what-021c5893-admitted.md) says what became of each fault that 021c5893 admitted.
 
 ## Lost rows, commits, databases or backups
+- [An import left its source writable](import-left-its-source-writable.md)
+- [A lost cluster had its successor's moments after a second loss](returned-cluster-had-moments-after-a-second-loss.md)
+- [A copy had its original's moments](copy-had-its-originals-moments.md)
+- [`latest` lacked the last commits of a database that was rewound and dropped](latest-after-a-rewind-and-a-drop-lacked-a-commit.md)
+- [After an upgrade, a publication's name was taken for another's](upgrade-confused-the-names-of-publications.md)
+- [A comparison ended at its first difference](comparison-ended-at-its-first-difference.md)
+- [A stale position passed for one that had just been told](stale-position-passed-for-one-just-told.md)
 - [A replica that was known to differ was copied, and could lead](accused-replica-was-copied.md)
 - [A large commit was cut short in the backlog](backlog-entry-was-cut-short.md)
 - [A backup left out an index that outlived a temporary function](backup-left-out-what-outlived-a-temporary-function.md)
@@ -156,6 +163,9 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A damaged node deleted its newest files before it halted](cut-of-a-manifest-deleted-files.md)
 
 ## Another's rows, and credentials that had ended
+- [Disks from before a new secret revived what was revoked](former-secret-revived-tokens.md)
+- [A password from 0.3.0 opened a copy in another cluster](earlier-password-opened-a-copy.md)
+- [A stranger's file in the archive stopped a database](foreign-file-stopped-a-database.md)
 - [A stranger's list replaced a running fleet's tokens](foreign-list-replaced-the-tokens.md)
 - [The guard kept the log's files, and purged rows in them](guard-kept-the-logs-files.md)
 - [A machine that was off held up every purge, and kept rows](machine-that-was-off-held-up-purges.md)
@@ -280,6 +290,14 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A failed write of the log ended in a panic](failed-write-of-the-log-panicked.md)
 
 ## Wrong answers
+- [An import did not compare the catalogs](import-did-not-compare-the-catalogs.md)
+- [SQL/JSON gave other answers than PostgreSQL 18](sql-json-differed-from-18.md)
+- [Some French, Finnish and Russian words had other stems than in PostgreSQL](stems-of-an-earlier-snowball.md)
+- [An aggregate of one's own was computed again at each mention](own-aggregate-computed-at-each-mention.md)
+- [The owner's own schema was not on the default search path](owners-schema-was-not-on-the-default-path.md)
+- [A row variable took a new column for the dropped one whose name it had](row-variable-took-a-new-column-for-a-dropped-one.md)
+- [A parameter named `tableoid` was taken for the system column after the upgrade](parameter-taken-for-tableoid.md)
+- [Ten corners gave neither PostgreSQL's outcome nor 0A000](small-differences-in-sql.md)
 - [A large transaction held advisory locks that it never took](advisory-locks-were-spanned.md)
 - [`= off` switched an option on](bare-word-switched-an-option-on.md)
 - [Newer built-in names took a tenant's calls](built-in-names-took-a-tenants-calls.md)
@@ -541,6 +559,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [An idle database kept taking clean cuts](clean-cuts-never-ended.md)
 
 ## Needless or untrue errors, and other promises
+- [Views of `NULLIF(date, timestamp)` from 0.2.0 broke in the upgrade](views-of-nullif-broke-in-the-upgrade.md)
+- [A transaction that was carried through a move skipped values of a sequence](carried-transaction-skipped-values-of-a-sequence.md)
 - [The audit condemned tables whose functions follow a setting](audit-condemned-sound-tables.md)
 - [A consumer that read in batches freed no backlog](batch-consumer-freed-no-backlog.md)
 - [A check against `now()` could not be added to a busy table](check-against-the-time-failed-on-new-rows.md)

@@ -35,3 +35,5 @@ a unique index on such a result may admit a twin before the reading, which then 
 In those two, PostgreSQL took the dot off an initial `İ` under `tr-x-icu`. Asked one of them again in a new session, it kept the dot, as Rookery does.
 
 **Costs,** not measured. An ordering of anonymous rows makes keys, and is no longer sent to other partitions. Under a locale, an index on `jsonb` serves only equality, and a partial index whose predicate has `ILIKE` serves no query.
+
+**Format 15 was too early.** It had been sealed before those corrections, so a table that it had read, or that was made in it, would have stayed trusted with the former results. An audit now counts only from format 16, and one of format 15 is passed over when its table is read. That costs such a table one more reading. The test is `an_audit_from_before_the_corrected_results_does_not_count`.

@@ -1,4 +1,4 @@
-//! How far a table from before format 15 has been compared with its definition (`crate::ddl::audit`), and what was found.
+//! How far a table from before format 16 has been compared with its definition (`crate::ddl::audit`), and what was found.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Oid, Table};
 
-/// From format 15. A new table has the default.
+/// From format 16. A new table has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
     /// Where it goes on, among the rows or the entries of an index. `None` once it has ended.

@@ -60,8 +60,10 @@ enum Extension {
     Attachment(super::Attachment),
     /// Since format 14. That of a routine.
     Aggregation(super::Aggregation),
-    /// Since format 15.
+    /// Of format 15, from before some results were corrected (`corrections.rs`). It vouches for nothing.
     Audit(super::Audit),
+    /// Since format 16.
+    PresentAudit(super::Audit),
 }
 
 /// `presumed` gains the indexes that are verified only if [`super::Catalog::doubt_by_routines`] agrees.
@@ -120,6 +122,7 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                 Extension::BoundBody(_)
                 | Extension::Aggregation(_)
                 | Extension::Unlogged(_)
+                | Extension::Audit(_)
                 | Extension::Settings(_) => {}
                 Extension::Clauses(clauses) => table.clauses = clauses,
                 Extension::Partitioning(mut partitioning) => {
@@ -127,7 +130,7 @@ pub(super) fn decode(bytes: &[u8], presumed: &mut Vec<Oid>) -> Result<Entry, For
                     table.partitioning = Some(Arc::new(partitioning));
                 }
                 Extension::Attachment(attachment) => table.attachment = Some(attachment),
-                Extension::Audit(audit) => table.audit = Some(audit),
+                Extension::PresentAudit(audit) => table.audit = Some(audit),
             }
         }
     }
@@ -192,6 +195,7 @@ impl Extension {
             Partitioning(_) | Attachment(_) => Format::THIRTEEN,
             Aggregation(_) => Format::FOURTEEN,
             Audit(_) => Format::FIFTEEN,
+            PresentAudit(_) => Format::SIXTEEN,
         }
     }
 }
@@ -228,7 +232,7 @@ fn extensions_of(table: &Table) -> Vec<Extension> {
         .chain(table.has_checked_keys.then_some(Extension::CheckedKeys))
         .chain(table.partitioning.as_deref().cloned().map(Extension::Partitioning))
         .chain(table.attachment.clone().map(Extension::Attachment))
-        .chain(table.audit.clone().map(Extension::Audit))
+        .chain(table.audit.clone().map(Extension::PresentAudit))
         .chain(table.compared.clone().map(Extension::Compared))
         .chain(table.has_present_formulas.then_some(Extension::PresentFormulas))
         .chain(table.logging.0.map(Extension::Log))
@@ -247,37 +251,54 @@ mod tests {
     use super::super::{Index, OnCommit};
     use super::*;
 
+    fn table() -> Table {
+        Table {
+            forces_row_security: false,
+            clauses: Default::default(),
+            logging: Default::default(),
+            partitioning: None,
+            attachment: None,
+            audit: None,
+            policies: Vec::new(),
+            oid: Oid::FIRST_USER,
+            schema: Oid::PUBLIC,
+            name: "t".into(),
+            rows: IndexId(1),
+            columns: Vec::new(),
+            next_column: ColumnId(1),
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            comment: None,
+            on_commit: OnCommit::PreserveRows,
+            options: Vec::new(),
+            materialized: None,
+            triggers: Vec::new(),
+            has_checked_keys: false,
+            compared: None,
+            has_present_formulas: false,
+            has_row_security: false,
+        }
+    }
+
+    #[test]
+    fn an_audit_from_before_the_corrected_results_does_not_count() {
+        let awaits_audit = |bytes: &[u8]| match decode(bytes, &mut Vec::new()).unwrap() {
+            Entry::Table(table) => table.awaits_audit(),
+            _ => unreachable!(),
+        };
+        let entry = Entry::Table(Arc::new(Table { audit: Some(Default::default()), ..table() }));
+        let former = (&entry, vec![Extension::Audit(Default::default())]);
+        assert!(awaits_audit(&format::encode_in(Format::FIFTEEN, &former)));
+        assert!(!awaits_audit(&encode(&entry)));
+    }
+
     #[test]
     fn a_table_is_in_format_5_only_while_it_needs_that() {
         let round_trip = |is_stale, is_abandoned| {
             let index = |oid| Index { oid: Oid(oid), ..Index::new("i", Vec::new()) };
-            let entry = Entry::Table(Arc::new(Table {
-                forces_row_security: false,
-                clauses: Default::default(),
-                logging: Default::default(),
-                partitioning: None,
-                attachment: None,
-                audit: None,
-                policies: Vec::new(),
-                oid: Oid::FIRST_USER,
-                schema: Oid::PUBLIC,
-                name: "t".into(),
-                rows: IndexId(1),
-                columns: Vec::new(),
-                next_column: ColumnId(1),
-                indexes: vec![Index { is_stale, ..index(2) }, Index { is_abandoned, ..index(3) }],
-                checks: Vec::new(),
-                foreign_keys: Vec::new(),
-                comment: None,
-                on_commit: OnCommit::PreserveRows,
-                options: Vec::new(),
-                materialized: None,
-                triggers: Vec::new(),
-                has_checked_keys: false,
-                compared: None,
-                has_present_formulas: false,
-                has_row_security: false,
-            }));
+            let indexes = vec![Index { is_stale, ..index(2) }, Index { is_abandoned, ..index(3) }];
+            let entry = Entry::Table(Arc::new(Table { indexes, ..table() }));
             let bytes = encode(&entry);
             assert_eq!(decode(&bytes, &mut Vec::new()), Ok(entry));
             Format::of(&bytes).unwrap()

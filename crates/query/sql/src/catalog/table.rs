@@ -59,7 +59,7 @@ pub struct Table {
     /// From format 13.
     #[serde(skip)]
     pub attachment: Option<super::Attachment>,
-    /// From format 15. `None` until it has begun.
+    /// From format 16. `None` until it has begun.
     #[serde(skip)]
     pub audit: Option<super::Audit>,
 }
@@ -452,8 +452,10 @@ impl Table {
     }
 
     /// The indexes that have no entries, and whose formulas may yet refuse a row.
+    /// An old GIN index that cannot be filled is not among them, since its table has always taken such rows.
     pub(crate) fn only_computed(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|it| !it.has_entries() && it.formulas().next().is_some())
+        let bare = self.indexes.iter().filter(|it| !it.has_entries() && !it.lacks_terms());
+        bare.filter(|it| it.formulas().next().is_some())
     }
 
     /// Where its rows and its indexes' entries are kept.

@@ -1,8 +1,8 @@
-//! Comparing a table from before format 15 with its definition, in short transactions as `backfill` does.
+//! Comparing a table from before format 16 with its definition, in short transactions as `backfill` does.
 //!
 //! Earlier releases could store a key twice, miss an entry, leave an orphan, get a row past a check or into the wrong
 //! subtable, or keep a value in the former shape of its type. Nothing that they left shows where, so every table is read once.
-//! That begins only in format 15, when no node can do such things any more. So each batch that is sound stays so.
+//! That begins only in format 16, when no node can do such things any more. So each batch that is sound stays so.
 //!
 //! AUDIT-1. Few tables have a flaw, so each is trusted until one is found. That is then saved at once.
 //! AUDIT-2. A formula that fails proves nothing, and nor does one whose result depends on the session's settings.
@@ -47,7 +47,7 @@ impl AuditStep {
     /// A log would not hear of AUDIT-3.
     pub(super) fn due_for(table: &Table, in_force: Format) -> Option<AuditStep> {
         let is_due =
-            in_force >= Format::FIFTEEN && table.awaits_audit() && table.logging.0.is_none();
+            in_force >= Format::SIXTEEN && table.awaits_audit() && table.logging.0.is_none();
         let start = || Audit { rest: Some((table.rows, KeyRange::ALL)), flaws: BTreeSet::new() };
         is_due.then(|| AuditStep {
             table: table.oid,

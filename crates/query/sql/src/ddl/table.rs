@@ -107,7 +107,7 @@ impl Editor<'_, '_> {
         let table = Table {
             on_commit,
             has_checked_keys: true,
-            audit: (self.context.session.format() >= Format::FIFTEEN).then(Default::default),
+            audit: (self.context.session.format() >= Format::SIXTEEN).then(Default::default),
             ..Table::new(oid, schema, &name.relname, self.catalog.new_index_id()?)
         };
         self.catalog.put(Entry::Table(Arc::new(table)));

@@ -18,14 +18,15 @@ use rookery_auth::{hex, sign};
 use rookery_runtime::Env;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{archive_of, is_log_name, is_small_file};
+use crate::archive::{INCOMING, archive_of, is_log_name, is_small_file};
 use crate::manifest::{self, CONTINUED, Checksum, checksum};
 use crate::resume::{OWN_LOG, PROGRESS};
 use crate::series::{Name, OLD_DISKS_SUFFIX};
-use crate::{Address, Backups, REWINDING_SUFFIX, Result, Writer};
+use crate::{Address, Backups, Listing, REWINDING_SUFFIX, Result, Writer};
 
 /// One that is taken up again after so many others is vouched for anew.
 const PLACES_MAX: usize = 16;
+const VOUCHER_SUFFIX: &str = ".vouched";
 const VOUCHERS_KEPT_MAX: usize = 64;
 
 pub(crate) type Signature = [u8; 32];
@@ -85,7 +86,7 @@ impl Signer {
 
     /// A copy of the cluster from before the upgrade has a key of its own, and the same folders.
     fn voucher_in(&self, folder: &Address) -> Address {
-        folder.join(&format!("{}.vouched", hex(&self.sign(&Checksum::default())[..8])))
+        folder.join(&format!("{}{VOUCHER_SUFFIX}", hex(&self.sign(&Checksum::default())[..8])))
     }
 
     /// What `file` holds before its signature and its checksum, if it has both.
@@ -126,6 +127,11 @@ pub(crate) fn branch_of_logs(archive: &Address) -> Option<Address> {
 /// The same for a backup, or for a folder in an archive.
 fn branch_of(folder: &Address) -> Option<Address> {
     archive_of(folder).or_else(|| branch_of_logs(&folder.parent()?))
+}
+
+/// By whichever key.
+pub(crate) fn has_voucher(folder: &Listing) -> bool {
+    folder.files.keys().any(|it| it.ends_with(VOUCHER_SUFFIX))
 }
 
 /// Those that were last read, by their addresses.
@@ -211,10 +217,13 @@ impl Backups {
         self.check_marker(root).await
     }
 
-    /// A file may be sorted meanwhile, and is then signed.
+    /// A file may be sorted meanwhile. It is then signed, or by another cluster only moved if `incoming` has no voucher yet.
     async fn vouch_for_logs(&self, archive: &Address) -> Result<()> {
+        self.vouch_in(&archive.join(INCOMING)).await?;
         for name in self.backup_store.list(archive).await?.folders {
-            self.vouch_in(&archive.join(&name)).await?;
+            if name != INCOMING {
+                self.vouch_in(&archive.join(&name)).await?;
+            }
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ pub(crate) const REQUESTS_AT_ONCE: usize = 16;
 const PREFIX: &str = "archive.";
 const DAMAGED: &str = "damaged";
 const STRANGERS: &str = "strangers";
-const INCOMING: &str = "incoming";
+pub(crate) const INCOMING: &str = "incoming";
 
 /// What the archive needs of the control plane.
 pub trait ArchivePolicy: Send + Sync + 'static {

@@ -17,6 +17,7 @@ use super::file::{Contents, Draft, Name, Section, body_in};
 use super::index::Index;
 use super::upload::MARK_DELAY;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, STRANGERS, tenant_folder};
+use crate::signing::has_voucher;
 use crate::{Address, Backups, Manifest, Placed, Replay, Result};
 
 /// A busy tenant gets a file this often, and one that commits once a day gets one a day.
@@ -54,6 +55,8 @@ struct Batch {
     drafts: Drafts,
     signatures: Carried,
     files: Vec<Address>,
+    /// They are unsigned, in a foreign archive. If its cluster has vouched for them, it believes them only where they lie.
+    may_be_vouched: bool,
     bytes: usize,
 }
 
@@ -107,7 +110,9 @@ impl Backups {
         }
         // What keeps its signatures goes into other files than what has none.
         let mut batches: [Batch; 2] = Default::default();
-        for text in self.backup_store.list(&incoming).await?.files.into_keys() {
+        let listing = self.backup_store.list(&incoming).await?;
+        let is_vouched = has_voucher(&listing);
+        for text in listing.files.into_keys() {
             let is_ours = |it: &Name<2>| {
                 abandoned_by.is_none_or(|by| it.numbers[0] <= by.0 as u64 || it.numbers[1] == me.0)
             };
@@ -135,7 +140,12 @@ impl Backups {
             };
             let keeps_signatures =
                 abandoned_by.is_none() && found.as_ref().is_some_and(|it| it.1.is_some());
+            let may_be_vouched = abandoned_by.is_none() && !keeps_signatures;
+            if may_be_vouched && is_vouched {
+                continue;
+            }
             let batch = &mut batches[usize::from(keeps_signatures)];
+            batch.may_be_vouched = may_be_vouched;
             if let Some((head, signatures)) = found.filter(|_| credit != Credit::Strangers) {
                 let kept = signatures.filter(|_| keeps_signatures);
                 batch.signatures.extend(kept.iter().flat_map(|it| it.carried(&head)));
@@ -172,6 +182,11 @@ impl Backups {
             self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
         };
         stream::iter(batch.drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        if batch.may_be_vouched
+            && has_voucher(&self.backup_store.list(&archive.join(INCOMING)).await?)
+        {
+            return Ok(());
+        }
         let first = batch.files.first().cloned();
         self.remove_all(batch.files).await.inspect_err(|_| *self.archiver.unremoved.lock() = first)
     }

@@ -504,3 +504,31 @@ fn a_password_from_before_format_15_opens_no_copy_whose_owner_has_the_same_name(
     };
     assert!(play(1, successor, |_, _| {}));
 }
+
+#[test]
+fn a_drill_leaves_the_files_that_a_running_cluster_has_vouched_for_where_they_lie() {
+    let original = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        let moment = bank.quiet_moment().await;
+        bank.pay().await;
+        bank.wait(5).await;
+        bank.upgrade().await;
+        (moment, lose(&bank))
+    };
+    let (_, remains) = play_in(Format::FIFTEEN, 1, original);
+    let drill = async move |bank: Arc<Bank>| {
+        succeed(&bank, remains).await;
+        bank.restore_fleet(false).await.unwrap();
+        assert_eq!(bank.entries(0).await, 2);
+        lose(&bank).0
+    };
+    let sorted = play(1, drill, |_, _| {});
+    let story = async move |bank: Arc<Bank>| {
+        let (moment, _) = original(bank.clone()).await;
+        *bank.stack.listing.files.by_address.lock() = sorted.into_iter().collect();
+        bank.entries(bank.restore_at(&moment).await.unwrap()).await
+    };
+    assert_eq!(play_in(Format::FIFTEEN, 1, story), 1);
+}

@@ -26,6 +26,7 @@ The logs stop a database that lacks them, and a restore gives what they and the 
 - **Believing unsigned files by their time or format** believes a forger, who chooses both. **Believing none** loses the moments from before the upgrade, and the witness of each idle database.
   **Writing them all again** copies the whole place. So each folder gets one signed voucher, and the record says when all have one.
   A voucher has only the names of logs, which hold 64 bits of their heads' checksums. Reading millions of heads for the rest was not thought worth it.
+- **A list that names format 16** kept an earlier release's drill from sorting the signatures away. But a snapshot that came back with that release could not follow it, and revived tokens. It was taken back.
 - **A public key in the list** would let a new cluster verify too. But whoever can plant a file can plant that list. So a file only names its archive, which stops accidents.
 
 ## A backup before the first commit

@@ -85,8 +85,10 @@ impl Signer {
     }
 
     /// A copy of the cluster from before the upgrade has a key of its own, and the same folders.
-    fn voucher_in(&self, folder: &Address) -> Address {
-        folder.join(&format!("{}{VOUCHER_SUFFIX}", hex(&self.sign(&Checksum::default())[..8])))
+    /// There are two, since the loss of an only one would look as if the folder had nothing.
+    fn vouchers_in(&self, folder: &Address) -> [Address; 2] {
+        let key = hex(&self.sign(&Checksum::default())[..8]);
+        ["", ".again"].map(|it| folder.join(&format!("{key}{it}{VOUCHER_SUFFIX}")))
     }
 
     /// What `file` holds before its signature and its checksum, if it has both.
@@ -159,40 +161,62 @@ impl Backups {
         }
     }
 
+    /// Writes such a file. If the key has come meanwhile, it may be too late for a voucher, and so is written again.
+    pub(crate) async fn put_signed<F: Future<Output = Result<()>>>(
+        &self,
+        file: &Address,
+        bytes: Bytes,
+        put: impl Fn(Bytes) -> F,
+    ) -> Result<()> {
+        let first = self.signed(file, bytes.clone());
+        put(first.clone()).await?;
+        match self.signed(file, bytes) {
+            second if second != first => put(second).await,
+            _ => Ok(()),
+        }
+    }
+
     /// TRUST-4, for such a file.
     pub(crate) async fn believes(&self, file: &Address, bytes: &[u8]) -> Result<bool> {
         match file.parent().and_then(|it| self.signer_in(&it)).filter(|it| it.is_demanded) {
             Some(signer) if signer.open(file, bytes).is_none() => {
-                self.is_vouched(&signer, file, bytes).await
+                Ok(self.is_vouched(&signer, file, bytes).await? == Some(true))
             }
             _ => Ok(true),
         }
     }
 
     /// TRUST-3. The name of a file of the archive stands for its bytes, so those are left out.
+    /// `None` if its vouchers are damaged.
     pub(crate) async fn is_vouched(
         &self,
         signer: &Signer,
         file: &Address,
         bytes: &[u8],
-    ) -> Result<bool> {
-        let Some(voucher) = file.parent().map(|it| signer.voucher_in(&it)) else {
-            return Ok(false);
-        };
+    ) -> Result<Option<bool>> {
+        let Some(folder) = file.parent() else { return Ok(Some(false)) };
+        let vouchers = signer.vouchers_in(&folder);
         let meant = [digest_of(file, bytes), illegible(file)];
         let has_it = |all: &Arc<BTreeSet<Checksum>>| meant.iter().any(|it| all.contains(it));
-        if self.vouchers.lock().get(&voucher).is_some_and(has_it) {
-            return Ok(true);
+        if self.vouchers.lock().get(&vouchers[0]).is_some_and(has_it) {
+            return Ok(Some(true));
         }
-        let found = self.backup_store.get(&voucher).await?.unwrap_or_default();
-        let digests = signer.open(&voucher, &found).unwrap_or_default().as_chunks().0;
-        let digests = Arc::new(BTreeSet::from_iter(digests.iter().copied()));
-        let mut kept = self.vouchers.lock();
-        if kept.len() >= VOUCHERS_KEPT_MAX {
-            kept.clear();
+        let mut verdict = Some(false);
+        for voucher in &vouchers {
+            let Some(found) = self.backup_store.get(voucher).await? else { continue };
+            let Some(digests) = signer.open(voucher, &found) else {
+                verdict = None;
+                continue;
+            };
+            let digests = Arc::new(BTreeSet::from_iter(digests.as_chunks().0.iter().copied()));
+            let mut kept = self.vouchers.lock();
+            if kept.len() >= VOUCHERS_KEPT_MAX {
+                kept.clear();
+            }
+            kept.insert(vouchers[0].clone(), digests.clone());
+            return Ok(Some(has_it(&digests)));
         }
-        kept.insert(voucher, digests.clone());
-        Ok(has_it(&digests))
+        Ok(verdict)
     }
 
     /// TRUST-3, once every node signs what it writes.
@@ -246,8 +270,11 @@ impl Backups {
             }
         }
         if !digests.is_empty() {
-            let voucher = signer.voucher_in(folder);
-            self.backup_store.put(&voucher, signer.close(&voucher, digests.as_flattened())).await?;
+            for voucher in signer.vouchers_in(folder) {
+                self.backup_store
+                    .put(&voucher, signer.close(&voucher, digests.as_flattened()))
+                    .await?;
+            }
         }
         Ok(listing.folders)
     }

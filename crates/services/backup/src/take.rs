@@ -132,7 +132,7 @@ impl Backups {
     async fn continue_from(&self, series: &Series, id: u64, manifest: Manifest) -> Result<()> {
         for folder in self.folders_of(series, id).await? {
             let file = folder.join(manifest::CONTINUED);
-            self.backup_store.put(&file, self.signed(&file, manifest.seal())).await?;
+            self.put_signed(&file, manifest.seal(), |it| self.backup_store.put(&file, it)).await?;
         }
         Ok(())
     }
@@ -217,7 +217,7 @@ impl Backups {
             return Err(manifest::damaged(&folder, "its layout makes no sense"));
         }
         let file = folder.join(manifest::NAME);
-        self.put_patiently(&file, self.signed(&file, manifest.seal())).await?; // K1
+        self.put_signed(&file, manifest.seal(), |it| self.put_patiently(&file, it)).await?; // K1
         self.note_finished(&folder).await;
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");

@@ -36,6 +36,8 @@ pub(super) enum Credit {
     /// Only where it lies, and under its name.
     Vouched,
     Strangers,
+    /// The vouchers of its folder are damaged.
+    Unknown,
 }
 
 impl Contents {
@@ -59,6 +61,10 @@ impl Signatures {
 }
 
 impl Author {
+    pub fn has_key(&self) -> bool {
+        self.signer.is_some()
+    }
+
     /// `None` unless it has one for each item.
     pub fn sign(&self, head: &Contents, carried: &Carried) -> Option<Signatures> {
         let sign = |it| carried.get(&it).copied().or_else(|| Some(self.signer.as_ref()?.sign(&it)));
@@ -96,7 +102,10 @@ impl Backups {
         {
             return Ok(Credit::Believed);
         }
-        let is_vouched = self.is_vouched(&signer, file, &[]).await?;
-        Ok(if is_vouched { Credit::Vouched } else { Credit::Strangers })
+        Ok(match self.is_vouched(&signer, file, &[]).await? {
+            Some(true) => Credit::Vouched,
+            Some(false) => Credit::Strangers,
+            None => Credit::Unknown,
+        })
     }
 }

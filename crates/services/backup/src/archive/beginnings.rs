@@ -88,7 +88,7 @@ impl Backups {
                 let earlier = earlier.iter().map(|it| it.name().to_owned()).collect();
                 let mut bytes = format::encode_in(Format::FIFTEEN, &Beginning { at, earlier });
                 bytes.extend(checksum(&bytes));
-                self.backup_store.put(&file, self.signed(&file, bytes)).await?;
+                self.put_signed(&file, bytes.into(), |it| self.backup_store.put(&file, it)).await?;
             }
         }
         sighting.lock().is_noted = true;

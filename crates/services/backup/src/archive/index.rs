@@ -154,6 +154,7 @@ impl Backups {
         match self.credit(file, &head, signatures.as_ref()).await {
             Ok(Credit::Believed | Credit::Vouched) => Ok(Head::Sound(head)),
             Ok(Credit::Strangers) => Ok(Head::Gone),
+            Ok(Credit::Unknown) => Ok(Head::Damaged),
             Err(error) if error.is_of_former_key() => Ok(Head::Illegible(error)),
             Err(error) => Err(error),
         }

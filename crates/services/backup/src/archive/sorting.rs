@@ -18,7 +18,7 @@ use super::index::Index;
 use super::upload::MARK_DELAY;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, STRANGERS, tenant_folder};
 use crate::signing::has_voucher;
-use crate::{Address, Backups, Manifest, Placed, Replay, Result};
+use crate::{Address, Backups, Error, Manifest, Placed, Replay, Result};
 
 /// A busy tenant gets a file this often, and one that commits once a day gets one a day.
 const INTERVAL: Duration = Duration::from_secs(120);
@@ -134,6 +134,7 @@ impl Backups {
                 None => Ok(Credit::Believed),
             };
             let credit = match credit {
+                Ok(Credit::Unknown) => continue,
                 Ok(credit) if credit == Credit::Believed || abandoned_by.is_some() => credit,
                 Err(error) if !error.is_of_former_key() => return Err(error),
                 _ => continue,
@@ -182,6 +183,10 @@ impl Backups {
             self.backup_store.put(&tenant_folder(archive, tenant).join(&name), bytes).await
         };
         stream::iter(batch.drafts).map(put).buffered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        // What it has just written may have come too late for a voucher.
+        if author.has_key() != self.author(archive).has_key() {
+            return Err(Error::Interrupted("the archive is signed from now on".into()));
+        }
         if batch.may_be_vouched
             && has_voucher(&self.backup_store.list(&archive.join(INCOMING)).await?)
         {

@@ -32,7 +32,7 @@ use super::resolved::Cut;
 use super::witness::{Testimony, Unsorted};
 use super::{ArchivePolicy, INCOMING, REQUESTS_AT_ONCE};
 use crate::manifest::checksum;
-use crate::{Address, Backups, Placed, Result};
+use crate::{Address, Backups, Error, Placed, Result};
 
 /// A lost cluster lacks up to one round of a whole tenant's commits, and three of a split one's.
 pub(super) const ROUND: Duration = Duration::from_secs(2);
@@ -479,11 +479,16 @@ impl Backups {
     }
 
     async fn upload(&self, folder: &Address, draft: &Draft, at: UnixMicros) -> Result<()> {
-        let signatures = self.author(folder).sign(&draft.head, &Default::default());
+        let author = self.author(folder);
+        let signatures = author.sign(&draft.head, &Default::default());
         let (name, bytes) = draft.seal(&[at.0 as u64, self.cluster.network().me().0], signatures);
         self.check_mount(folder).await?;
         let size_bytes = bytes.len();
         self.backup_store.put(&folder.join(INCOMING).join(&name), bytes).await?;
+        // It may have come too late for a voucher.
+        if author.has_key() != self.author(folder).has_key() {
+            return Err(Error::Interrupted("the archive is signed from now on".into()));
+        }
         *self.archiver.unsorted_bytes.lock() += size_bytes;
         self.archiver.uploaded.notify_one();
         Ok(())

@@ -127,11 +127,9 @@ impl List {
 
     pub(super) fn encode(&self, in_force: Format) -> Vec<u8> {
         let List { directory, edition, sequel, allowed_addresses, .. } = self;
-        let all = (directory, edition, sequel, allowed_addresses);
-        // An earlier build then refuses the archive, rather than sort its files and leave their signatures out.
-        if in_force >= Format::SIXTEEN {
-            return format::encode_in(Format::SIXTEEN, &all);
-        } else if !allowed_addresses.is_empty() {
+        // It names no later format, since old disks may come back with the release that was on them.
+        if !allowed_addresses.is_empty() {
+            let all = (directory, edition, sequel, allowed_addresses);
             return format::encode_in(Format::THIRTEEN, &all);
         }
         let format = if in_force >= Format::TWELVE { Format::TWELVE } else { Format::SIX };

@@ -12,8 +12,8 @@ use crate::record::{Change, Subject};
 use crate::{Error, Result};
 
 const POLL: Duration = Duration::from_secs(2);
-/// For the writes that were under way. One that takes longer leaves a gap, which is mended (ARCHIVE-7).
-const WRITES_PATIENCE: Duration = Duration::from_secs(10);
+/// For the key to reach the nodes. One that it does not reach leaves a gap, which is mended (ARCHIVE-7).
+const KEY_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
 impl DirectoryLeader {
@@ -47,7 +47,7 @@ impl DirectoryLeader {
                 return Err(Error::Unavailable(format!("cell {cell} has no key to sign with yet")));
             }
         }
-        self.cluster().env().sleep(WRITES_PATIENCE).await;
+        self.cluster().env().sleep(KEY_PATIENCE).await;
         self.directory.backups.vouch(&archive.policy.root, &archive.writer).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         if rows.latest(&Subject::Signing, EXCLUSIVE).await? != Some(known) || !self.is_root() {

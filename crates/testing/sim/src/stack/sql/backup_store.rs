@@ -51,6 +51,8 @@ pub struct Files {
     pub full_place: Mutex<Option<&'static str>>,
     /// It takes no file at all.
     pub closed_place: Mutex<Option<&'static str>>,
+    /// While this is set, whoever writes a file whose name ends so waits.
+    pub withheld_suffix: Mutex<Option<&'static str>>,
     /// The folders that have been listed.
     pub listed: Mutex<BTreeSet<String>>,
     /// The files that have been read beyond their heads.
@@ -110,6 +112,9 @@ impl SimulatedVault {
 impl BackupStore for SimulatedVault {
     fn put<'a>(&'a self, file: &'a Address, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
+            while self.1.withheld_suffix.lock().is_some_and(|it| file.name().ends_with(it)) {
+                self.0.sleep(STALL_POLL).await;
+            }
             let [is_full, is_closed] = [&self.1.full_place, &self.1.closed_place]
                 .map(|place| place.lock().is_some_and(|it| file.to_string().starts_with(it)));
             if is_closed || is_full && file.name().ends_with(".rows") {

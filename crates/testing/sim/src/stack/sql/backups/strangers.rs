@@ -532,3 +532,65 @@ fn a_drill_leaves_the_files_that_a_running_cluster_has_vouched_for_where_they_li
     };
     assert_eq!(play_in(Format::FIFTEEN, 1, story), 1);
 }
+
+#[test]
+fn a_file_that_is_under_way_throughout_the_upgrade_is_believed() {
+    let story = async |bank: Arc<Bank>, suffix| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(5).await;
+        *bank.stack.listing.files.withheld_suffix.lock() = Some(suffix);
+        bank.pay().await;
+        let moment = bank.quiet_moment().await;
+        bank.order_backup(true).await;
+        bank.wait(10).await;
+        bank.upgrade().await;
+        *bank.stack.listing.files.withheld_suffix.lock() = None;
+        assert_eq!(bank.await_backup().await, None);
+        bank.wait(10).await;
+        assert!(bank.listed().await.iter().all(|it| it.flaw.is_none()));
+        assert_eq!(bank.entries(bank.restore_at(&moment).await.unwrap()).await, 1);
+    };
+    for suffix in ["manifest", ".log"] {
+        play_in(Format::FIFTEEN, 1, |bank| story(bank, suffix));
+    }
+}
+
+#[test]
+fn a_voucher_that_is_lost_or_damaged_hides_no_commit() {
+    let story = async |bank: Arc<Bank>, damaged: usize| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        bank.wait(150).await;
+        bank.purge_bank().await;
+        bank.wait(150).await;
+        bank.upgrade().await;
+        let mut vouchers = bank.files();
+        vouchers
+            .retain(|it| it.ends_with(".vouched") && it.contains("/archive.") && it.contains("/t"));
+        let files = &bank.stack.listing.files.by_address;
+        match damaged {
+            0 => drop(files.lock().remove(vouchers.last().unwrap())),
+            _ => files
+                .lock()
+                .extend(vouchers.into_iter().rev().take(damaged).map(|it| (it, "?".into()))),
+        }
+        bank.crash(bank.fleet.machines().collect());
+        bank.wait(20).await;
+        Some(bank.entries(bank.restore_at("latest").await.ok()?).await)
+    };
+    let seen = [0, 1, 2].map(|it| play_in(Format::FIFTEEN, 1, |bank| story(bank, it)));
+    assert_eq!(seen, [Some(1), Some(1), None]);
+}
+
+#[test]
+fn a_list_is_one_that_the_last_release_can_read() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.wait(5).await;
+        Format::of(&bank.lists()[0].1).unwrap()
+    };
+    assert!(play_in(Format::NEWEST, 1, story) <= Format::FOURTEEN);
+}

@@ -95,7 +95,7 @@ fn a_difference_of_the_catalogs_is_refused_by_name_at_the_start_and_at_the_switc
     };
     build_halfway("INDEX harmless ON t (a)", "harmless");
     build_halfway("UNIQUE INDEX early ON t (a)", "early");
-    let said = failure(&cluster, &import);
+    let said = failure(&cluster, &format!("{import} --finish"));
     assert!(said.contains("index public.early: ") && said.contains(" 1 thing"), "{said}");
 
     let import = import + " --without early";

@@ -714,3 +714,4 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [A reset at the leader gave the built-in default](reset-at-the-leader-gave-the-default.md)
 - [A formula's function took another order of jsonb](function-took-another-order-of-jsonb.md)
 - [A flush that met a dropped tree stopped the node](flush-met-a-dropped-tree.md)
+- [A stream whose role lost `REPLICATION` got an error, where its session should have ended](stream-got-an-error-where-it-should-end.md)

@@ -24,7 +24,7 @@ use crate::Backend;
 use crate::channels::{ChannelAction, Hubs};
 use crate::protocol::{Action, Request, Step};
 use crate::step::Attachment;
-use crate::stream::StreamAsk;
+use crate::stream::StreamAsk::{self, Acquire, Announce, Cut, Read, Renew};
 use crate::survey::{Survey, Surveyor};
 
 const SEARCH_MAX: Duration = Duration::from_secs(5);
@@ -101,8 +101,12 @@ impl Backend {
         }
         let checked = login.zip(action.refusal());
         let is_poll = matches!(action, Action::Channels(ChannelAction::Poll { .. }));
-        let tells =
-            is_poll || matches!(action, Action::Stream(StreamAsk::Cut(_) | StreamAsk::Read(..)));
+        // A right that goes meanwhile must end a stream's session, and not just fail its command.
+        let tells = is_poll
+            || matches!(
+                action,
+                Action::Stream(Cut(_) | Read(..) | Acquire { .. } | Renew { .. } | Announce { .. })
+            );
         if let Some((login, refuse)) = checked
             && let Err(error) = Box::pin(self.admit_login(leader, account, login)).await
         {

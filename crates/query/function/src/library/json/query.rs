@@ -13,7 +13,7 @@ pub fn register(r: &mut Registry) {
     // The document, the path, its variables, the clauses, the result's modifier, and the defaults ON EMPTY and ON ERROR.
     const PARAMETERS: &str = "jsonb, jsonpath, jsonb, text, int4, anyelement, anyelement";
     let value: ScalarBody = |call, values, context| {
-        Ok(match Query::of(call, values)?.answer(call, &values[..3], context)? {
+        Ok(match answer(call, values, context)? {
             Answer::Found(value) => value,
             Answer::OnEmpty => values[5].clone(),
             Answer::OnError => values[6].clone(),
@@ -21,7 +21,7 @@ pub fn register(r: &mut Registry) {
     };
     // It says which default is needed, so that no other is computed.
     let outcome: ScalarBody = |call, values, context| {
-        Ok(match Query::of(call, values)?.answer(call, &values[..3], context)? {
+        Ok(match answer(call, values, context)? {
             Answer::Found(_) => Value::Null,
             Answer::OnEmpty => true.into(),
             Answer::OnError => false.into(),
@@ -55,12 +55,17 @@ fn failure(code: &str, message: &str) -> Error {
     Error::new(SqlState::parse(code).expect("it is a code"), message)
 }
 
-impl<'a> Query<'a> {
-    fn of(call: &Call, values: &'a [Value]) -> Result<Query<'a>> {
-        let result = *call.arguments.last().ok_or_else(mistyped)?;
-        Ok(Query { clauses: take(values.get(3))?, result, typmod: Typmod(take(values.get(4))?) })
+fn answer(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Answer> {
+    if values[3..5].iter().any(Value::is_null) {
+        return Ok(Answer::Found(Value::Null));
     }
+    let result = *call.arguments.last().ok_or_else(mistyped)?;
+    let query =
+        Query { clauses: take(values.get(3))?, result, typmod: Typmod(take(values.get(4))?) };
+    query.answer(call, &values[..3], context)
+}
 
+impl Query<'_> {
     fn says(&self, word: &str) -> bool {
         self.clauses.split(' ').any(|it| it == word)
     }

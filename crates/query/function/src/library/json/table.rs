@@ -5,7 +5,7 @@ use rookery_value::{Array, Error, Json, Result, SqlState, Type, Typmod, Value, t
 use super::datetime::plain;
 use super::path::{find, is_of_data};
 use super::query::Query;
-use crate::argument::{mistyped, pure, take};
+use crate::argument::{pure, take};
 use crate::library::rows;
 use crate::registry::Registry;
 use crate::{Call, Context, Rows, limit};
@@ -53,14 +53,21 @@ fn table(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Row
         let message = format!("a JSON_TABLE may have {PATHS_MAX} nested paths");
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
-    let read = |path: &Value| text::parse(take(Some(path))?, Type::Jsonpath, context.settings());
+    let invalid = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "that describes no JSON_TABLE");
+    let read = |path: &Value| {
+        text::parse(path.as_str().ok_or_else(invalid)?, Type::Jsonpath, context.settings())
+    };
     let paths = paths.iter().zip(parents).map(|(path, parent)| Ok((read(path)?, parent.as_int())));
     let paths = paths.collect::<Result<Vec<_>>>()?;
     let mut fallible = Vec::new();
     for ([path, clauses], numbers) in items(5)?.as_chunks().0.iter().zip(items(6)?.as_chunks().0) {
         let [row_path, ty, typmod] = numbers.each_ref().map(|it| it.as_int().unwrap_or(-1));
-        let result = Type::all().find(|it| i64::from(it.oid()) == ty).ok_or_else(mistyped)?;
-        let query = Query { clauses: take(Some(clauses))?, result, typmod: Typmod(typmod as i32) };
+        let result = Type::all().find(|it| i64::from(it.oid()) == ty).ok_or_else(invalid)?;
+        let query = Query {
+            clauses: clauses.as_str().ok_or_else(invalid)?,
+            result,
+            typmod: Typmod(typmod as i32),
+        };
         fallible.push(Column { row_path: row_path as usize, path: read(path)?, query });
     }
     let mut table = Table {

@@ -594,3 +594,22 @@ fn a_list_is_one_that_the_last_release_can_read() {
     };
     assert!(play_in(Format::NEWEST, 1, story) <= Format::FOURTEEN);
 }
+
+#[test]
+fn a_file_that_is_being_sorted_throughout_the_upgrade_keeps_its_moments() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open_lightly(1).await;
+        bank.archive().await;
+        bank.pay().await;
+        let moment = bank.quiet_moment().await;
+        bank.pay().await;
+        bank.wait(30).await;
+        *bank.stack.listing.files.withheld_suffix.lock() = Some(".log");
+        bank.wait(120).await;
+        bank.upgrade().await;
+        *bank.stack.listing.files.withheld_suffix.lock() = None;
+        bank.wait(150).await;
+        bank.entries(bank.restore_at(&moment).await.unwrap()).await
+    };
+    assert_eq!(play_in(Format::FIFTEEN, 1, story), 1);
+}

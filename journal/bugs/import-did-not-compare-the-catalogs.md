@@ -8,6 +8,7 @@
 
 **Fix.** Both sides give the whole rows of their catalogs, in the trial and in the transaction of the switch (IMPORT-10). `catalogs.sql` names what is harmless, and all else is a fault.
 Expressions count only by being there, since servers spell them differently. Settings, the encoding and the locale keep their own rules.
+An independent test found a view of an array of `varchar(n)` or of a domain refused, since its type is described more loosely here. So the types of a view's columns are not compared.
 
 **Test.** `a_difference_of_the_catalogs_is_refused_by_name_at_the_start_and_at_the_switch`. To find needless faults, what each script of `tests/sql` leaves in PostgreSQL 15 and 18 was imported, and some in 12.
 

@@ -21,16 +21,17 @@ SELECT relname, 'relation ' || it.oid::regclass, to_jsonb(it)
     FROM pg_class it WHERE oid IN (TABLE relations);
 
 -- From PostgreSQL 17 a subtable shares its table's identity, for which it gets a default. A virtual column is stored,
--- and a view shows a domain as the type beneath it.
+-- and a view's types follow from its expressions, which here keep fewer modifiers and domains.
 SELECT attname, format('column %I of %s', attname, attrelid::regclass), to_jsonb(it)
         - '{attrelid,attstattarget,attlen,attndims,attcacheoff,atttypmod,attbyval,attalign,attstorage,attcompression}'::text[]
         - '{atthasmissing,attmissingval,attislocal,attinhcount,attoptions}'::text[]
         || jsonb_build_object('attnum', rank() OVER (PARTITION BY attrelid ORDER BY attnum), 'attgenerated', attgenerated <> '',
-            'atttypid', CASE WHEN relkind IN ('v', 'm') AND typtype = 'd' THEN format_type(typbasetype, typtypmod) ELSE format_type(atttypid, atttypmod) END,
-            'attcollation', collname, 'atthasdef', atthasdef OR attidentity <> '', 'attidentity', CASE WHEN NOT relispartition THEN attidentity END,
+            'atttypid', CASE WHEN relkind NOT IN ('v', 'm') THEN format_type(atttypid, atttypmod) END,
+            'attcollation', CASE WHEN relkind NOT IN ('v', 'm') THEN collname END,
+            'atthasdef', atthasdef OR attidentity <> '', 'attidentity', CASE WHEN NOT relispartition THEN attidentity END,
             'attacl', array(SELECT privilege FROM unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'REFERENCES']) privilege
                 WHERE has_column_privilege('public', attrelid, attnum, privilege)))
-    FROM pg_attribute it JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_collation k ON k.oid = attcollation
+    FROM pg_attribute it JOIN pg_class c ON c.oid = attrelid LEFT JOIN pg_collation k ON k.oid = attcollation
     WHERE attrelid IN (TABLE relations) AND attnum > 0 AND NOT attisdropped AND relkind <> 'S';
 
 SELECT relname, 'sequence ' || seqrelid::regclass, to_jsonb(it) - 'seqrelid' || jsonb_build_object('seqtypid', seqtypid::regtype::text)

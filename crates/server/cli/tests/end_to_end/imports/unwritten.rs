@@ -115,3 +115,13 @@ fn a_locale_with_full_case_mapping_needs_consent() {
     assert!(failure(&cluster, &import).contains("locale PG_UNICODE_FAST: "));
     cluster.run(&format!("{import} --locale C.UTF-8 --finish"));
 }
+
+#[test]
+fn a_view_whose_types_are_described_more_loosely_here_is_imported() {
+    let (cluster, _postgres, old, import) = start(
+        "CREATE DOMAIN code AS text; CREATE TABLE t (a varchar(3), b code); INSERT INTO t VALUES ('a', 'b');
+         CREATE VIEW v AS SELECT ARRAY[a] AS a, ARRAY[b] AS b, lag(b) OVER () FROM t; CREATE MATERIALIZED VIEW m AS TABLE v",
+    );
+    let query = "TABLE v; TABLE m";
+    assert_eq!(sql(&cluster.run(&format!("{import} --finish")), query), sql(&old, query));
+}

@@ -294,7 +294,6 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 - [SQL/JSON gave other answers than PostgreSQL 18](sql-json-differed-from-18.md)
 - [Some French, Finnish and Russian words had other stems than in PostgreSQL](stems-of-an-earlier-snowball.md)
 - [An aggregate of one's own was computed again at each mention](own-aggregate-computed-at-each-mention.md)
-- [The owner's own schema was not on the default search path](owners-schema-was-not-on-the-default-path.md)
 - [A row variable took a new column for the dropped one whose name it had](row-variable-took-a-new-column-for-a-dropped-one.md)
 - [A parameter named `tableoid` was taken for the system column after the upgrade](parameter-taken-for-tableoid.md)
 - [Ten corners gave neither PostgreSQL's outcome nor 0A000](small-differences-in-sql.md)

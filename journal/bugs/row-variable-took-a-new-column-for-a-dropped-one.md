@@ -10,4 +10,6 @@
 
 **Test.** `rookery/refused_differences.slt`.
 
+**Attacked.** An independent test got 0A000 for a fresh row from the function that had added the column. A variable now heeds the names before it is assigned. A change that an exception block undoes still gives 0A000.
+
 **Cost.** A comparison of two numbers for each step of PL/pgSQL. From reading, it misses another session's change between a procedure's transactions, and rows that an open cursor holds.

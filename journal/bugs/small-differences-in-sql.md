@@ -1,4 +1,4 @@
-# Ten corners gave neither PostgreSQL's outcome nor 0A000
+# Nine corners gave neither PostgreSQL's outcome nor 0A000
 
 **Found by.** An independent test.
 
@@ -12,7 +12,6 @@
 | an HNSW index on a cast admitted other dimensions | an index without entries computed nothing | its formulas are computed for each row, also when it is made |
 | `ON CONFLICT ... WHERE state = $1` got 42P02 | the clause was bound as an index's predicate | the arbiters are chosen at each run |
 | `ARRAY[ARRAY[]]::int[]` and a subscript of an `hstore` got wrong errors | neither was foreseen | both work |
-| `'2024-03-10'` was taken for an interval | a sign could follow the months at once | it gets 22007 |
 | `CREATE FUNCTION json_exists` got 42601 | the grammar is that of a later PostgreSQL | a text that fails is parsed again with those words as names |
 
 **Test.** `corner_answers.slt`, `rookery/vector.slt` and `the_default_style_of_dates_is_the_one_that_the_session_began_with`.

@@ -98,10 +98,10 @@ impl<'c> Context<'c> {
 
     #[inline]
     pub(crate) fn search_path(&self) -> &Arc<[String]> {
-        self.path_meant(match &self.state.nesting.assumed {
+        match &self.state.nesting.assumed {
             Some(assumed) => &assumed.search_path,
             None => self.session.search_path(),
-        })
+        }
     }
 
     /// Call it when the settings may have changed.

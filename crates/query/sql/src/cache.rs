@@ -45,7 +45,6 @@ pub struct Cache {
 pub(crate) struct Generation {
     pub version: SchemaVersion,
     pub catalog: Arc<Catalog>,
-    pub own_paths: std::sync::OnceLock<crate::default_path::OwnPaths>,
     plans: RwLock<Plans>,
     /// By their tables, and those that they are ordered like.
     writers: RwLock<FxHashMap<(Oid, Oid), Arc<TableWriter>>>,
@@ -139,15 +138,8 @@ impl Cache {
 impl Generation {
     pub fn new(version: SchemaVersion, mut catalog: Catalog) -> Arc<Generation> {
         catalog.derive_inner_enums();
-        let (plans, writers, programs, own_paths) = Default::default();
-        Arc::new(Generation {
-            version,
-            catalog: Arc::new(catalog),
-            plans,
-            writers,
-            programs,
-            own_paths,
-        })
+        let (plans, writers, programs) = Default::default();
+        Arc::new(Generation { version, catalog: Arc::new(catalog), plans, writers, programs })
     }
 
     pub fn plan(&self, text: &str, suits: impl Fn(&Prepared) -> bool) -> Option<Arc<Prepared>> {

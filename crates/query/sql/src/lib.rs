@@ -18,7 +18,6 @@ pub mod catalog;
 mod context;
 mod copy;
 mod ddl;
-mod default_path;
 mod domain;
 mod error;
 mod execute;
@@ -54,7 +53,6 @@ pub use ddl::{
     DdlContinuation, Leftover, leftover_schemas, remove_temporary, sequence_rules, stores,
     temporary_stores,
 };
-pub use default_path::DEFAULT_PATH;
 pub use error::{kv_error, memory_error};
 pub use execute::{EarlierRows, SpillQueue, evaluate_fragment};
 pub use logins::Logins;

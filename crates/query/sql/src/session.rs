@@ -19,7 +19,7 @@ use crate::{AdvisoryLock, DdlContinuation};
 pub trait Session:
     rookery_function::Context + Sessions + crate::stream::Slots + Send + Sync
 {
-    /// Schema names, unquoted, or [`crate::DEFAULT_PATH`].
+    /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 
     /// The same for another role than the session's. `None` is the database's owner.

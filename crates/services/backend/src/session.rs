@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -12,7 +12,7 @@ use rookery_runtime::format;
 use rookery_runtime::{Env, UnixMicros};
 use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::catalog::Oid;
-use rookery_sql::{AdvisoryLock, DEFAULT_PATH, DdlContinuation, Drawn};
+use rookery_sql::{AdvisoryLock, DdlContinuation, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, Severity, SqlState, Timestamp};
 
 use crate::advisory::{AdvisoryLocks, Prolonged};
@@ -23,6 +23,8 @@ use crate::survey::{Survey, Surveyed, Surveyor};
 
 /// A step's notices leave with its reply. As many again may be warnings, which must not drown among the rest.
 const NOTICE_BYTES_MAX: usize = 16 << 20;
+
+static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
 
 pub(crate) struct Session<'a, 'k> {
     advisory_locks: &'a mut AdvisoryLocks<'k>,
@@ -116,7 +118,7 @@ impl<'a, 'k> Session<'a, 'k> {
         let former = former.and_then(|it| self.settings().with_path_of(it, self.view.user));
         let path = |it: Settings| search_path(self.view, it.borrowed(), it.summary().has_role);
         self.bound_search_path =
-            former.transpose()?.map(|it| path(it).unwrap_or_else(|| DEFAULT_PATH.clone()));
+            former.transpose()?.map(|it| path(it).unwrap_or_else(|| PUBLIC.clone()));
         self.is_planning = true;
         Ok(())
     }
@@ -200,13 +202,10 @@ fn search_path_of(
 ) -> Option<Arc<[String]>> {
     let set = match role {
         Some(role) => settings.get("search_path").map(|path| schemas(path, view, role)),
-        None if view.temporary_schema.is_some() => {
-            settings.get("search_path").map(|path| schemas(path, view, view.user))
-        }
         None => settings.explicit("search_path").map(|path| schemas(path, view, view.user)),
     };
     let Some(temporary) = view.temporary_schema else { return set };
-    let mut path = set?.to_vec();
+    let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
     path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
     Some(path.into())
 }
@@ -236,7 +235,7 @@ impl Session<'_, '_> {
 impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
         let former = self.bound_search_path.as_ref().filter(|_| self.is_planning);
-        former.or(self.undoable.search_path.as_ref()).unwrap_or(&DEFAULT_PATH)
+        former.or(self.undoable.search_path.as_ref()).unwrap_or(&PUBLIC)
     }
 
     fn end_planning(&mut self) {
@@ -244,7 +243,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn search_path_of(&self, role: Option<&str>) -> Arc<[String]> {
-        search_path_of(self.view, self.settings(), role).unwrap_or_else(|| DEFAULT_PATH.clone())
+        search_path_of(self.view, self.settings(), role).unwrap_or_else(|| PUBLIC.clone())
     }
 
     fn bound_search_path(&self) -> Option<Arc<[String]>> {

@@ -179,16 +179,9 @@ impl Sum {
         let amount = take_amount(scanner, negative, digits)?;
         if amount.1 == 0.0 && scanner.eat(b'-') {
             let digits = scanner.digits();
-            let (months @ 0..12, fraction) = take_amount(scanner, false, digits)? else {
+            let months @ 0..12 = take_amount(scanner, false, digits)?.0 else {
                 return Err(Fault::Field);
             };
-            // That would be a date.
-            if scanner.eat(b'-') {
-                return Err(Fault::Syntax);
-            }
-            if fraction != 0.0 {
-                self.add(SECOND, (0, sign as f64 * fraction))?;
-            }
             self.add(
                 Unit::Month,
                 (amount.0.saturating_mul(12).saturating_add(sign * months), 0.0),

@@ -164,7 +164,6 @@ impl<'a, 'c> Editor<'a, 'c> {
         let (base, edited) = (&*self.base, &self.catalog);
         let mut held = &affected(base, edited, changed) | changed;
         held.extend(super::publication::recaptured(base, edited, changed));
-        held.extend(self.context.overtaken_schema(base, edited));
         // SUB-2.
         held.extend(Vec::from_iter(
             held.iter().flat_map(|&oid| base.ancestors(oid)).map(|it| it.oid),

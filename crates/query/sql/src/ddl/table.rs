@@ -254,8 +254,7 @@ impl Editor<'_, '_> {
             let is_own = !self.context.state.nesting.is_nested();
             let path = self.context.session.bound_search_path().filter(|_| is_own);
             let mut names = self.names();
-            names.search_path =
-                path.as_ref().map_or(names.search_path, |it| self.context.path_meant(it));
+            names.search_path = path.as_deref().unwrap_or(names.search_path);
             let binder = Binder::new(names, &declared).with_variables(arguments.variables);
             let mut binder = binder.knowing(&*self.context.kv, self.context.cache);
             (binder.query(select, &[])?, binder.finish()?)

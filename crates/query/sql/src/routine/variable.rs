@@ -328,6 +328,8 @@ impl Interpreter<'_, '_> {
     }
 
     fn store(&mut self, id: VariableId, path: &[Key<'_>], datum: Datum) -> Result<()> {
+        // The step may have named fields before it came by this value.
+        self.heed_namings();
         let (variable, whole) = (&self.program.variables[id], self.variables[id].clone());
         let fields = (path.is_empty() && whole.ty.element().unwrap_or(whole.ty) == Type::Record)
             .then(|| (self.context.collations_of(&datum), self.context.typmods_of(&datum)));

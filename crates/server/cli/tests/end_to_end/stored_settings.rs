@@ -154,26 +154,14 @@ fn the_default_style_of_dates_is_the_one_that_the_session_began_with() {
     assert_eq!(sql(&url, shown), "ISO, DMY");
 }
 
+/// The cluster chooses that name, and gives a restored copy another.
 #[test]
-fn the_default_search_path_begins_with_the_owners_schema_once_there_is_one() {
+fn a_schema_that_happens_to_have_the_owners_name_hides_no_table() {
     let cluster = Cluster::start();
-    for url in [cluster.create("whole"), cluster.create_split("split")] {
-        let mut early = crate::harness::connect(&url).unwrap();
-        early.batch_execute("CREATE TABLE t AS SELECT 'public' AS place").unwrap();
-        let read = early.prepare("TABLE t").unwrap();
-        let mut place = || early.query_one(&read, &[]).unwrap().get::<_, String>(0);
-        assert_eq!(place(), "public");
-        sql(
-            &url,
-            "CREATE SCHEMA AUTHORIZATION CURRENT_USER; CREATE TABLE t AS SELECT 'own' AS place",
-        );
-        assert_eq!(place(), "own");
-        assert_eq!(
-            sql(&url, "SET search_path = public; TABLE t; RESET ALL; TABLE t"),
-            "public\nown"
-        );
-        let owner = sql(&url, "SELECT current_user");
-        sql(&url, &format!("ALTER SCHEMA {owner} RENAME TO aside"));
-        assert_eq!(place(), "public");
-    }
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT 'public' AS place");
+    sql(&url, "CREATE SCHEMA AUTHORIZATION CURRENT_USER");
+    let owner = sql(&url, "SELECT current_user");
+    sql(&url, &format!("CREATE TABLE {owner}.t AS SELECT 'customer' AS place"));
+    assert_eq!(sql(&url, "TABLE t"), "public");
 }

@@ -324,6 +324,10 @@ impl Session {
         }
         let cast = |(argument, ty): (_, &Type)| match ty.enumeration() {
             Some(_) => format!("CAST(({argument}) AS {ty})"),
+            // A table may hide it.
+            None if Type::from_name(ty.name()).is_some_and(|it| it.extension().is_none()) => {
+                format!("CAST(({argument}) AS pg_catalog.\"{}\")", ty.name())
+            }
             None => format!("CAST(({argument}) AS \"{}\")", ty.name()),
         };
         let casts: Vec<_> = arguments.iter().zip(types).map(cast).collect();

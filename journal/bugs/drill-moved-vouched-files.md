@@ -6,7 +6,7 @@
 
 **Cause.** The new cluster sorted the unsigned files in `incoming`. The original believed those only by its voucher, which names none of the sorted ones.
 
-**Fix.** Another cluster leaves unsigned files where `incoming` has a voucher, and looks for one again before it removes any. That folder is vouched for first.
+**Fix.** Another cluster leaves the files that any voucher in `incoming` names, and looks again before it removes any. At first it left only unsigned ones. A second tester showed that after a second upgrade, from old disks, those of the first key rest on a voucher too. That folder is vouched for first.
 
 **Test.** `a_drill_leaves_the_files_that_a_running_cluster_has_vouched_for_where_they_lie`.
 

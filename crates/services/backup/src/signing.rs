@@ -22,7 +22,7 @@ use crate::archive::{INCOMING, archive_of, is_log_name, is_small_file};
 use crate::manifest::{self, CONTINUED, Checksum, checksum};
 use crate::resume::{OWN_LOG, PROGRESS};
 use crate::series::{Name, OLD_DISKS_SUFFIX};
-use crate::{Address, Backups, Listing, REWINDING_SUFFIX, Result, Writer};
+use crate::{Address, Backups, REWINDING_SUFFIX, Result, Writer};
 
 /// One that is taken up again after so many others is vouched for anew.
 const PLACES_MAX: usize = 16;
@@ -131,9 +131,14 @@ fn branch_of(folder: &Address) -> Option<Address> {
     archive_of(folder).or_else(|| branch_of_logs(&folder.parent()?))
 }
 
-/// By whichever key.
-pub(crate) fn has_voucher(folder: &Listing) -> bool {
-    folder.files.keys().any(|it| it.ends_with(VOUCHER_SUFFIX))
+/// What the vouchers in a folder name, by whichever key.
+#[derive(Default)]
+pub(crate) struct Named(BTreeSet<Checksum>);
+
+impl Named {
+    pub fn has(&self, log: &Address) -> bool {
+        self.0.contains(&digest_of(log, &[]))
+    }
 }
 
 /// Those that were last read, by their addresses.
@@ -219,6 +224,18 @@ impl Backups {
         Ok(verdict)
     }
 
+    /// It needs no key, and proves nothing.
+    pub(crate) async fn named_in(&self, folder: &Address) -> Result<Named> {
+        let mut named = Named::default();
+        for name in self.backup_store.list(folder).await?.files.into_keys() {
+            if name.ends_with(VOUCHER_SUFFIX) {
+                let bytes = self.backup_store.get(&folder.join(&name)).await?.unwrap_or_default();
+                named.0.extend(bytes.as_chunks().0.iter().copied());
+            }
+        }
+        Ok(named)
+    }
+
     /// TRUST-3, once every node signs what it writes.
     pub async fn vouch(&self, root: &Address, writer: &Writer) -> Result<()> {
         self.check_marker(root).await?;
@@ -241,7 +258,7 @@ impl Backups {
         self.check_marker(root).await
     }
 
-    /// A file may be sorted meanwhile. It is then signed, or by another cluster only moved if `incoming` has no voucher yet.
+    /// A file may be sorted meanwhile. It is then signed, or by another cluster only moved if no voucher names it yet.
     async fn vouch_for_logs(&self, archive: &Address) -> Result<()> {
         self.vouch_in(&archive.join(INCOMING)).await?;
         for name in self.backup_store.list(archive).await?.folders {

@@ -17,7 +17,7 @@ use super::file::{Contents, Draft, Name, Section, body_in};
 use super::index::Index;
 use super::upload::MARK_DELAY;
 use super::{DAMAGED, INCOMING, REQUESTS_AT_ONCE, STRANGERS, tenant_folder};
-use crate::signing::has_voucher;
+use crate::signing::Named;
 use crate::{Address, Backups, Error, Manifest, Placed, Replay, Result};
 
 /// A busy tenant gets a file this often, and one that commits once a day gets one a day.
@@ -55,7 +55,7 @@ struct Batch {
     drafts: Drafts,
     signatures: Carried,
     files: Vec<Address>,
-    /// They are unsigned, in a foreign archive. If its cluster has vouched for them, it believes them only where they lie.
+    /// They are in a foreign archive. If its cluster has vouched for them, it may believe them only where they lie.
     may_be_vouched: bool,
     bytes: usize,
 }
@@ -110,9 +110,10 @@ impl Backups {
         }
         // What keeps its signatures goes into other files than what has none.
         let mut batches: [Batch; 2] = Default::default();
-        let listing = self.backup_store.list(&incoming).await?;
-        let is_vouched = has_voucher(&listing);
-        for text in listing.files.into_keys() {
+        let may_be_vouched = abandoned_by.is_none();
+        let vouched =
+            if may_be_vouched { self.named_in(&incoming).await? } else { Named::default() };
+        for text in self.backup_store.list(&incoming).await?.files.into_keys() {
             let is_ours = |it: &Name<2>| {
                 abandoned_by.is_none_or(|by| it.numbers[0] <= by.0 as u64 || it.numbers[1] == me.0)
             };
@@ -141,8 +142,7 @@ impl Backups {
             };
             let keeps_signatures =
                 abandoned_by.is_none() && found.as_ref().is_some_and(|it| it.1.is_some());
-            let may_be_vouched = abandoned_by.is_none() && !keeps_signatures;
-            if may_be_vouched && is_vouched {
+            if vouched.has(&address) {
                 continue;
             }
             let batch = &mut batches[usize::from(keeps_signatures)];
@@ -187,10 +187,11 @@ impl Backups {
         if author.has_key() != self.author(archive).has_key() {
             return Err(Error::Interrupted("the archive is signed from now on".into()));
         }
-        if batch.may_be_vouched
-            && has_voucher(&self.backup_store.list(&archive.join(INCOMING)).await?)
-        {
-            return Ok(());
+        if batch.may_be_vouched {
+            let vouched = self.named_in(&archive.join(INCOMING)).await?;
+            if batch.files.iter().any(|it| vouched.has(it)) {
+                return Ok(());
+            }
         }
         let first = batch.files.first().cloned();
         self.remove_all(batch.files).await.inspect_err(|_| *self.archiver.unremoved.lock() = first)

@@ -130,6 +130,16 @@ The last was measured with a fixed eight tasks. As built, it goes by what the wo
 **It costs 7% more processor time** at that load, for three times the packets. A node that fills up takes most of that back. At 38,000 tps, with the cores 91 to 94% busy, a payment took 34.2 ms (±1.1) before and 30.2 (±1.9) after.
 Where packets cost more than here, nodes will reach the load at which envelopes wait sooner. That was not measured.
 
+**On three nodes no gain shows, and the cost does.** The shipped builds of 56dbfc4f and fad87545 ran in turn, twice, on eleven cores of a machine that was doing other work: `--part rate`, 3,000 tenants, 1 GiB, trials of 8 s, seeds 1601 and 1602.
+
+| tps | µs: before | after | the pool's p99, ms: before | after |
+| --- | --- | --- | --- | --- |
+| 15,210 | 217, 189 | 231, 211 | 22, 21 | 23, 20 |
+| 17,610 | 204, 170 | 225, 199 | 24, 20 | 25, 22 |
+| 21,410 | 202, 213 | 231, 173 | 31, 41 (3 tenants over) | 54 (58 over), 23 |
+
+Five pairs of six took 6 to 17% more processor time, and each build failed the highest rate once. With two peers an envelope seldom waited before. The highest rate was not sought again.
+
 | also tried, in the same way | | |
 | --- | --- | --- |
 | envelopes never wait | 30.9 ms against 30.2, on full nodes | the wait is kept for them, and for dearer networks |

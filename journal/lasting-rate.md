@@ -83,6 +83,10 @@ Side by side with the run of the first table, a second cluster had all three. It
 | five sixths of the cache for rows, not two thirds | the misses are of rows that are read once |
 | a pace that remembers the last minute's work | the pace was hardly ever above its least |
 
+## With all of it, in the shipped build
+[The figures](../docs/larkspur.md#the-steady-part) are of fad87545's code: 990 tps held for five minutes, and 1,330 narrowly did not, where PostgreSQL held 740. Builds and tests shared the disk with all three runs. The build from before was not run in turn with it.
+At 1,330 tps few were late in the first 150 s, and some in most seconds after that. That is about when a tenant's share of the cache runs out, but the cause was not traced. The run at 990 split nothing; the other's decisions were not kept.
+
 ## What stands in the way
 Processor time, spread thin, and a limit that leaves little room to queue. On nodes that are half busy, a New-Order takes 23 ms, 7 of them its commit, and a Delivery 28. These are shares of all nodes' time, at 990 tps with the shipped build, without the pass of the scrubber that the restart had set off:
 

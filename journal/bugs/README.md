@@ -5,6 +5,8 @@ and so is any narrower case that a fix has left. [early.md](early.md) has the bu
 [One table](what-021c5893-admitted.md) says what became of each fault that 021c5893 admitted.
 
 ## Lost rows, commits, databases or backups
+- [A drill after the upgrade destroyed its original's moments](drill-moved-vouched-files.md)
+- [A cluster took its own files for a stranger's](vouchers-disowned-own-files.md)
 - [An import left its source writable](import-left-its-source-writable.md)
 - [A lost cluster had its successor's moments after a second loss](returned-cluster-had-moments-after-a-second-loss.md)
 - [A copy had its original's moments](copy-had-its-originals-moments.md)

@@ -78,3 +78,5 @@ the kill comes 44 s after the ramp, and heirs get their copies only from 28 s af
   Seven nodes at 60,000 tps have more to do than nine at 72,000.
 - The busiest node stayed 14% above the mean, probably with only pinned leaders left to give.
 - A drain at 50,000 tps still takes tenants over the limit, by its compactions.
+
+[The sixth table](where-the-time-goes.md#the-sixth-table-fad87545) has the final build, on nine nodes, on seven, and through the day.

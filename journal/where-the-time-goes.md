@@ -163,3 +163,42 @@ Setting the fleet up took 58 s, and auditing it 5. With the autopilot off the ho
 - **Never moving is no cure.** Without it the two fullest nodes run out at 50,000 tps, with four others 37% idle or more.
 - **Why the last were last.** With the autopilot on, half or more of each trial's late transactions up to 60,000 tps were at one node, which led no more than the mean and was the busiest all the same. The tail is its pools' queue.
 - **The rest is waiting.** With half of the cores idle a payment takes 18 ms for a limit of 8. Each of its three crossings takes over 2 ms where the wire takes 1, and one of them is not in the limit.
+
+## The sixth table: fad87545
+After [moves that cost less than the room](moves-that-cost-less-than-the-room.md), [shorter crossings](batching-by-load.md#spending-idle-time), [the express lane](logins-in-a-busy-node.md) and [a gentler store](lasting-rate.md).
+Shipped builds in turn, three runs each, on 32 quiet EPYC cores, with seeds that nothing was tuned on. [The manual](../docs/larkspur.md#the-figures) has each run's verdict. These are the medians of the three, at 60,000 tps.
+Seven nodes had one run, and this is its last minute.
+
+| | limit | 595e66c2, nine nodes | fad87545, nine | fad87545, seven |
+| --- | --- | --- | --- | --- |
+| tenants over 50 ms | 0 | 120 | 0 | 0 |
+| the quiet tenants' p99 together, ms | 50 | 54 | 35 | **59** |
+| late transactions a second | | 1,100 | 5 | 9 |
+| a read, ms: p50, p90, p99 | 2 | 8.0, 13, 44 | 6.5, 10, 14 | 7.0, 10, 14 |
+| a payment | 8 | 29, 40, 83 | 22, 28, 34 | 24, 29, 35 |
+| **its stages, typical / slowest 1%** | | | | |
+| waiting for a connection | 0 | 1.8 / 62 | 1.8 / 4.4 | 1.9 / 3.9 |
+| BEGIN | 1 | 3.1 / 7.7 | 2.7 / 5.2 | 2.9 / 5.0 |
+| UPDATE | 2 | 6.6 / 15 | 4.9 / 8.0 | 5.1 / 8.1 |
+| INSERT | 1 | 6.8 / 16 | 4.8 / 8.0 | 5.2 / 8.0 |
+| COMMIT | 4 | 11 / 19 | 8.1 / 11 | 8.4 / 13 |
+| a waking tenant's typical login | | 41 | 35 | 36 |
+| **the median node's cores, %** | | | | |
+| computing | | 61 | 47 | 52 |
+| in the kernel, mostly sending | | 18 | 18 | 19 |
+| waiting | | 22 | 35 | 29 |
+| µs for a transaction | | 235 | 196 | 164 |
+
+- **The tail is gone on nine nodes.** The nodes lead within an eighth of the mean. Under 595e66c2 one led as few as 644 tps.
+- **What each gained.** The autopilot's changes alone, in an earlier state, passed 13 trials of 15 on such a machine, and with the express lane 13. With all, 15. Those were other seeds, and three runs cannot tell the last two steps from chance.
+- **The shorter crossings do not show here.** A payment took 22.5 to 23.4 ms with the autopilot's changes alone, and 22.0 to 23.1 with all, for 171 to 182 µs and 193 to 197. Those were different machines of one kind. The gain was seen on the Xeon, at the nodes.
+- **Why the last were last.** They are waking tenants, whose first transaction has a median of 42 to 45 ms.
+
+### What stands in the way
+- **A payment's 16 ms and a login's 15.** BEGIN crosses to no follower and does no work, yet takes 2.7 ms for a limit of 1, and the clients send 1.8 ms late. Their lag has a p99 of 6 ms. So a good part of a payment's 22 ms is probably the measure's own clients and network, on this kind of machine.
+  We did not separate it. On the Xeon a quiet node takes 13.5 ms. A login [cannot take 15](logins-in-a-busy-node.md#where-it-goes) with this client.
+- **Seven nodes.** Once settled they are 29% idle, and only the quiet tenants miss. Trials of a minute judge 480 tenants alone and not 300, so those that wake are far more of the pool. It failed at 40,000 tps too, by 2 ms.
+  **So the passes on nine nodes are for trials of 15 s,** and a longer one may fail in the same way. In the first two minutes at 60,000 many tenants were over as well, and one for seconds. That run's logs were not kept, so we do not know why.
+- **The day** kept 83% of its windows at 1.48 times the oracle, where 6625e6b3 had 79% and 1.55, on another machine. Both runs were void. The spoilt windows were 1,446 of small tenants, 1,222 of waking ones, and 136 of others.
+  A fifth node came for the surge and was stopped at 205 s, in the ramp, ten seconds before it was wanted again. The last four began to boot only from 238 s. Eight then ran from the kill to the end, as before, probably since a repair puts emptying off.
+- **Data beyond memory** is bound by [processor time, spread thin](lasting-rate.md#what-stands-in-the-way).
